@@ -1,0 +1,1 @@
+//! The `folkring-api` crate.

@@ -1,0 +1,1 @@
+//! The `folkring-bench` crate.
