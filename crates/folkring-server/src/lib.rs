@@ -1,1 +1,6 @@
-//! The `folkring-server` crate.
+//! All of the cluster's I/O: sockets, TLS, files, processes and the client API.
+//!
+//! The roles in `folkring-protocol` are state machines without I/O. This crate runs each of them as a
+//! process, and one supervisor per machine keeps those processes running.
+
+pub mod directory;

@@ -1,0 +1,85 @@
+//! The options that every command accepts, before or after its name.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use folkring_server::directory::{ClientAccess, ClusterDirectory, read_text};
+use serde::Serialize;
+
+const DEFAULT_DIRECTORY: &str = ".folkring";
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Global options")]
+pub struct Globals {
+    /// The cluster's directory [default: .folkring]
+    #[arg(long, global = true, env = "FOLKRING_DIRECTORY", value_name = "DIR")]
+    pub directory: Option<PathBuf>,
+    /// URL of a gateway; repeat the option or separate URLs with commas
+    #[arg(
+        long = "endpoint",
+        global = true,
+        env = "FOLKRING_ENDPOINT",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    pub endpoints: Vec<String>,
+    /// File that contains the access token [default: the admin token in the cluster's directory]
+    #[arg(long, global = true, env = "FOLKRING_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// PEM certificate of the authority that signed the gateways' certificates
+    #[arg(long, global = true, env = "FOLKRING_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+    /// Print one JSON object on standard output
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Globals {
+    /// Whether the user named a cluster with `--directory` or `--endpoint`.
+    pub fn is_cluster_named(&self) -> bool {
+        self.directory.is_some() || !self.endpoints.is_empty()
+    }
+
+    pub fn get_cluster_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.directory.clone().unwrap_or_else(|| DEFAULT_DIRECTORY.into()))
+    }
+
+    /// Resolves the options to endpoints, a token and a certificate authority. An explicit option overrides
+    /// the cluster's directory. The default directory's admin token is never sent to an `--endpoint`,
+    /// which may belong to another cluster.
+    pub fn resolve_access(&self) -> Result<ClientAccess> {
+        let directory = self.get_cluster_directory();
+        let uses_directory = self.directory.is_some() || self.endpoints.is_empty();
+        let endpoints =
+            if self.endpoints.is_empty() { directory.read_endpoints()? } else { self.endpoints.clone() };
+        let token_file = (self.token_file.clone())
+            .or_else(|| uses_directory.then(|| directory.admin_token_file()))
+            .context("--endpoint requires --token-file FILE; create a token with `folkring token create`")?;
+        let ca_file = (self.ca_file.clone())
+            .or_else(|| Some(directory.ca_certificate_file()).filter(|path| uses_directory && path.exists()));
+        Ok(ClientAccess {
+            endpoints,
+            token: read_text(&token_file)?.trim().to_owned(),
+            ca_certificate_pem: ca_file.as_deref().map(read_text).transpose()?,
+        })
+    }
+
+    /// Prints `result` as JSON under `--json`, and the text from `format_text` otherwise.
+    pub fn print_result(&self, result: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<()> {
+        let text = if self.json { serde_json::to_string(result)? } else { format_text() };
+        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Prints `error` on standard error and, under `--json`, as an object on standard output.
+    pub fn print_error(&self, error: &anyhow::Error) {
+        let message = format!("{error:#}");
+        let _ = writeln!(std::io::stderr(), "error: {message}");
+        if self.json {
+            let _ = self.print_result(&serde_json::json!({ "error": true, "message": message }), String::new);
+        }
+    }
+}
