@@ -1,1 +1,31 @@
-//! The `folkring-api` crate.
+//! The public API: the `folkring.v1` schema and its conversions to and from the types of `folkring-book`.
+
+mod timestamp;
+
+pub use timestamp::Timestamp;
+
+/// Messages, gRPC stubs and JSON mappings generated from `proto/folkring/v1/clearing_house.proto`.
+#[allow(clippy::all)]
+pub mod v1 {
+    include!(concat!(env!("OUT_DIR"), "/folkring.v1.rs"));
+    include!(concat!(env!("OUT_DIR"), "/folkring.v1.serde.rs"));
+}
+
+/// The schema as an encoded `FileDescriptorSet`, comments included.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The most writes in one `WriteBatch`.
+pub const MAX_BATCH_WRITE_COUNT: usize = 4096;
+/// The largest gRPC message that a gateway accepts.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The largest gRPC message that a client must accept.
+pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
+/// The most entries in one page, and the most ids in one `GetOffersRequest`.
+pub const MAX_PAGE_SIZE: usize = 10_000;
+/// The metadata key under which a failed gRPC call names its `Reason`.
+pub const REASON_METADATA_KEY: &str = "folkring-reason";
+
+/// Returns the reason that a gateway attached to `status`, or `None` if the status came from the transport.
+pub fn get_status_reason(status: &tonic::Status) -> Option<v1::Reason> {
+    v1::Reason::from_str_name(status.metadata().get(REASON_METADATA_KEY)?.to_str().ok()?)
+}
