@@ -47,7 +47,7 @@ impl Partition {
 
 /// A request id together with its scope. All attempts with one key must be recorded on one machine.
 /// In JSON it is any string.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestKey([u64; 2]);
 
 impl RequestKey {
@@ -69,6 +69,12 @@ impl RequestKey {
 impl std::fmt::Display for RequestKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{:032x}", self.to_u128())
+    }
+}
+
+impl std::fmt::Debug for RequestKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        std::fmt::Display::fmt(self, formatter)
     }
 }
 

@@ -6,6 +6,8 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Error;
+
 /// The version of the binary history, JSON-lines history and summary formats.
 pub const FORMAT_VERSION: u8 = 1;
 
@@ -30,4 +32,19 @@ pub(crate) fn encode_block_prefix(kind: BlockKind, payload: &[u8]) -> [u8; BLOCK
     prefix[1..5].copy_from_slice(&length.to_le_bytes());
     prefix[5..].copy_from_slice(&xxh3_64_with_seed(payload, kind as u64).to_le_bytes());
     prefix
+}
+
+/// Returns the bytes after the format version that starts `bytes`.
+pub(crate) fn strip_version(bytes: &[u8]) -> Result<&[u8], Error> {
+    let (&version, remainder) =
+        bytes.split_first().ok_or_else(|| Error::Format("format_version is missing".into()))?;
+    validate_version(version)?;
+    Ok(remainder)
+}
+
+pub(crate) fn validate_version(version: u8) -> Result<(), Error> {
+    if version == FORMAT_VERSION {
+        return Ok(());
+    }
+    Err(Error::Format(format!("format_version {version} is not supported; expected {FORMAT_VERSION}")))
 }

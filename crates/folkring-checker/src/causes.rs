@@ -1,0 +1,169 @@
+//! Accounts for every feed transaction: each has exactly one cause, and each request causes at most one.
+//!
+//! The feed carries no request ids. An acknowledged write names its revision. The other transactions must
+//! be assigned to distinct unresolved requests whose whole effect they are, which is a bipartite matching.
+//! A transaction that remains is half a loop, a second commit of one id, or the effect of a rejected or
+//! refused attempt.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{Report, ViolationKind};
+
+/// A multiset of revisions, as inclusive ranges. Serialized as differences, which are short integers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+pub(crate) struct RevisionSet {
+    ranges: Vec<[u64; 2]>,
+}
+
+impl RevisionSet {
+    pub fn insert_revision(&mut self, revision: u64) {
+        match self.ranges.last_mut() {
+            Some([_, last]) if last.checked_add(1) == Some(revision) => *last = revision,
+            _ => self.ranges.push([revision, revision]),
+        }
+    }
+
+    pub fn merge_set(&mut self, other: Self) {
+        self.ranges.extend(other.ranges);
+    }
+
+    /// Sorts the ranges and makes them disjoint. Returns the first revision of each overlap.
+    fn remove_overlaps(&mut self) -> Vec<u64> {
+        let mut repeated_revisions = Vec::new();
+        self.ranges.sort_unstable();
+        self.ranges.dedup_by(|&mut [first, last], [_, previous_last]| {
+            let is_overlap = first <= *previous_last;
+            if is_overlap {
+                repeated_revisions.push(first);
+                *previous_last = last.max(*previous_last);
+            }
+            is_overlap
+        });
+        repeated_revisions
+    }
+
+    /// Lists the revisions that `other` lacks, in order. Both sets must be sorted and disjoint.
+    fn subtract_set(&self, other: &Self) -> Vec<u64> {
+        let mut other_ranges = other.ranges.iter().peekable();
+        let revisions = self.ranges.iter().flat_map(|&[first, last]| first..=last);
+        revisions
+            .filter(|revision| {
+                while other_ranges.next_if(|[_, last]| last < revision).is_some() {}
+                other_ranges.peek().is_none_or(|[first, _]| first > revision)
+            })
+            .collect()
+    }
+}
+
+impl From<RevisionSet> for Vec<u64> {
+    fn from(set: RevisionSet) -> Self {
+        let mut previous = 0;
+        let ends = set.ranges.into_flattened().into_iter();
+        ends.map(|end| end.wrapping_sub(std::mem::replace(&mut previous, end))).collect()
+    }
+}
+
+impl From<Vec<u64>> for RevisionSet {
+    fn from(mut differences: Vec<u64>) -> Self {
+        for index in 1..differences.len() {
+            differences[index] = differences[index].wrapping_add(differences[index - 1]);
+        }
+        Self { ranges: differences.as_chunks().0.to_vec() }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Causes {
+    /// The transactions that only a request can have caused: neither empty nor an expiry.
+    pub requested: RevisionSet,
+    pub acknowledged: RevisionSet,
+    /// For each unresolved request, the revisions that it can have caused.
+    pub unresolved: Vec<Vec<u64>>,
+}
+
+impl Causes {
+    pub fn merge_causes(&mut self, other: Self) {
+        self.requested.merge_set(other.requested);
+        self.acknowledged.merge_set(other.acknowledged);
+        self.unresolved.extend(other.unresolved);
+    }
+
+    /// Reports revisions that were acknowledged twice, and returns those without a cause.
+    pub fn find_unexplained_revisions(&mut self, report: &mut Report) -> Vec<u64> {
+        for revision in self.acknowledged.remove_overlaps() {
+            let message = format!("two requests were acknowledged at revision {revision}");
+            report.add_violation(ViolationKind::LostWrite, message);
+        }
+        self.requested.remove_overlaps();
+        let mut revisions = self.requested.subtract_set(&self.acknowledged);
+        let mut matching =
+            Matching { candidates: FxHashMap::default(), assigned: vec![None; self.unresolved.len()] };
+        for (request_index, request_revisions) in self.unresolved.iter().enumerate() {
+            for &revision in request_revisions {
+                matching.candidates.entry(revision).or_default().push(request_index);
+            }
+        }
+        revisions.retain(|&revision| !matching.assign_revision(revision));
+        revisions
+    }
+}
+
+struct Matching {
+    /// The requests that can have caused each revision.
+    candidates: FxHashMap<u64, Vec<usize>>,
+    /// The revision assigned to each request.
+    assigned: Vec<Option<u64>>,
+}
+
+impl Matching {
+    /// Searches breadth-first for an augmenting path, and returns whether one exists.
+    fn assign_revision(&mut self, revision: u64) -> bool {
+        // For each visited request: the revision that it would take, and the request that holds it now.
+        let mut predecessors: FxHashMap<usize, (u64, Option<usize>)> = FxHashMap::default();
+        let mut queue = VecDeque::from([(revision, None)]);
+        while let Some(predecessor) = queue.pop_front() {
+            for &request_index in self.candidates.get(&predecessor.0).into_iter().flatten() {
+                if predecessors.contains_key(&request_index) {
+                    continue;
+                }
+                predecessors.insert(request_index, predecessor);
+                if let Some(held_revision) = self.assigned[request_index] {
+                    queue.push_back((held_revision, Some(request_index)));
+                    continue;
+                }
+                for index in std::iter::successors(Some(request_index), |index| predecessors[index].1) {
+                    self.assigned[index] = Some(predecessors[&index].0);
+                }
+                return true;
+            }
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_unexplained(unresolved: &[&[u64]]) -> Vec<u64> {
+        let mut causes =
+            Causes { unresolved: unresolved.iter().map(|list| list.to_vec()).collect(), ..Causes::default() };
+        (1..=4).for_each(|revision| causes.requested.insert_revision(revision));
+        causes.acknowledged.insert_revision(4);
+        causes.find_unexplained_revisions(&mut Report::default())
+    }
+
+    #[test]
+    fn reassigns_requests_when_the_first_choice_blocks_a_later_revision() {
+        assert_eq!(find_unexplained(&[&[1, 3], &[1, 2], &[2]]), [0; 0]);
+    }
+
+    #[test]
+    fn one_request_explains_only_one_revision() {
+        assert_eq!(find_unexplained(&[&[1, 2, 3], &[1, 2, 3], &[4]]), [3]);
+    }
+}
