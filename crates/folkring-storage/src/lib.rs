@@ -1,1 +1,18 @@
-//! The `folkring-storage` crate.
+//! Durable storage of one node: a write-ahead log, checkpoint files and a history store.
+//!
+//! Everything here is synchronous, handles only bytes, and reaches the disk through [`FileSystem`],
+//! so the simulator runs the production recovery code against a disk with seeded faults.
+//! `docs/formats.md` specifies the files.
+
+mod checkpoint;
+mod error;
+mod file_system;
+mod log;
+mod record;
+
+pub use checkpoint::{CheckpointReader, CheckpointWriter, read_atomic_file, write_atomic_file};
+pub use error::{Result, StorageError};
+pub use file_system::{
+    File, FileSystem, MemoryDiskSnapshot, MemoryFileSystem, RealFileSystem, VolatileFileSystem,
+};
+pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};
