@@ -5,14 +5,21 @@
 //! `docs/formats.md` specifies the files.
 
 mod checkpoint;
+mod erase;
 mod error;
 mod file_system;
+mod history;
 mod log;
 mod record;
 
 pub use checkpoint::{CheckpointReader, CheckpointWriter, read_atomic_file, write_atomic_file};
+pub use erase::{complete_interrupted_erase, erase_storage};
 pub use error::{Result, StorageError};
 pub use file_system::{
     File, FileSystem, MemoryDiskSnapshot, MemoryFileSystem, RealFileSystem, VolatileFileSystem,
+};
+pub use history::{
+    HistoryEntry, HistoryExport, HistoryJob, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore,
+    HistoryView, Indexing, Lookup, decode_history_export,
 };
 pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};

@@ -1,0 +1,108 @@
+//! Merges runs and memtables into one sequence in key order, in which the newest entry of a key wins.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use bytes::Bytes;
+
+use super::{
+    entry::{EntryHeader, HistoryEntry, HistoryKey},
+    memtable::{Chunk, get_entry, sort_entries},
+    view::HistoryView,
+};
+use crate::{Result, record::RecordReader};
+
+#[derive(Debug)]
+enum Source {
+    Run { reader: RecordReader, block: Bytes, header: EntryHeader },
+    Memory { chunks: Vec<Arc<Chunk>>, remaining_indexes: std::vec::IntoIter<u32>, entry_index: u32 },
+}
+
+impl Source {
+    /// Moves to the next entry and returns its key.
+    #[inline]
+    fn read_next_key(&mut self) -> Result<Option<HistoryKey>> {
+        match self {
+            Self::Run { reader, block, header } => {
+                if header.is_last_in(block) {
+                    let Some(record) = reader.read_record()? else { return Ok(None) };
+                    (*block, *header) = (record.payload, EntryHeader::default());
+                }
+                let next_header = header.decode_next(block);
+                *header =
+                    next_header.ok_or_else(|| reader.report_corruption("the preceding block is invalid"))?;
+                Ok(Some(header.key))
+            }
+            Self::Memory { chunks, remaining_indexes, entry_index } => {
+                Ok(remaining_indexes.next().map(|index| {
+                    *entry_index = index;
+                    get_entry(chunks, index).key
+                }))
+            }
+        }
+    }
+
+    fn get_current_entry(&self) -> HistoryEntry<'_> {
+        match self {
+            Self::Run { block, header, .. } => header.to_entry(block),
+            Self::Memory { chunks, entry_index, .. } => get_entry(chunks, *entry_index),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct MergeCursor {
+    /// Newest first.
+    sources: Vec<Source>,
+    /// The current key and the index of each source that has entries left, in descending order.
+    queue: Vec<(HistoryKey, usize)>,
+    previous_key: Option<HistoryKey>,
+    last_key: HistoryKey,
+}
+
+impl MergeCursor {
+    pub fn new(view: &HistoryView, range: RangeInclusive<HistoryKey>) -> Result<Self> {
+        let remaining_indexes = sort_entries(&view.chunks, &range).into_iter();
+        let (first_key, last_key) = range.into_inner();
+        let mut sources =
+            vec![Source::Memory { chunks: view.chunks.clone(), remaining_indexes, entry_index: 0 }];
+        sources.extend(view.runs.iter().rev().map(|run| Source::Run {
+            reader: run.read_blocks(first_key, last_key),
+            block: Bytes::new(),
+            header: EntryHeader::default(),
+        }));
+        let mut queue = Vec::new();
+        for (source_index, source) in sources.iter_mut().enumerate() {
+            while let Some(key) = source.read_next_key()? {
+                if key >= first_key {
+                    queue.push((key, source_index));
+                    break;
+                }
+            }
+        }
+        queue.sort_unstable_by(|left, right| right.cmp(left));
+        Ok(Self { sources, queue, previous_key: None, last_key })
+    }
+
+    #[inline]
+    pub fn read_entry(&mut self) -> Result<Option<HistoryEntry<'_>>> {
+        loop {
+            let Some(&(key, source_index)) = self.queue.last() else { return Ok(None) };
+            if key > self.last_key {
+                return Ok(None);
+            }
+            if self.previous_key.replace(key) != Some(key) {
+                return Ok(Some(self.sources[source_index].get_current_entry()));
+            }
+            let Some(next_key) = self.sources[source_index].read_next_key()? else {
+                self.queue.pop();
+                continue;
+            };
+            let mut queue_index = self.queue.len() - 1;
+            while queue_index > 0 && self.queue[queue_index - 1] < (next_key, source_index) {
+                self.queue[queue_index] = self.queue[queue_index - 1];
+                queue_index -= 1;
+            }
+            self.queue[queue_index] = (next_key, source_index);
+        }
+    }
+}
