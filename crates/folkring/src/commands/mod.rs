@@ -1,5 +1,6 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
+mod check;
 mod token;
 
 use anyhow::Result;
@@ -13,6 +14,8 @@ pub enum Command {
     // Benchmarks.
 
     // Verification.
+    /// Check recorded histories against the promises
+    Check(check::Arguments),
 
     // Operations.
     /// Create and revoke access tokens
@@ -27,6 +30,7 @@ impl Command {
             // Benchmarks.
 
             // Verification.
+            Self::Check(arguments) => check::run(arguments, globals),
 
             // Operations.
             Self::Token(arguments) => token::run(arguments, globals),
