@@ -4,3 +4,4 @@
 //! process, and one supervisor per machine keeps those processes running.
 
 pub mod directory;
+pub mod token;

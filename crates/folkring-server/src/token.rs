@@ -1,0 +1,182 @@
+//! Bearer tokens: PASETO `v4.public`, signed by the operator's secret key.
+//!
+//! A gateway holds only public keys, so a compromised gateway cannot issue tokens. This module checks signatures;
+//! the gateway checks expiry and revocation on every request, because it caches verified claims.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use pasetors::Public;
+use pasetors::keys::{AsymmetricKeyPair, AsymmetricPublicKey, AsymmetricSecretKey, Generate};
+use pasetors::paserk::FormatAsPaserk;
+use pasetors::token::UntrustedToken;
+use pasetors::version4::{PublicToken, V4};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_SUBJECT_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// May do everything.
+    Admin,
+    /// Writes and reads the offers and fills of one member, or of all members.
+    Trader,
+    /// Reads the book and proposes loops.
+    Solver,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Admin => "admin",
+            Self::Trader => "trader",
+            Self::Solver => "solver",
+        })
+    }
+}
+
+impl FromStr for Role {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> anyhow::Result<Self> {
+        match name {
+            "admin" => Ok(Self::Admin),
+            "trader" => Ok(Self::Trader),
+            "solver" => Ok(Self::Solver),
+            _ => bail!("role {name:?} is not admin, trader or solver"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claims {
+    pub token_id: String,
+    /// The scope of request ids, and the name of a solver fleet.
+    pub subject: String,
+    pub role: Role,
+    /// Restricts a trader to one member.
+    pub member_id: Option<u64>,
+    pub issued_at_ms: u64,
+    pub expires_at_ms: u64,
+}
+
+/// Both keys in PASERK text form.
+pub struct KeyPair {
+    pub secret_key: String,
+    pub public_key: String,
+}
+
+pub struct IssuedToken {
+    pub token: String,
+    pub token_id: String,
+}
+
+pub fn generate_key_pair() -> anyhow::Result<KeyPair> {
+    let keys = AsymmetricKeyPair::<V4>::generate().context("cannot generate a token key pair")?;
+    let mut pair = KeyPair { secret_key: String::new(), public_key: String::new() };
+    FormatAsPaserk::fmt(&keys.secret, &mut pair.secret_key)?;
+    FormatAsPaserk::fmt(&keys.public, &mut pair.public_key)?;
+    Ok(pair)
+}
+
+pub fn create_token(
+    secret_key: &str,
+    role: Role,
+    subject: &str,
+    member_id: Option<u64>,
+    lifetime: Duration,
+) -> anyhow::Result<IssuedToken> {
+    ensure!(
+        (1..=MAX_SUBJECT_BYTES).contains(&subject.len()) && !subject.contains(char::is_control),
+        "subject {subject:?} must have 1 to {MAX_SUBJECT_BYTES} bytes and no control character"
+    );
+    ensure!(
+        member_id.is_none() || role == Role::Trader,
+        "member_id applies only to role trader, not to {role}"
+    );
+    let secret_key = AsymmetricSecretKey::<V4>::try_from(secret_key.trim())
+        .context("the token secret key is not a PASERK k4.secret key")?;
+    let issued_at_ms = get_unix_time_ms();
+    let claims = Claims {
+        token_id: format!("{:032x}", rand::random::<u128>()),
+        subject: subject.to_owned(),
+        role,
+        member_id,
+        issued_at_ms,
+        expires_at_ms: issued_at_ms + lifetime.min(MAX_LIFETIME).as_millis() as u64,
+    };
+    let token = PublicToken::sign(&secret_key, &serde_json::to_vec(&claims)?, None, None)
+        .context("cannot sign the token")?;
+    Ok(IssuedToken { token, token_id: claims.token_id })
+}
+
+/// Keeps every expiry within the range of RFC 3339.
+const MAX_LIFETIME: Duration = Duration::from_secs(1000 * 365 * 86_400);
+
+/// Accepts tokens signed with any of several keys, so that a key can be rotated without an outage.
+pub struct Verifier {
+    public_keys: Vec<AsymmetricPublicKey<V4>>,
+}
+
+impl Verifier {
+    pub fn new(public_keys: &[String]) -> anyhow::Result<Self> {
+        let public_keys = public_keys
+            .iter()
+            .map(|key| AsymmetricPublicKey::<V4>::try_from(key.trim()))
+            .collect::<Result<_, _>>()
+            .context("a token public key is not a PASERK k4.public key")?;
+        Ok(Self { public_keys })
+    }
+
+    /// Checks the signature only: the claims may be expired or revoked.
+    pub fn verify_token(&self, token: &str) -> anyhow::Result<Claims> {
+        let untrusted = UntrustedToken::<Public, V4>::try_from(token)
+            .ok()
+            .context("the token is not a v4.public token")?;
+        let trusted = self
+            .public_keys
+            .iter()
+            .find_map(|key| PublicToken::verify(key, &untrusted, None, None).ok())
+            .context("the token was not signed by this cluster")?;
+        serde_json::from_str(trusted.payload()).context("the token's claims are malformed")
+    }
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIFETIME: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn verifies_token_with_any_configured_key_and_no_other() {
+        let (old_keys, new_keys) = (generate_key_pair().unwrap(), generate_key_pair().unwrap());
+        let issued = create_token(&new_keys.secret_key, Role::Trader, "shop", Some(7), LIFETIME).unwrap();
+        let public_keys = [old_keys.public_key, new_keys.public_key];
+
+        let claims = Verifier::new(&public_keys).unwrap().verify_token(&issued.token).unwrap();
+        assert_eq!((claims.subject.as_str(), claims.role, claims.member_id), ("shop", Role::Trader, Some(7)));
+        assert_eq!(claims.token_id, issued.token_id);
+        assert_eq!(claims.expires_at_ms - claims.issued_at_ms, 60_000);
+
+        let error = Verifier::new(&public_keys[..1]).unwrap().verify_token(&issued.token).unwrap_err();
+        assert_eq!(error.to_string(), "the token was not signed by this cluster");
+    }
+
+    #[test]
+    fn refuses_invalid_subject_and_member_id_on_other_roles() {
+        let secret_key = generate_key_pair().unwrap().secret_key;
+        assert!(create_token(&secret_key, Role::Solver, "fleet", Some(7), LIFETIME).is_err());
+        for subject in ["", "a\nb", &"x".repeat(65)] {
+            assert!(create_token(&secret_key, Role::Solver, subject, None, LIFETIME).is_err());
+        }
+    }
+}
