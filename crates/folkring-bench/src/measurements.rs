@@ -1,0 +1,312 @@
+//! What a worker measures. Measurements of threads and machines merge into one value.
+
+use std::collections::BTreeMap;
+use std::ops::{AddAssign, Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+/// Latencies in microseconds, with a relative error below 1%.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "SparseHistogram", into = "SparseHistogram")]
+pub(crate) struct Latencies {
+    histogram: hdrhistogram::Histogram<u64>,
+    /// Requests without a response, whose latency counts as infinite.
+    missing_count: u64,
+}
+
+type SparseHistogram = (Vec<(u64, u64)>, u64);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self { histogram: hdrhistogram::Histogram::new(2).expect("2 digits are supported"), missing_count: 0 }
+    }
+}
+
+impl From<Latencies> for SparseHistogram {
+    fn from(latencies: Latencies) -> Self {
+        let buckets = latencies.histogram.iter_recorded();
+        let buckets = buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
+        (buckets.collect(), latencies.missing_count)
+    }
+}
+
+impl From<SparseHistogram> for Latencies {
+    fn from((buckets, missing_count): SparseHistogram) -> Self {
+        let mut latencies = Self { missing_count, ..Self::default() };
+        for (latency_us, count) in buckets {
+            latencies.record_repeated(latency_us, count);
+        }
+        latencies
+    }
+}
+
+impl Latencies {
+    fn record_repeated(&mut self, latency_us: u64, count: u64) {
+        if self.histogram.record_n(latency_us, count).is_err() {
+            self.missing_count += count;
+        }
+    }
+
+    /// `None` is a missing response.
+    pub fn record_latency(&mut self, latency_us: Option<u64>) {
+        match latency_us {
+            Some(latency_us) => self.record_repeated(latency_us, 1),
+            None => self.missing_count += 1,
+        }
+    }
+
+    pub fn count_samples(&self) -> u64 {
+        self.histogram.len() + self.missing_count
+    }
+
+    /// Returns `None` without samples, and infinity if the quantile falls on a missing response.
+    pub fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let rank = (quantile * self.count_samples() as f64).ceil();
+        let answered_count = self.histogram.len() as f64;
+        match self.count_samples() {
+            0 => None,
+            _ if rank > answered_count => Some(f64::INFINITY),
+            _ => Some(self.histogram.value_at_quantile((rank - 0.5) / answered_count) as f64 / 1e3),
+        }
+    }
+}
+
+impl AddAssign for Latencies {
+    fn add_assign(&mut self, other: Self) {
+        self.histogram += other.histogram;
+        self.missing_count += other.missing_count;
+    }
+}
+
+/// The kinds of request whose latencies are reported separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Series {
+    Cleared,
+    Rejected,
+    Post,
+    Edit,
+    Reduce,
+    Cancel,
+    HotCancel,
+    OverloadCancel,
+    FeedLag,
+    SendDelay,
+}
+
+impl Series {
+    pub const NAMES: [&str; 10] = [
+        "cleared",
+        "rejected",
+        "post",
+        "edit",
+        "reduce",
+        "cancel",
+        "hot_cancel",
+        "overload_cancel",
+        "feed_lag",
+        "send_delay",
+    ];
+}
+
+/// Events that are counted over the measured time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Counter {
+    /// Transmissions, with retries and duplicates.
+    Attempts,
+    /// Requests in ordinary phases, and those of them that were finally refused or unanswered.
+    OrdinaryRequests,
+    OrdinaryFailures,
+    HotProposals,
+    RecentProposals,
+    TopRankProposals,
+    /// Arrivals for which the replica held no loop.
+    UnbuiltProposals,
+    /// Counted over the whole run.
+    ClearedInvalidProposals,
+    /// Counted as missed because the submit time of the superseding operation is not known here.
+    UndeterminedProposals,
+    FeedRecords,
+    FeedReconnects,
+    FeedGaps,
+    /// Time that worker threads spent outside their sleep.
+    WorkerBusyUs,
+}
+
+const COUNTER_COUNT: usize = Counter::WorkerBusyUs as usize + 1;
+
+/// Clearable proposals by their result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClearCounts {
+    pub cleared: u64,
+    pub missed: u64,
+}
+
+impl ClearCounts {
+    pub fn count_samples(self) -> u64 {
+        self.cleared + self.missed
+    }
+
+    pub fn get_efficiency(self) -> Option<f64> {
+        (self.count_samples() > 0).then(|| self.cleared as f64 / self.count_samples() as f64)
+    }
+}
+
+impl AddAssign for ClearCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.cleared += other.cleared;
+        self.missed += other.missed;
+    }
+}
+
+/// One second after warmup. Submissions count when they are first sent, and results when they arrive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Second {
+    pub proposal_count: u64,
+    pub trader_operation_count: u64,
+    /// Attempts that were refused or timed out.
+    pub failed_attempt_count: u64,
+    pub cleared: Latencies,
+}
+
+impl AddAssign for Second {
+    fn add_assign(&mut self, other: Self) {
+        self.proposal_count += other.proposal_count;
+        self.trader_operation_count += other.trader_operation_count;
+        self.failed_attempt_count += other.failed_attempt_count;
+        self.cleared += other.cleared;
+    }
+}
+
+/// Clear efficiency. Only the windows include the phases that ordinary criteria exclude.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EfficiencyCounts {
+    pub overall: ClearCounts,
+    pub by_leg_count: Vec<ClearCounts>,
+    pub by_class: Vec<ClearCounts>,
+    pub top_ranks: ClearCounts,
+    pub old_snapshots: ClearCounts,
+    /// By class, while only other classes are in an overload burst.
+    pub by_class_in_overload: Vec<ClearCounts>,
+    pub windows: Vec<ClearCounts>,
+    /// Loops that touch a shard with a replica on the machines of the latest fault.
+    pub faulted_windows: Vec<ClearCounts>,
+}
+
+impl AddAssign for EfficiencyCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.overall += other.overall;
+        self.top_ranks += other.top_ranks;
+        self.old_snapshots += other.old_snapshots;
+        merge_elements(&mut self.by_leg_count, other.by_leg_count, AddAssign::add_assign);
+        merge_elements(&mut self.by_class, other.by_class, AddAssign::add_assign);
+        merge_elements(&mut self.by_class_in_overload, other.by_class_in_overload, AddAssign::add_assign);
+        merge_elements(&mut self.windows, other.windows, AddAssign::add_assign);
+        merge_elements(&mut self.faulted_windows, other.faulted_windows, AddAssign::add_assign);
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub latencies: [Latencies; Series::NAMES.len()],
+    counters: [u64; COUNTER_COUNT],
+    pub seconds: Vec<Second>,
+    pub efficiency: EfficiencyCounts,
+    /// One bit per millisecond after warmup, set if a loop was acknowledged in it.
+    pub clearing_bitmap: Vec<u64>,
+    /// Attempts that did not commit, by reason.
+    pub reason_counts: BTreeMap<String, u64>,
+    /// The longest time from a recovery deadline until an earlier proposal was resolved.
+    pub in_doubt_ms: f64,
+    /// The longest time that a fleet needed to catch up after a stall or a snapshot request.
+    pub resync_s: Option<f64>,
+}
+
+impl Measurements {
+    pub fn get_second_mut(&mut self, offset_us: u64) -> &mut Second {
+        get_or_extend(&mut self.seconds, (offset_us / 1_000_000) as usize)
+    }
+
+    pub fn record_clearing(&mut self, offset_us: u64, latency_us: u64) {
+        self.get_second_mut(offset_us).cleared.record_latency(Some(latency_us));
+        let offset_ms = (offset_us / 1000) as usize;
+        *get_or_extend(&mut self.clearing_bitmap, offset_ms / 64) |= 1 << (offset_ms % 64);
+    }
+
+    pub fn record_resync(&mut self, duration_s: f64) {
+        self.resync_s = Some(self.resync_s.unwrap_or(0.0).max(duration_s));
+    }
+}
+
+impl AddAssign for Measurements {
+    fn add_assign(&mut self, other: Self) {
+        self.latencies.iter_mut().zip(other.latencies).for_each(|(total, part)| *total += part);
+        self.counters.iter_mut().zip(other.counters).for_each(|(total, part)| *total += part);
+        merge_elements(&mut self.seconds, other.seconds, AddAssign::add_assign);
+        merge_elements(&mut self.clearing_bitmap, other.clearing_bitmap, |total, part| *total |= part);
+        self.efficiency += other.efficiency;
+        for (reason, count) in other.reason_counts {
+            *self.reason_counts.entry(reason).or_default() += count;
+        }
+        self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);
+        if let Some(duration_s) = other.resync_s {
+            self.record_resync(duration_s);
+        }
+    }
+}
+
+impl Index<Series> for Measurements {
+    type Output = Latencies;
+
+    fn index(&self, series: Series) -> &Latencies {
+        &self.latencies[series as usize]
+    }
+}
+
+impl IndexMut<Series> for Measurements {
+    fn index_mut(&mut self, series: Series) -> &mut Latencies {
+        &mut self.latencies[series as usize]
+    }
+}
+
+impl Index<Counter> for Measurements {
+    type Output = u64;
+
+    fn index(&self, counter: Counter) -> &u64 {
+        &self.counters[counter as usize]
+    }
+}
+
+impl IndexMut<Counter> for Measurements {
+    fn index_mut(&mut self, counter: Counter) -> &mut u64 {
+        &mut self.counters[counter as usize]
+    }
+}
+
+pub(crate) fn get_or_extend<T: Default>(elements: &mut Vec<T>, index: usize) -> &mut T {
+    if elements.len() <= index {
+        elements.resize_with(index + 1, T::default);
+    }
+    &mut elements[index]
+}
+
+fn merge_elements<T: Default>(totals: &mut Vec<T>, parts: Vec<T>, merge: impl Fn(&mut T, T)) {
+    for (index, part) in parts.into_iter().enumerate() {
+        merge(get_or_extend(totals, index), part);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_responses_count_as_infinite_after_serialization() {
+        let mut latencies = Latencies::default();
+        (1..=98).for_each(|latency_us| latencies.record_latency(Some(latency_us)));
+        (0..2).for_each(|_| latencies.record_latency(None));
+        let decoded: Latencies = postcard::from_bytes(&postcard::to_stdvec(&latencies).unwrap()).unwrap();
+        assert_eq!(decoded.get_quantile_ms(0.5), Some(0.05));
+        assert_eq!(decoded.get_quantile_ms(0.98), Some(0.098));
+        assert_eq!(decoded.get_quantile_ms(0.99), Some(f64::INFINITY));
+    }
+}

@@ -1,0 +1,140 @@
+//! The boundary between the load generator and a system under test.
+//!
+//! Requests, results and offers use the checker's types, so that whatever a [`System`] returns is recorded
+//! and verified without conversion. [`crate::ReferenceSystem`] is the smallest implementation.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use folkring_checker::event::{OfferState, Operation, Outcome};
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+
+use crate::clock::Clock;
+
+/// A clearing house that can be benchmarked. Every method is called inside a Tokio runtime and must not block.
+///
+/// The generator owns timeouts, retries and failover, so an implementation makes one attempt per call.
+pub trait System: Send + Sync + 'static {
+    /// The number of servers that accept writes.
+    fn get_endpoint_count(&self) -> usize {
+        1
+    }
+
+    /// Opens one worker thread's link to a server. The link delivers every result to `responses`.
+    fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>>;
+
+    /// Streams every change after `after_revision`. After an error the generator resumes from its position.
+    fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>>;
+
+    /// Streams the open offers at one revision, in at least one chunk. Without `minimum_revision` the read
+    /// must be linearizable.
+    fn read_snapshot(
+        &self,
+        reader: Reader,
+        minimum_revision: Option<u64>,
+    ) -> BoxStream<'static, Result<SnapshotChunk>>;
+}
+
+/// Carries writes to one server.
+pub trait Link: Send {
+    /// Sends the requests that became due in one send interval. They are independent of each other.
+    fn submit_batch(&mut self, batch: &[Request<'_>]);
+
+    /// Whether a request could be sent now. The generator avoids a link that returns `false`.
+    fn is_connected(&self) -> bool {
+        true
+    }
+}
+
+/// On whose behalf a request is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    Trader,
+    /// A fleet of the class with this index in `fleet_classes`.
+    FleetClass(u8),
+}
+
+/// One attempt of a write.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// Identifies the attempt in its [`Response`].
+    pub tag: u64,
+    /// A UUIDv7 that retries and duplicates share. It must commit at most once.
+    pub id: u128,
+    pub sender: Sender,
+    /// `Post`, `Edit` (of `wants` only), `Fill`, `Cancel` or `Propose`. Offers have no lot size, minimum fill
+    /// or expiry.
+    pub operation: &'a Operation,
+}
+
+/// The result of one attempt.
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub tag: u64,
+    pub outcome: Outcome,
+    /// The name of the reason, such as `STALE_VERSION` or `ID_CONFLICT`. Empty for a commit.
+    pub reason: &'static str,
+    /// The leg that caused a rejection, if known.
+    pub leg_index: Option<u8>,
+    /// The current version of the offer that caused a rejection, or 0.
+    pub current_version: u64,
+}
+
+impl Response {
+    pub fn new(tag: u64, outcome: Outcome, reason: &'static str) -> Self {
+        Self { tag, outcome, reason, leg_index: None, current_version: 0 }
+    }
+}
+
+/// Responses with their time of arrival in microseconds.
+pub(crate) type TimedResponses = Vec<(u64, Response)>;
+
+/// Delivers results to a worker thread. Latency ends when [`Self::send_responses`] is called.
+#[derive(Clone)]
+pub struct ResponseSender {
+    clock: Clock,
+    queue: Arc<Mutex<Vec<TimedResponses>>>,
+}
+
+impl ResponseSender {
+    pub(crate) fn new(clock: Clock) -> Self {
+        Self { clock, queue: Arc::default() }
+    }
+
+    pub fn send_responses(&self, responses: impl IntoIterator<Item = Response>) {
+        let now_us = self.clock.get_time_us();
+        let batch = responses.into_iter().map(|response| (now_us, response)).collect();
+        self.queue.lock().push(batch);
+    }
+
+    pub(crate) fn take_responses(&self) -> Vec<TimedResponses> {
+        std::mem::take(&mut *self.queue.lock())
+    }
+}
+
+/// Identifies the fleet that reads a feed or a snapshot.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader {
+    pub fleet_index: usize,
+    /// The server to read from, below [`System::get_endpoint_count`].
+    pub endpoint_index: usize,
+    /// If `false`, the bytes must still be received, but `offers` may stay empty.
+    pub needs_offers: bool,
+}
+
+/// Every change in `after_revision + 1..=last_revision`. A revision without an entry changed no offer.
+#[derive(Clone, Debug, Default)]
+pub struct FeedFrame {
+    pub after_revision: u64,
+    pub last_revision: u64,
+    /// Ordered by `version`, which is the revision of the change. Posts and edits carry `terms`.
+    pub offers: Vec<OfferState>,
+}
+
+/// Part of a snapshot. Every offer carries `terms`.
+#[derive(Clone, Debug, Default)]
+pub struct SnapshotChunk {
+    pub revision: u64,
+    pub offers: Vec<OfferState>,
+}
