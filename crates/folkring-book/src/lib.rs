@@ -1,1 +1,22 @@
-//! The `folkring-book` crate.
+//! Offers, clearing rules and the multi-version store. This crate does no I/O.
+
+mod ids;
+pub mod limits;
+mod offer;
+mod rejection;
+mod request;
+mod request_id;
+mod result;
+mod ring;
+mod state;
+mod structure;
+
+pub use compact_str::CompactString;
+pub use ids::{Good, MemberId, OfferId, Revision, SLOT_COUNT, Slot, UnixMillis};
+pub use offer::{Offer, OfferChange, OfferIdentity, OfferStatus, OfferTerms, Want, Wants};
+pub use rejection::{Rejection, RejectionCause, RejectionReason};
+pub use request::{Edit, Leg, Operation, Proposal, VersionCheck, WriteRequest};
+pub use request_id::{RequestId, RequestKey, Subject};
+pub use result::{Commit, Effect, Fill, MemberFill, Receipt, Refusal, UnknownCause, WriteResult};
+pub use ring::{LegTerms, check_ring};
+pub use state::{OfferState, StateEdit, StateOperation};

@@ -1,0 +1,87 @@
+//! Numeric identifiers and their mapping to slots.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the Unix epoch.
+pub type UnixMillis = u64;
+
+const SLOT_BITS: u32 = 12;
+pub const SLOT_COUNT: usize = 1 << SLOT_BITS;
+/// A revision has 52 bits: a restore epoch above a 44-bit counter.
+const EPOCH_SHIFT: u32 = 44;
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// The position of a committed transaction. An offer's version is the revision of its last change.
+    Revision(u64)
+}
+define_id! {
+    /// The revision of the offer's post, followed by its member's slot.
+    OfferId(u64)
+}
+define_id! { MemberId(u64) }
+define_id! { Good(u32) }
+define_id! {
+    /// The unit of placement. The cluster map assigns each slot to one shard.
+    Slot(u16)
+}
+
+impl Revision {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn epoch(self) -> u32 {
+        (self.0 >> EPOCH_SHIFT) as u32
+    }
+
+    /// The revision that precedes the first transaction of restore epoch `epoch`.
+    pub fn from_epoch(epoch: u32) -> Self {
+        Self(u64::from(epoch) << EPOCH_SHIFT)
+    }
+}
+
+impl OfferId {
+    pub fn new(post_revision: Revision, slot: Slot) -> Self {
+        Self(post_revision.0 << SLOT_BITS | u64::from(slot.0))
+    }
+
+    pub fn slot(self) -> Slot {
+        Slot::from_hash(self.0)
+    }
+
+    pub fn post_revision(self) -> Revision {
+        Revision(self.0 >> SLOT_BITS)
+    }
+}
+
+impl MemberId {
+    pub fn slot(self) -> Slot {
+        Slot::from_hash(xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes()))
+    }
+}
+
+impl Slot {
+    pub fn from_hash(hash: u64) -> Self {
+        Self((hash % SLOT_COUNT as u64) as u16)
+    }
+
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}

@@ -1,0 +1,86 @@
+//! The writes that clients submit.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MemberId, OfferId, OfferTerms, RequestId, Revision, StateEdit, Subject, Wants};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRequest {
+    pub subject: Subject,
+    /// The `request_id` of a trader's write, or the `proposal_id`.
+    pub request_id: RequestId,
+    pub operation: Operation,
+}
+
+/// Stored body hashes cover this type's encoding, so a change to it is a format change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Post(OfferTerms),
+    Edit { member_id: MemberId, offer_id: OfferId, edit: Edit },
+    Fill { member_id: MemberId, offer_id: OfferId, quantity: u64 },
+    Cancel { member_id: MemberId, offer_id: OfferId },
+    CancelAll { member_id: MemberId },
+    Propose(Proposal),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    pub state: StateEdit,
+    /// Replaces all alternatives.
+    pub wants: Option<Wants>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub legs: Vec<Leg>,
+    pub version_check: VersionCheck,
+    pub dry_run: bool,
+}
+
+/// Gives `quantity` to the next leg and receives the previous leg's good under `wants[want_index]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leg {
+    pub offer_id: OfferId,
+    pub version: Revision,
+    pub quantity: u64,
+    pub want_index: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VersionCheck {
+    #[default]
+    Exact,
+    /// A leg also commits against a later version if only fills came between.
+    SameTerms,
+}
+
+impl VersionCheck {
+    /// The oldest version that a leg may name for an offer at `version`, last edited at `terms_version`.
+    pub fn select_oldest_version(self, version: Revision, terms_version: Revision) -> Revision {
+        match self {
+            Self::Exact => version,
+            Self::SameTerms => terms_version,
+        }
+    }
+}
+
+impl Operation {
+    /// The member for whom a trader writes; `None` for a proposal.
+    pub fn member_id(&self) -> Option<MemberId> {
+        match self {
+            Self::Post(terms) => Some(terms.member_id),
+            Self::Edit { member_id, .. }
+            | Self::Fill { member_id, .. }
+            | Self::Cancel { member_id, .. }
+            | Self::CancelAll { member_id } => Some(*member_id),
+            Self::Propose(_) => None,
+        }
+    }
+
+    /// Distinguishes a retry from another write under the same id. `buffer` is scratch space.
+    pub fn compute_body_hash(&self, buffer: &mut Vec<u8>) -> u64 {
+        buffer.clear();
+        postcard::to_io(self, &mut *buffer).expect("writing to a Vec cannot fail");
+        xxhash_rust::xxh3::xxh3_64(buffer)
+    }
+}

@@ -1,0 +1,102 @@
+//! Idempotency ids and the fixed-size keys under which the cluster remembers them.
+
+use std::fmt;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use uuid::Uuid;
+
+use crate::{MemberId, Slot, WriteRequest};
+
+/// The subject of the caller's token.
+pub type Subject = CompactString;
+
+/// A client's id for a write. The lowercase hyphenated form of a UUID is stored in 16 bytes; every other
+/// spelling stays text, so conversion from and to a string loses nothing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(Representation);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Representation {
+    Uuid([u8; 16]),
+    Text(CompactString),
+}
+
+impl RequestId {
+    /// The length of the string form.
+    pub fn byte_count(&self) -> usize {
+        match &self.0 {
+            Representation::Uuid(_) => uuid::fmt::Hyphenated::LENGTH,
+            Representation::Text(text) => text.len(),
+        }
+    }
+
+    /// The Unix time in seconds that a UUIDv7 states. It is client input, not a trusted clock.
+    fn get_time_s(&self) -> Option<u64> {
+        let Representation::Uuid(bytes) = self.0 else { return None };
+        let uuid = Uuid::from_bytes(bytes);
+        let is_version_7 = uuid.get_version_num() == 7 && uuid.get_variant() == uuid::Variant::RFC4122;
+        uuid.get_timestamp().filter(|_| is_version_7).map(|timestamp| timestamp.to_unix().0)
+    }
+}
+
+impl From<Uuid> for RequestId {
+    fn from(uuid: Uuid) -> Self {
+        Self(Representation::Uuid(uuid.into_bytes()))
+    }
+}
+
+impl From<&str> for RequestId {
+    fn from(text: &str) -> Self {
+        if text.len() == uuid::fmt::Hyphenated::LENGTH
+            && !text.bytes().any(|byte| byte.is_ascii_uppercase())
+            && let Ok(uuid) = Uuid::try_parse(text)
+        {
+            return uuid.into();
+        }
+        Self(Representation::Text(text.into()))
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Representation::Uuid(bytes) => Uuid::from_bytes_ref(bytes).fmt(formatter),
+            Representation::Text(text) => text.fmt(formatter),
+        }
+    }
+}
+
+/// A request id within its scope. The hash is cryptographic, so that one subject cannot construct an id
+/// that collides with another subject's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestKey {
+    #[serde(with = "postcard::fixint::le")]
+    pub high: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub low: u64,
+    /// The slot that stores the result.
+    pub slot: Slot,
+    /// The time of a UUIDv7, in Unix seconds. An id without a time is never forgotten.
+    pub time_s: Option<u64>,
+}
+
+impl RequestKey {
+    /// `member_id` is the member of a trader's write and `None` for a proposal.
+    pub fn new(subject: &str, member_id: Option<MemberId>, request_id: &RequestId) -> Self {
+        let scoped_id = postcard::to_extend(&(subject, member_id, request_id), SmallVec::<[u8; 160]>::new())
+            .expect("writing to a SmallVec cannot fail");
+        let hash = blake3::hash(&scoped_id);
+        let (words, _) = hash.as_bytes().as_chunks::<8>();
+        let slot = member_id.map_or(Slot::from_hash(u64::from_le_bytes(words[2])), MemberId::slot);
+        let (high, low) = (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]));
+        Self { high, low, slot, time_s: request_id.get_time_s() }
+    }
+}
+
+impl WriteRequest {
+    pub fn compute_key(&self) -> RequestKey {
+        RequestKey::new(&self.subject, self.operation.member_id(), &self.request_id)
+    }
+}

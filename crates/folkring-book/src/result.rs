@@ -1,0 +1,90 @@
+//! The outcomes of writes, and the records of cleared loops.
+
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+use crate::{Good, MemberId, Offer, OfferId, Rejection, RequestId, Revision, Subject, UnixMillis};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteResult {
+    /// Durable on a majority of every touched shard.
+    Committed(Commit),
+    /// A dry run would have cleared.
+    Valid { revision: Revision },
+    /// This id with this body has not committed and never will.
+    Rejected(Rejection),
+    /// This attempt had no effect.
+    Refused(Refusal),
+    /// The write may have committed or may still commit.
+    Unknown(UnknownCause),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub revision: Revision,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// The offer after a post, edit, fill or cancel.
+    Offer(Offer),
+    Receipt(Receipt),
+    /// Every offer of the member that was acknowledged before the call is closed.
+    CancelledAll,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error("version {version} is beyond the commit revision {commit_revision}")]
+    FutureVersion { leg_index: Option<u8>, version: Revision, commit_revision: Revision },
+    #[error("the cluster is overloaded; retry with the same id after a delay")]
+    Overloaded,
+    #[error("a required part of the cluster is unavailable; retry with the same id")]
+    Unavailable,
+    #[error("a shard's disk is full and accepts only cancels; retry with the same id later")]
+    DiskFull,
+    #[error("the quota of permanent request ids is exhausted; use a UUIDv7 id")]
+    IdQuotaExhausted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+pub enum UnknownCause {
+    #[error("the write is not acknowledged and may still commit; retry with the same id")]
+    Timeout,
+    #[error("the UUIDv7 id is older than the history retention; it will not be executed again")]
+    IdExpired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub proposal_id: RequestId,
+    pub solver: Subject,
+    pub revision: Revision,
+    pub committed_at: UnixMillis,
+    /// In leg order.
+    pub fills: Vec<Fill>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fill {
+    pub offer_id: OfferId,
+    /// The version that the fill committed against.
+    pub version: Revision,
+    pub member_id: MemberId,
+    pub give_good: Good,
+    pub give_quantity: u64,
+    pub receive_good: Good,
+    /// 0 for an owner's fill.
+    pub receive_quantity: u64,
+}
+
+/// One entry of a member's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberFill {
+    pub fill: Fill,
+    pub revision: Revision,
+    /// `None` for an owner's fill.
+    pub proposal_id: Option<RequestId>,
+    pub committed_at: UnixMillis,
+}
