@@ -1,1 +1,23 @@
-//! The `folkring-client` crate.
+//! The Rust client: batched writes with safe retries, failover, reads, the feed and a replica of the book.
+//!
+//! [`Client`] does the I/O. The decisions are in [`retry`] and [`cursor`], which do none, so that the
+//! simulator drives the same code.
+
+mod client;
+mod connection;
+pub mod cursor;
+mod error;
+mod feed;
+mod pool;
+mod reads;
+pub mod retry;
+mod snapshot;
+mod writer;
+
+pub use client::{Client, ClientOptions, generate_request_id};
+pub use connection::{Connector, Stub};
+pub use error::{Error, Result};
+pub use feed::Feed;
+pub use folkring_api::v1;
+pub use folkring_api::v1::tagged_write::Operation;
+pub use reads::ReceiptFollower;

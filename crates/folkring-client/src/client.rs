@@ -1,0 +1,104 @@
+//! The client handle, its options and its write methods.
+
+use std::sync::Arc;
+
+use folkring_api::v1::{self, Outcome, Reason};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::pool::GatewayPool;
+use crate::retry::RetryPolicy;
+use crate::writer::{Submission, build_failure_result, spawn_writer};
+use crate::{Error, Operation, Result};
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// One gateway's URL suffices; the client discovers the others.
+    pub endpoints: Vec<String>,
+    pub token: String,
+    /// The authority that signed the gateways' certificates. `None` uses the system's authorities.
+    pub ca_certificate_pem: Option<String>,
+    /// The number of gateways over which requests are spread.
+    pub max_gateway_count: usize,
+    /// [`Client::submit`] waits while this many writes have no result.
+    pub max_pending_write_count: usize,
+    pub retry: RetryPolicy,
+}
+
+impl ClientOptions {
+    pub fn new(endpoints: Vec<String>, token: String, ca_certificate_pem: Option<String>) -> Self {
+        Self {
+            endpoints,
+            token,
+            ca_certificate_pem,
+            max_gateway_count: 3,
+            max_pending_write_count: 8192,
+            retry: RetryPolicy::default(),
+        }
+    }
+}
+
+/// A connection to a cluster. Clones share connections and batches.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) pool: Arc<GatewayPool>,
+    submissions: mpsc::UnboundedSender<Submission>,
+    write_permits: Arc<Semaphore>,
+}
+
+impl Client {
+    /// Fails without retrying if no endpoint responds or the token is invalid.
+    pub async fn connect(options: ClientOptions) -> Result<Self> {
+        let pool = GatewayPool::connect(&options).await?;
+        let write_permits = Arc::new(Semaphore::new(options.max_pending_write_count.max(1)));
+        Ok(Self { submissions: spawn_writer(pool.clone()), pool, write_permits })
+    }
+
+    /// Sends a write and retries it under the same id until it has a verdict or the request timeout passes.
+    /// Concurrent writes are batched and may commit in any order.
+    ///
+    /// `REFUSED` means that no attempt had an effect. After `UNKNOWN`, write the same operation with the same
+    /// id again. An empty id is replaced by a new UUIDv7, which the message of an `UNKNOWN` result names.
+    pub async fn write(&self, operation: Operation) -> v1::WriteResult {
+        self.submit(operation).await.await
+    }
+
+    /// Like [`Client::write`], but returns once the write is queued. Dropping the returned future does not
+    /// cancel the write.
+    pub async fn submit(
+        &self,
+        mut operation: Operation,
+    ) -> impl Future<Output = v1::WriteResult> + Send + Unpin + use<> {
+        let request_id = get_request_id(&mut operation);
+        if request_id.is_empty() {
+            *request_id = generate_request_id();
+        }
+        let permit = self.write_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (reply, result) = oneshot::channel();
+        // A failed send drops `reply`, which is reported below.
+        let _ = self.submissions.send(Submission { operation, reply, _permit: permit });
+        futures::FutureExt::map(result, |result| {
+            result.unwrap_or_else(|_| {
+                build_failure_result(
+                    Outcome::Unknown,
+                    Error::new(Reason::Unavailable, "the runtime has shut down"),
+                )
+            })
+        })
+    }
+}
+
+/// Returns a new UUIDv7.
+pub fn generate_request_id() -> String {
+    uuid::Uuid::now_v7().to_string()
+}
+
+pub(crate) fn get_request_id(operation: &mut Operation) -> &mut String {
+    match operation {
+        Operation::Post(request) => &mut request.request_id,
+        Operation::Edit(request) => &mut request.request_id,
+        Operation::Fill(request) => &mut request.request_id,
+        Operation::Cancel(request) => &mut request.request_id,
+        Operation::CancelAll(request) => &mut request.request_id,
+        Operation::Propose(proposal) => &mut proposal.proposal_id,
+    }
+}

@@ -1,0 +1,95 @@
+//! One authenticated gRPC connection to one gateway, without retries.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use folkring_api::MAX_RESPONSE_BYTES;
+use folkring_api::v1::Reason;
+use folkring_api::v1::clearing_house_client::ClearingHouseClient;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+
+use crate::{Error, Result};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+const WINDOW_BYTES: u32 = 4 << 20;
+
+/// The generated gRPC client. Clones share one connection.
+pub type Stub = ClearingHouseClient<InterceptedService<Channel, BearerToken>>;
+
+#[derive(Clone)]
+pub struct BearerToken(AsciiMetadataValue);
+
+impl Interceptor for BearerToken {
+    fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
+        request.metadata_mut().insert("authorization", self.0.clone());
+        Ok(request)
+    }
+}
+
+/// The credentials from which connections are made.
+#[derive(Clone)]
+pub struct Connector {
+    token: BearerToken,
+    tls: ClientTlsConfig,
+}
+
+impl Connector {
+    /// Without `ca_certificate_pem`, `https` endpoints are verified against the system's authorities.
+    pub fn new(token: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
+        let mut header = AsciiMetadataValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::new(Reason::InvalidArgument, "token must be one line of printable ASCII"))?;
+        header.set_sensitive(true);
+        let tls = match ca_certificate_pem {
+            Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+            None => ClientTlsConfig::new().with_native_roots(),
+        };
+        Ok(Self { token: BearerToken(header), tls: tls.timeout(CONNECT_TIMEOUT) })
+    }
+
+    /// Creates a stub with a connection of its own, which opens on first use and reopens after a failure.
+    /// Requires a Tokio runtime.
+    pub fn create_stub(&self, url: &str) -> Result<Stub> {
+        let reject_url =
+            |cause: &str| Error::new(Reason::InvalidArgument, format!("endpoint {url:?} {cause}"));
+        let mut endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| reject_url("is not a URL"))?;
+        match endpoint.uri().scheme_str() {
+            Some("https") => {
+                endpoint = (endpoint.tls_config(self.tls.clone()))
+                    .map_err(|error| reject_url(&format!("has no usable TLS configuration: {error:?}")))?;
+            }
+            Some("http") if endpoint.uri().host().is_some_and(is_loopback_host) => {}
+            Some("http") => return Err(reject_url("would send the token unencrypted; use https://")),
+            _ => return Err(reject_url("must start with https://, or with http:// on loopback")),
+        }
+        let channel = endpoint
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .connect_lazy();
+        Ok(ClearingHouseClient::with_interceptor(channel, self.token.clone())
+            .max_decoding_message_size(MAX_RESPONSE_BYTES))
+    }
+}
+
+fn is_loopback_host(host: &str) -> bool {
+    host == "localhost"
+        || host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+/// Awaits one gRPC response or stream message.
+pub(crate) async fn await_response<T>(
+    timeout: Duration,
+    call: impl Future<Output = Result<T, tonic::Status>>,
+) -> Result<T> {
+    match tokio::time::timeout(timeout, call).await {
+        Ok(result) => Ok(result?),
+        Err(_) => Err(Error::new(Reason::Timeout, format!("no response within {timeout:.1?}"))),
+    }
+}

@@ -1,0 +1,50 @@
+//! Failures of connections, reads and streams. A write reports its failure in its `WriteResult` instead.
+
+use folkring_api::get_status_reason;
+use folkring_api::v1::Reason;
+use tonic::{Code, Status};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("{}: {message}", reason.as_str_name())]
+pub struct Error {
+    pub reason: Reason,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(reason: Reason, message: impl ToString) -> Self {
+        Self { reason, message: message.to_string() }
+    }
+
+    /// Whether the same call may succeed later or on another gateway.
+    pub fn is_transient(&self) -> bool {
+        self.is_gateway_failure()
+            || matches!(self.reason, Reason::Overloaded | Reason::SubscriberTooSlow | Reason::FutureVersion)
+    }
+
+    pub(crate) fn is_gateway_failure(&self) -> bool {
+        matches!(self.reason, Reason::Unavailable | Reason::Timeout)
+    }
+}
+
+impl From<Status> for Error {
+    fn from(status: Status) -> Self {
+        let reason = get_status_reason(&status).unwrap_or(match status.code() {
+            Code::Unauthenticated => Reason::Unauthenticated,
+            Code::PermissionDenied => Reason::PermissionDenied,
+            Code::InvalidArgument | Code::Unimplemented => Reason::InvalidArgument,
+            Code::OutOfRange => Reason::RequestTooLarge,
+            Code::NotFound => Reason::NotFound,
+            Code::ResourceExhausted => Reason::Overloaded,
+            _ => Reason::Unavailable,
+        });
+        let root_cause =
+            std::iter::successors(std::error::Error::source(&status), |cause| cause.source()).last();
+        match root_cause {
+            Some(cause) => Self::new(reason, format!("{}: {cause}", status.message())),
+            None => Self::new(reason, status.message()),
+        }
+    }
+}

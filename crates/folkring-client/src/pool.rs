@@ -1,0 +1,168 @@
+//! Chooses gateways. A cluster may have hundreds, so each client shuffles the list and uses only the first
+//! few healthy ones. A gateway that fails moves to the end and gets no request until a probe succeeds.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use folkring_api::v1::{self, Reason};
+use futures::future::{join_all, select_ok};
+use tokio::time::Instant;
+
+use crate::connection::await_response;
+use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
+use crate::{ClientOptions, Connector, Error, Result, Stub};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(30);
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Discovery asks one more gateway after each such delay, so it rarely opens a second connection.
+const DISCOVERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Gateway {
+    pub endpoint: String,
+    pub stub: Stub,
+    is_configured: bool,
+    is_healthy: AtomicBool,
+}
+
+pub(crate) struct GatewayPool {
+    pub connector: Connector,
+    pub policy: RetryPolicy,
+    gateways: Mutex<Vec<Arc<Gateway>>>,
+    max_gateway_count: usize,
+    selection_count: AtomicUsize,
+    created_at: Instant,
+}
+
+impl GatewayPool {
+    pub async fn connect(options: &ClientOptions) -> Result<Arc<Self>> {
+        if options.endpoints.is_empty() {
+            return Err(Error::new(Reason::InvalidArgument, "endpoints is empty; name at least one gateway"));
+        }
+        let pool = Arc::new(Self {
+            connector: Connector::new(&options.token, options.ca_certificate_pem.as_deref())?,
+            policy: options.retry,
+            gateways: Mutex::default(),
+            max_gateway_count: options.max_gateway_count.max(1),
+            selection_count: AtomicUsize::new(0),
+            created_at: Instant::now(),
+        });
+        options.endpoints.iter().try_for_each(|endpoint| pool.add_gateway(endpoint, true))?;
+        pool.discover_gateways().await?;
+        tokio::spawn(maintain_pool(Arc::downgrade(&pool)));
+        Ok(pool)
+    }
+
+    /// The monotonic time that the state machines receive.
+    pub fn get_time_us(&self) -> u64 {
+        self.created_at.elapsed().as_micros() as u64
+    }
+
+    fn lock_gateways(&self) -> MutexGuard<'_, Vec<Arc<Gateway>>> {
+        self.gateways.lock().expect("no holder of the gateway list panics")
+    }
+
+    fn add_gateway(&self, endpoint: &str, is_configured: bool) -> Result<()> {
+        let endpoint = endpoint.trim_end_matches('/').to_owned();
+        let mut gateways = self.lock_gateways();
+        if gateways.iter().all(|gateway| gateway.endpoint != endpoint) {
+            let stub = self.connector.create_stub(&endpoint)?;
+            let index = rand::random_range(0..=gateways.len());
+            gateways
+                .insert(index, Arc::new(Gateway { endpoint, stub, is_configured, is_healthy: true.into() }));
+        }
+        Ok(())
+    }
+
+    async fn discover_gateways(&self) -> Result<()> {
+        let gateways = self.lock_gateways().clone();
+        let mut calls = Vec::new();
+        for (index, gateway) in (0..).zip(gateways) {
+            calls.push(Box::pin(async move {
+                tokio::time::sleep(DISCOVERY_HEDGE_DELAY * index).await;
+                let mut stub = gateway.stub.clone();
+                let response =
+                    await_response(DISCOVERY_TIMEOUT, stub.list_gateways(v1::ListGatewaysRequest {})).await;
+                match response.map_err(|error| self.record_error(&gateway, error)) {
+                    Err(error) if error.is_transient() => Err(error),
+                    definite_result => Ok(definite_result),
+                }
+            }));
+        }
+        let endpoints = select_ok(calls).await?.0?.into_inner().endpoints;
+        // An advertised endpoint that this client may not use is skipped: the configured ones remain.
+        endpoints.iter().for_each(|endpoint| drop(self.add_gateway(endpoint, false)));
+        self.lock_gateways().retain(|gateway| gateway.is_configured || endpoints.contains(&gateway.endpoint));
+        Ok(())
+    }
+
+    /// Rotates over the gateways in use. If none is healthy, returns the one that failed longest ago.
+    pub fn select_gateway(&self) -> Arc<Gateway> {
+        let gateways = self.lock_gateways();
+        let healthy = gateways.iter().filter(|gateway| gateway.is_healthy.load(Ordering::Relaxed));
+        let active: Vec<_> = healthy.take(self.max_gateway_count).collect();
+        let index = self.selection_count.fetch_add(1, Ordering::Relaxed).checked_rem(active.len());
+        index.map_or(&gateways[0], |index| active[index]).clone()
+    }
+
+    pub fn mark_unhealthy(&self, gateway: &Arc<Gateway>) {
+        gateway.is_healthy.store(false, Ordering::Relaxed);
+        let mut gateways = self.lock_gateways();
+        if let Some(index) = gateways.iter().position(|other| Arc::ptr_eq(other, gateway)) {
+            gateways[index..].rotate_left(1);
+        }
+    }
+
+    /// Updates the gateway's health and returns `error` with the endpoint in its message.
+    pub fn record_error(&self, gateway: &Arc<Gateway>, error: Error) -> Error {
+        if !error.is_gateway_failure() {
+            return error;
+        }
+        self.mark_unhealthy(gateway);
+        Error::new(error.reason, format!("gateway {}: {}", gateway.endpoint, error.message))
+    }
+
+    /// Waits until a failed read may be repeated, or returns its error.
+    pub async fn wait_for_retry(
+        &self,
+        retry: &mut RetryState,
+        gateway: &Arc<Gateway>,
+        error: Error,
+    ) -> Result<()> {
+        let error = self.record_error(gateway, error);
+        let now_us = self.get_time_us();
+        match retry.handle_failure(&self.policy, AttemptFailure::Refused, now_us, rand::random()) {
+            RetryDecision::RetryAt(retry_us) if error.is_transient() => {
+                tokio::time::sleep(Duration::from_micros(retry_us - now_us)).await;
+                Ok(())
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// A linearizable read also fails on a gateway that responds but is cut off from the cluster. The
+    /// probe's connection closes afterwards, which keeps the connection count bounded.
+    async fn probe_gateway(&self, gateway: Arc<Gateway>) {
+        let Ok(mut stub) = self.connector.create_stub(&gateway.endpoint) else { return };
+        let call = stub.get_offers(v1::GetOffersRequest { offer_ids: vec![1], revision: None });
+        let result = await_response(Duration::from_micros(self.policy.attempt_timeout_us), call).await;
+        gateway.is_healthy.store(!result.is_err_and(|error| error.is_gateway_failure()), Ordering::Relaxed);
+    }
+}
+
+async fn maintain_pool(pool: Weak<GatewayPool>) {
+    let mut discovered_at = Instant::now();
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut unhealthy = pool.lock_gateways().clone();
+        unhealthy.retain(|gateway| !gateway.is_healthy.load(Ordering::Relaxed));
+        rand::seq::SliceRandom::shuffle(unhealthy.as_mut_slice(), &mut rand::rng());
+        unhealthy.truncate(pool.max_gateway_count);
+        join_all(unhealthy.into_iter().map(|gateway| pool.probe_gateway(gateway))).await;
+        if discovered_at.elapsed() >= DISCOVERY_INTERVAL && pool.discover_gateways().await.is_ok() {
+            discovered_at = Instant::now();
+        }
+    }
+}

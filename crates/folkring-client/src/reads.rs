@@ -1,0 +1,114 @@
+//! Unary reads, retried across gateways, and the receipt follower.
+
+use std::time::Duration;
+
+use folkring_api::MAX_PAGE_SIZE;
+use folkring_api::v1::{self, Reason};
+
+use crate::connection::await_response;
+use crate::retry::RetryState;
+use crate::{Client, Result, Stub};
+
+const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+macro_rules! define_reads {
+    ($($(#[$documentation:meta])* $name:ident($request:ident) -> $response:ident;)*) => {$(
+        $(#[$documentation])*
+        pub async fn $name(&self, request: v1::$request) -> Result<v1::$response> {
+            self.call_with_retry(request, |mut stub, request| async move { stub.$name(request).await }).await
+        }
+    )*};
+}
+
+impl Client {
+    /// Makes any idempotent call with failover. The attempt timeout grows with each failure, so that a slow
+    /// call completes eventually.
+    pub async fn call_with_retry<R: Clone, T, F>(&self, request: R, call: impl Fn(Stub, R) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
+    {
+        let mut retry = RetryState::new(self.pool.get_time_us());
+        loop {
+            let gateway = self.pool.select_gateway();
+            let timeout = Duration::from_micros(self.pool.policy.attempt_timeout_us)
+                * (1 + retry.failure_count().min(4));
+            match await_response(timeout, call(gateway.stub.clone(), request.clone())).await {
+                Ok(response) => return Ok(response.into_inner()),
+                Err(error) => self.pool.wait_for_retry(&mut retry, &gateway, error).await?,
+            }
+        }
+    }
+
+    define_reads! {
+        /// Reads offers at one revision, closed offers included.
+        get_offers(GetOffersRequest) -> OfferList;
+        /// Reads one page of the open offers.
+        get_snapshot(GetSnapshotRequest) -> OfferPage;
+        /// Reads one page of a member's offers.
+        list_member_offers(ListMemberRequest) -> OfferPage;
+        /// Reads one page of a member's fills, oldest first.
+        list_member_fills(ListMemberRequest) -> FillPage;
+        /// Reads one page of all members' fills.
+        list_fills(ListFillsRequest) -> FillPage;
+        /// Reads one page of receipts in revision order.
+        list_receipts(ListReceiptsRequest) -> ReceiptPage;
+        /// Lists the endpoints of all gateways.
+        list_gateways(ListGatewaysRequest) -> GatewayList;
+        /// Describes the client's token.
+        get_identity(GetIdentityRequest) -> Identity;
+        /// Reports the machines and nodes of the cluster.
+        get_cluster_status(GetClusterStatusRequest) -> ClusterStatus;
+    }
+
+    /// Returns a revision that includes every write acknowledged before the call.
+    pub async fn get_revision(&self) -> Result<u64> {
+        Ok(self.get_offers(v1::GetOffersRequest { offer_ids: vec![1], revision: None }).await?.revision)
+    }
+
+    /// Looks up one of the caller's proposals. `None` means that nothing has committed under the id so far.
+    pub async fn get_proposal(&self, proposal_id: &str) -> Result<Option<v1::WriteResult>> {
+        let request = v1::GetProposalRequest { proposal_id: proposal_id.to_owned(), ..Default::default() };
+        match self
+            .call_with_retry(request, |mut stub, request| async move { stub.get_proposal(request).await })
+            .await
+        {
+            Ok(result) => Ok(Some(result).filter(|result| result.reason() != Reason::NotFound)),
+            Err(error) if error.reason == Reason::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Follows the receipts of loops cleared after `after_revision`; 0 starts at the first.
+    pub fn follow_receipts(&self, after_revision: u64) -> ReceiptFollower {
+        ReceiptFollower { client: self.clone(), position: after_revision }
+    }
+}
+
+/// Delivers every receipt once, in revision order. To resume after a restart, save [`Self::position`] or
+/// the last receipt's revision atomically with the effects of processing it.
+pub struct ReceiptFollower {
+    client: Client,
+    position: u64,
+}
+
+impl ReceiptFollower {
+    /// Every receipt up to this revision has been returned.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// Waits until the position advances and returns the receipts that it passed, possibly none.
+    /// Cancellation or an error leaves the position unchanged.
+    pub async fn next_page(&mut self) -> Result<Vec<v1::Receipt>> {
+        loop {
+            let request =
+                v1::ListReceiptsRequest { after_revision: self.position, page_size: MAX_PAGE_SIZE as u32 };
+            let page = self.client.list_receipts(request).await?;
+            if page.last_revision > self.position {
+                self.position = page.last_revision;
+                return Ok(page.receipts);
+            }
+            tokio::time::sleep(RECEIPT_POLL_INTERVAL).await;
+        }
+    }
+}
