@@ -1,7 +1,13 @@
 //! The public API: the `folkring.v1` schema and its conversions to and from the types of `folkring-book`.
 
+pub mod columns;
+mod records;
+mod requests;
+mod results;
 mod timestamp;
 
+pub use requests::{decode_write, encode_write};
+pub use results::{classify_result, encode_compact_result};
 pub use timestamp::Timestamp;
 
 /// Messages, gRPC stubs and JSON mappings generated from `proto/folkring/v1/clearing_house.proto`.
@@ -29,3 +35,8 @@ pub const REASON_METADATA_KEY: &str = "folkring-reason";
 pub fn get_status_reason(status: &tonic::Status) -> Option<v1::Reason> {
     v1::Reason::from_str_name(status.metadata().get(REASON_METADATA_KEY)?.to_str().ok()?)
 }
+
+/// A message that is valid protobuf but has no meaning in the book's types. The text names the field and value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ConversionError(pub String);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
+use crate::ConversionError;
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash, prost::Message)]
 pub struct Timestamp {
     #[prost(int64, tag = "1")]
@@ -19,6 +21,14 @@ impl Timestamp {
     pub fn to_unix_ms(self) -> Option<u64> {
         u64::try_from(jiff::Timestamp::new(self.seconds, self.nanos).ok()?.as_millisecond()).ok()
     }
+}
+
+pub(crate) fn decode_time(field: &str, time: Option<Timestamp>) -> Result<Option<u64>, ConversionError> {
+    let Some(time) = time else { return Ok(None) };
+    // The column encoding uses 0 for an absent time.
+    time.to_unix_ms().filter(|unix_ms| *unix_ms > 0).map(Some).ok_or_else(|| {
+        ConversionError(format!("{field} at Unix time {} s is not after 1970 and before 10000", time.seconds))
+    })
 }
 
 impl Serialize for Timestamp {

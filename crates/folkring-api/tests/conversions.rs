@@ -1,0 +1,132 @@
+//! Conversions between the schema and the book's types lose nothing, and malformed columns are errors.
+
+use folkring_api::columns::{Decoder, Encoder, decode_changes, decode_offers};
+use folkring_api::{decode_write, encode_compact_result, encode_write, v1};
+use folkring_book::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use prost::Message;
+use serde_json::json;
+
+const STATUSES: [OfferStatus; 4] =
+    [OfferStatus::Open, OfferStatus::Filled, OfferStatus::Cancelled, OfferStatus::Expired];
+
+prop_compose! {
+    fn generate_offer()(
+        numbers in any::<[u64; 7]>(),
+        give_good in any::<u32>(),
+        wants in vec(any::<(u32, u64, u64)>(), 1..4),
+        expires_at in proptest::option::of(1..1u64 << 44),
+        client_reference in "|.{1,16}",
+        status in proptest::sample::select(&STATUSES),
+    ) -> Offer {
+        let [offer_id, version, member_id, quantity, filled_quantity, lot_size, minimum_fill] = numbers;
+        let create_want = |(good, limit_give, limit_receive)| Want { good: Good(good), limit_give, limit_receive };
+        Offer {
+            offer_id: OfferId(offer_id),
+            version: Revision(version),
+            member_id: MemberId(member_id),
+            give_good: Good(give_good),
+            wants: wants.into_iter().map(create_want).collect(),
+            client_reference: client_reference.into(),
+            quantity, filled_quantity, lot_size, minimum_fill, expires_at, status,
+        }
+    }
+}
+
+fn create_change((offer, has_terms): (Offer, bool)) -> OfferChange {
+    let Offer { offer_id, version, filled_quantity, status, .. } = offer;
+    if has_terms {
+        OfferChange::Whole(offer)
+    } else {
+        OfferChange::Progress { offer_id, version, filled_quantity, status }
+    }
+}
+
+fn create_operations(offer: Offer) -> [Operation; 7] {
+    let Offer {
+        offer_id, version, member_id, give_good, quantity, lot_size, minimum_fill, expires_at, ..
+    } = offer;
+    let state = StateEdit {
+        expected_version: Some(version),
+        quantity: Some(quantity),
+        lot_size: Some(lot_size),
+        minimum_fill: Some(minimum_fill),
+        expires_at: Some(expires_at),
+    };
+    let Offer { wants, client_reference, .. } = offer;
+    let legs = vec![Leg { offer_id, version, quantity, want_index: give_good.0 }; 3];
+    [
+        Operation::Edit { member_id, offer_id, edit: Edit { state, wants: Some(wants.clone()) } },
+        Operation::Edit { member_id, offer_id, edit: Edit::default() },
+        Operation::Post(OfferTerms {
+            member_id,
+            give_good,
+            quantity,
+            wants,
+            lot_size,
+            minimum_fill,
+            expires_at,
+            client_reference,
+        }),
+        Operation::Fill { member_id, offer_id, quantity },
+        Operation::Cancel { member_id, offer_id },
+        Operation::CancelAll { member_id },
+        Operation::Propose(Proposal { legs, version_check: VersionCheck::SameTerms, dry_run: true }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn round_trips_frames_with_reused_buffers(frames in vec(vec((generate_offer(), any::<bool>()), 0..8), 3)) {
+        let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+        for frame in frames {
+            let expected: Vec<_> = frame.into_iter().map(create_change).collect();
+            encoder.clear();
+            expected.iter().for_each(|change| encoder.push_change(change));
+            let mut decoded = Vec::new();
+            decoder.visit_changes(&encoder.encode_columns(), |change| decoded.push(change)).unwrap();
+            prop_assert_eq!(decoded, expected);
+        }
+    }
+
+    #[test]
+    fn round_trips_offers_and_operations(offer in generate_offer(), request_id in ".{1,16}") {
+        prop_assert_eq!(&Offer::try_from(v1::Offer::from(&offer)).unwrap(), &offer);
+        let request_id = RequestId::from(request_id.as_str());
+        for operation in create_operations(offer) {
+            let decoded = decode_write(encode_write(&request_id, &operation)).unwrap();
+            prop_assert_eq!(decoded, (request_id.clone(), operation));
+        }
+    }
+}
+
+#[test]
+fn removes_client_references() {
+    let mut encoder = Encoder::default();
+    encoder.push_offer(&Offer { client_reference: "order-1".into(), ..Offer::default() });
+    assert!(encoder.remove_client_references());
+    assert!(!encoder.remove_client_references());
+    assert_eq!(decode_offers(&encoder.encode_columns()).unwrap(), [Offer::default()]);
+}
+
+#[test]
+fn rejects_columns_of_unequal_length() {
+    let columns = v1::OfferColumns { flags: vec![1], ..Default::default() };
+    let error = decode_changes(&columns.encode_to_vec()).unwrap_err();
+    assert_eq!(error.0, "column offer_id_deltas has 0 entries, expected 1");
+}
+
+#[test]
+fn encodes_rejection_with_leg_zero_and_current_state() {
+    let rejection = Rejection::new(RejectionCause::StaleVersion { version: Revision(3) }).with_leg(0);
+    let result = WriteResult::Rejected(Rejection { current: Some((Revision(9), 0)), ..rejection });
+    let expected = json!({
+        "outcome": "REJECTED", "reason": "STALE_VERSION", "message": "", "revision": "0",
+        "leg_index": 0, "current_version": "9", "remaining_quantity": "0",
+    });
+    assert_eq!(serde_json::to_value(encode_compact_result(&result)).unwrap(), expected);
+    assert!(v1::WriteResult::from(&result).message.starts_with("legs[0]: version 3"));
+}
