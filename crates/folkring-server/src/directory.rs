@@ -1,8 +1,10 @@
 //! The layout of a cluster's directory.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+
+use crate::files::read_text;
 
 /// What a client needs to reach a cluster. It has no `Debug`, which keeps the token out of logs.
 #[derive(Clone)]
@@ -35,9 +37,4 @@ impl ClusterDirectory {
     pub fn read_endpoints(&self) -> Result<Vec<String>> {
         Ok(read_text(&self.path.join("endpoints"))?.lines().map(str::to_owned).collect())
     }
-}
-
-/// Reads a UTF-8 file; the error names `path`.
-pub fn read_text(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

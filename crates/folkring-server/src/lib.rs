@@ -4,4 +4,8 @@
 //! process, and one supervisor per machine keeps those processes running.
 
 pub mod directory;
+pub mod files;
+pub mod logging;
+pub mod tls;
 pub mod token;
+pub mod transport;

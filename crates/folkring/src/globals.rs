@@ -4,7 +4,8 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use folkring_server::directory::{ClientAccess, ClusterDirectory, read_text};
+use folkring_server::directory::{ClientAccess, ClusterDirectory};
+use folkring_server::files::read_text;
 use serde::Serialize;
 
 const DEFAULT_DIRECTORY: &str = ".folkring";

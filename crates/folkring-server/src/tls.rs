@@ -1,0 +1,151 @@
+//! The cluster's certificates and TLS configurations.
+//!
+//! Each cluster has its own certificate authority, so a valid certificate proves membership. A machine's
+//! certificate has two names: its host, which clients verify, and `machine-N.folkring.internal`, which
+//! other nodes verify. Links between hosts require a certificate from both sides.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// An expired certificate would partition the cluster, so rotation is a command rather than a deadline.
+const CERTIFICATE_LIFETIME_DAYS: u32 = 3650;
+
+/// The key that signs the machines' certificates.
+pub struct CertificateAuthority {
+    key: KeyPair,
+}
+
+impl CertificateAuthority {
+    pub fn generate() -> Result<Self> {
+        Ok(Self { key: KeyPair::generate()? })
+    }
+
+    pub fn from_key_pem(key_pem: &str) -> Result<Self> {
+        Ok(Self { key: KeyPair::from_pem(key_pem).context("invalid certificate authority key")? })
+    }
+
+    pub fn to_key_pem(&self) -> String {
+        self.key.serialize_pem()
+    }
+
+    pub fn issue_root_certificate(&self) -> Result<String> {
+        Ok(self.build_root_parameters()?.self_signed(&self.key)?.pem())
+    }
+
+    /// Returns a certificate followed by its new private key, as PEM.
+    pub fn issue_machine_certificate(&self, machine_id: u32, host: &str) -> Result<String> {
+        let name = format_machine_name(machine_id);
+        let mut parameters = build_parameters(&name, vec![name.clone(), host.to_owned()])?;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        let certificate =
+            parameters.signed_by(&key, &Issuer::new(self.build_root_parameters()?, &self.key))?;
+        Ok(certificate.pem() + &key.serialize_pem())
+    }
+
+    /// The name derives from the key, so the two authorities that are trusted during a rotation differ.
+    fn build_root_parameters(&self) -> Result<CertificateParams> {
+        let name = format!("Folkring cluster authority {:08x}", crc32fast::hash(self.key.public_key_raw()));
+        let mut parameters = build_parameters(&name, Vec::new())?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(parameters)
+    }
+}
+
+fn build_parameters(common_name: &str, alternative_names: Vec<String>) -> Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(alternative_names)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    // A machine whose clock is behind must still accept its peers: `not_before` keeps its default, 1975.
+    parameters.not_after = (SystemTime::now() + DAY * CERTIFICATE_LIFETIME_DAYS).into();
+    Ok(parameters)
+}
+
+fn format_machine_name(machine_id: u32) -> String {
+    format!("machine-{machine_id}.folkring.internal")
+}
+
+/// One machine's certificate and the authorities that it trusts.
+#[derive(Clone)]
+pub struct MachineCredentials {
+    link_connector: TlsConnector,
+    link_acceptor: TlsAcceptor,
+    gateway_config: Arc<ServerConfig>,
+}
+
+impl MachineCredentials {
+    /// `authorities_pem` holds one or more root certificates; `machine_pem` holds a certificate and its key.
+    pub fn from_pem(authorities_pem: &str, machine_pem: &str) -> Result<Self> {
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(authorities_pem.as_bytes()) {
+            roots.add(certificate?)?;
+        }
+        let roots = Arc::new(roots);
+        let chain = CertificateDer::pem_slice_iter(machine_pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(machine_pem.as_bytes())?;
+
+        let link_client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut link_server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        link_server.send_tls13_tickets = 0;
+        let mut gateway_config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        gateway_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Self {
+            link_connector: Arc::new(link_client).into(),
+            link_acceptor: Arc::new(link_server).into(),
+            gateway_config: Arc::new(gateway_config),
+        })
+    }
+
+    /// The configuration of the client listener. Clients authenticate with tokens, not certificates.
+    pub fn gateway_config(&self) -> Arc<ServerConfig> {
+        self.gateway_config.clone()
+    }
+
+    pub(crate) async fn connect_link<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        machine_id: u32,
+        stream: S,
+    ) -> io::Result<tokio_rustls::client::TlsStream<S>> {
+        let name = ServerName::try_from(format_machine_name(machine_id)).map_err(io::Error::other)?;
+        self.link_connector.connect(name, stream).await
+    }
+
+    pub(crate) async fn accept_link<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<tokio_rustls::server::TlsStream<S>> {
+        self.link_acceptor.accept(stream).await
+    }
+}

@@ -1,0 +1,235 @@
+//! Point-to-point messages between nodes.
+//!
+//! Messages on one channel to one peer arrive in order until the link fails. A failure discards what was
+//! queued and is reported as [`Event::LinkDown`]; the next message reconnects. The transport never resends.
+//!
+//! One task owns the [`Transport`] and, in each turn, calls `poll_receive`, then `send_message` any number
+//! of times, then `poll_flush`. Sockets are read and written in that task, without a queue or a wakeup
+//! in between. Only handshakes run in other tasks.
+
+pub mod frame;
+mod handshake;
+mod impairment;
+mod link;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+pub use self::handshake::Identity;
+use self::handshake::{HandshakeEvent, Handshaker};
+use self::impairment::{Impairments, Transmission};
+use self::link::Link;
+pub use self::socket::{Address, Listener, bind_tcp};
+use crate::tls::MachineCredentials;
+
+//SHIM
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, serde::Deserialize)]
+pub struct NodeId(pub u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, serde::Deserialize)]
+pub enum Channel {
+    Clearing,
+    Bulk,
+}
+//END
+
+/// A bulk link, or a link without a connection, is removed after this time without use.
+const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_QUEUED_HANDSHAKES: usize = 64;
+
+#[derive(Debug, PartialEq)]
+pub enum Event<M> {
+    Message {
+        from: NodeId,
+        message: M,
+    },
+    /// Messages to or from `peer` may have been lost.
+    LinkDown {
+        peer: NodeId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+struct LinkKey {
+    peer: NodeId,
+    channel: Channel,
+}
+
+pub struct Transport {
+    links: FxHashMap<LinkKey, Link>,
+    failed_peers: FailedPeers,
+    handshaker: Arc<Handshaker>,
+    handshake_events: mpsc::Receiver<HandshakeEvent>,
+    /// Listeners and dials, which end when the transport is dropped.
+    tasks: JoinSet<()>,
+    impairments: Impairments,
+    /// The start of the current turn.
+    now: Instant,
+    next_cleanup_at: Instant,
+}
+
+/// Link failures that have not been reported yet.
+#[derive(Default)]
+struct FailedPeers(Vec<NodeId>);
+
+impl FailedPeers {
+    fn fail_link(&mut self, key: LinkKey, link: &mut Link, error: anyhow::Error, now: Instant) {
+        // The peer closes an idle bulk link, and that is no sign of a failure.
+        let is_idle = key.channel == Channel::Bulk
+            && !link.has_unflushed_output()
+            && now - link.last_used_at > IDLE_LINK_TIMEOUT / 2;
+        link.reset(now);
+        if is_idle {
+            return;
+        }
+        if link.failure_count.is_power_of_two() {
+            let (error, failure_count) = (format!("{error:#}"), link.failure_count);
+            tracing::info!(peer = key.peer.0, channel = ?key.channel, failure_count, error, "link down");
+        }
+        if !self.0.contains(&key.peer) {
+            self.0.push(key.peer);
+        }
+    }
+}
+
+impl Transport {
+    /// Starts accepting on `listeners`. Links to other hosts need `credentials`.
+    pub fn start(
+        identity: Identity,
+        credentials: Option<MachineCredentials>,
+        listeners: Vec<Listener>,
+    ) -> Self {
+        let (events, handshake_events) = mpsc::channel(MAX_QUEUED_HANDSHAKES);
+        let handshaker = Arc::new(Handshaker { identity, credentials, events });
+        let tasks = listeners.into_iter().map(|listener| handshaker.clone().accept_connections(listener));
+        let now = Instant::now();
+        Self {
+            tasks: tasks.collect(),
+            links: FxHashMap::default(),
+            failed_peers: FailedPeers::default(),
+            handshaker,
+            handshake_events,
+            impairments: Impairments::default(),
+            now,
+            next_cleanup_at: now,
+        }
+    }
+
+    /// Starts a turn at `now` and delivers the available events. Returns whether more input is available;
+    /// otherwise new input wakes `task`.
+    pub fn poll_receive<M: DeserializeOwned>(
+        &mut self,
+        task: &mut Context,
+        now: Instant,
+        mut handle_event: impl FnMut(Event<M>),
+    ) -> bool {
+        self.now = now;
+        while let Poll::Ready(Some(event)) = self.handshake_events.poll_recv(task) {
+            self.handle_handshake(event, task);
+        }
+        // A failure is reported before any message of the connection that replaces the failed one.
+        self.failed_peers.0.drain(..).for_each(|peer| handle_event(Event::LinkDown { peer }));
+        let mut has_more_input = false;
+        for (&key, link) in &mut self.links {
+            match link.read_messages(now, |message| handle_event(Event::Message { from: key.peer, message }))
+            {
+                Ok(has_more) => has_more_input |= has_more,
+                Err(error) => self.failed_peers.fail_link(key, link, error, now),
+            }
+        }
+        self.failed_peers.0.drain(..).for_each(|peer| handle_event(Event::LinkDown { peer }));
+        if now >= self.next_cleanup_at {
+            self.remove_idle_links();
+        }
+        has_more_input
+    }
+
+    /// Queues `message` for the next `poll_flush`.
+    pub fn send_message(&mut self, peer: NodeId, channel: Channel, message: &impl Serialize) {
+        let key = LinkKey { peer, channel };
+        let link = self.links.entry(key).or_insert_with(|| Link::new(self.now));
+        link.last_used_at = self.now;
+        if let Err(error) = link.push_message(message) {
+            tracing::warn!(peer = peer.0, ?channel, %error, "discarding the queued messages");
+            self.failed_peers.fail_link(key, link, error, self.now);
+        }
+    }
+
+    /// Writes the queued output, and dials peers that have no connection. Returns when the next turn must
+    /// run even if nothing wakes `task`.
+    pub fn poll_flush(
+        &mut self,
+        task: &mut Context,
+        resolve_address: impl Fn(NodeId) -> Option<Address>,
+    ) -> Option<Instant> {
+        let mut deadline = None;
+        let mut wake_at =
+            |time: Instant| deadline = Some(deadline.map_or(time, |earliest| time.min(earliest)));
+        for (&key, link) in self.links.iter_mut().filter(|(_, link)| link.has_unflushed_output()) {
+            let result = match self.impairments.check_transmission(key, self.now) {
+                Transmission::TimedOut => Err(anyhow!("injected network fault")),
+                Transmission::StallUntil(time) => {
+                    wake_at(time);
+                    Ok(())
+                }
+                Transmission::Proceed if link.is_connected() || link.is_dialing => link.write_output(task),
+                Transmission::Proceed if self.now < link.next_dial_at => {
+                    wake_at(link.next_dial_at);
+                    Ok(())
+                }
+                Transmission::Proceed => {
+                    link.is_dialing = true;
+                    self.tasks.spawn(self.handshaker.clone().dial_peer(key, resolve_address(key.peer)));
+                    Ok(())
+                }
+            };
+            if let Err(error) = result {
+                self.failed_peers.fail_link(key, link, error, self.now);
+            }
+        }
+        if self.failed_peers.0.is_empty() { deadline } else { Some(self.now) }
+    }
+
+    /// Replaces the emulated loss probability of writes to each peer.
+    pub fn set_loss_probabilities(&mut self, loss_probabilities: FxHashMap<NodeId, f64>) {
+        self.impairments.loss_probabilities = loss_probabilities;
+    }
+
+    fn handle_handshake(&mut self, event: HandshakeEvent, task: &Context) {
+        while self.tasks.try_join_next().is_some() {}
+        let (key, result, is_dialed) = match event {
+            HandshakeEvent::Accepted(key, established) => (key, Ok(established), false),
+            HandshakeEvent::Dialed(key, result) => (key, result, true),
+        };
+        let link = self.links.entry(key).or_insert_with(|| Link::new(self.now));
+        link.is_dialing &= !is_dialed;
+        match result {
+            Ok(established) => {
+                if link.is_superseded_by(&established, is_dialed, self.now) {
+                    self.failed_peers.fail_link(key, link, anyhow!("the peer reconnected"), self.now);
+                }
+                link.add_connection(established, is_dialed, task, self.now);
+            }
+            Err(_) if link.is_connected() => {}
+            Err(error) => self.failed_peers.fail_link(key, link, error, self.now),
+        }
+    }
+
+    fn remove_idle_links(&mut self) {
+        self.next_cleanup_at = self.now + IDLE_LINK_TIMEOUT / 4;
+        self.links.retain(|key, link| {
+            let is_persistent = key.channel == Channel::Clearing && link.is_connected();
+            is_persistent || link.has_unflushed_output() || self.now - link.last_used_at < IDLE_LINK_TIMEOUT
+        });
+    }
+}
