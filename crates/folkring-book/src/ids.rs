@@ -1,9 +1,5 @@
 //! Numeric identifiers and their mapping to slots.
 
-use std::fmt;
-
-use serde::{Deserialize, Serialize};
-
 /// Milliseconds since the Unix epoch.
 pub type UnixMillis = u64;
 
@@ -12,14 +8,16 @@ pub const SLOT_COUNT: usize = 1 << SLOT_BITS;
 /// A revision has 52 bits: a restore epoch above a 44-bit counter.
 const EPOCH_SHIFT: u32 = 44;
 
+/// Defines a numeric newtype that displays as its number.
+#[macro_export]
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
         pub struct $name(pub $inner);
 
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 self.0.fmt(formatter)
             }
         }

@@ -1,1 +1,32 @@
-//! The `folkring-protocol` crate.
+//! The cluster's roles as state machines without I/O, which the server and the simulator both drive.
+//!
+//! A write passes through [`gateway`], [`proxy`], [`shard`], [`sequencer`] and [`relay`];
+//! `docs/architecture.md` follows it. [`Node`] documents the calling sequence.
+
+pub mod admin;
+pub mod batch;
+pub mod certification;
+pub mod codec;
+mod context;
+pub mod gateway;
+pub mod map;
+pub mod message;
+mod node;
+pub mod proxy;
+pub mod query;
+pub mod relay;
+pub mod sequencer;
+mod settings;
+pub mod shard;
+pub mod status;
+pub mod stream;
+mod time;
+pub mod topology;
+pub mod validation;
+
+pub use context::{Action, Context, DiskCompletion, DiskJob, DiskLane};
+pub use map::{ClusterMap, MachineId, NodeId, Role, ShardId};
+pub use message::{Channel, Message};
+pub use node::{Node, NodeConfig, RoleMachine};
+pub use settings::Settings;
+pub use time::{Instant, Pacer};

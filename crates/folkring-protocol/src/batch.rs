@@ -1,0 +1,214 @@
+//! The committed log as its consumers see it. They know nothing of Raft.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use folkring_book::limits::MAX_LEG_COUNT;
+use folkring_book::{
+    Fill, Good, MemberId, Offer, OfferChange, OfferId, OfferState, OfferStatus, Receipt, Rejection,
+    RequestId, RequestKey, Revision, Slot, Subject, UnixMillis,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ClusterMap;
+use crate::codec::{decode_value, decode_values};
+
+/// The state of the log after one entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub index: u64,
+    /// The last revision up to and including this entry.
+    pub revision: Revision,
+    /// Chains all entries so far. Two positions with one index and different hashes are a fork.
+    #[serde(with = "postcard::fixint::le")]
+    pub hash: u64,
+}
+
+impl Position {
+    /// The position before the first entry of a restore epoch. That entry carries the cluster map.
+    pub fn from_epoch(epoch: u32) -> Self {
+        Self { index: 0, revision: Revision::from_epoch(epoch), hash: 0 }
+    }
+}
+
+/// One log entry, or the slice of it that touches some slots.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommittedBatch {
+    pub previous: Position,
+    /// One index after `previous`, except in a slice that also covers entries without data for its slots.
+    pub position: Position,
+    /// Monotonic, and supported by the clocks of a majority of sequencers.
+    pub log_time: UnixMillis,
+    /// Takes effect after the transactions. Every slice carries it.
+    pub control: Option<Control>,
+    /// Encoded [`Transaction`]s in revision order.
+    pub transactions: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Control {
+    Map(Arc<ClusterMap>),
+    /// UUIDv7 ids older than this time may be forgotten, and are never executed.
+    IdHorizon(UnixMillis),
+    /// Every replica reports its state hash at this position.
+    CompareHashes,
+}
+
+impl CommittedBatch {
+    pub fn decode_transactions(&self) -> impl Iterator<Item = Transaction<'_>> {
+        decode_values(&self.transactions)
+    }
+
+    /// The approximate size in memory, for buffer limits.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.transactions.len()
+    }
+}
+
+/// A request id with the hash of the body that it was used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDigest {
+    pub key: RequestKey,
+    #[serde(with = "postcard::fixint::le")]
+    pub body_hash: u64,
+}
+
+/// Self-contained: every shard that it touches receives all of it and asks no other shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transaction<'a> {
+    pub revision: Revision,
+    /// `None` for an expiry, and for each part of a cancel-all but the last.
+    pub request: Option<RequestDigest>,
+    /// In leg order for a loop.
+    pub changes: SmallVec<[Change; MAX_LEG_COUNT]>,
+    #[serde(borrow)]
+    pub detail: Detail<'a>,
+}
+
+/// An offer after a transaction. Its new version is the transaction's revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub offer_id: OfferId,
+    /// 0 for a post.
+    pub previous_version: Revision,
+    pub quantity: u64,
+    pub filled_quantity: u64,
+    pub status: OfferStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Detail<'a> {
+    /// A post or an edit of one offer.
+    #[serde(borrow)]
+    Terms(LoggedTerms<'a>),
+    OwnerFill {
+        quantity: u64,
+    },
+    /// Has no change if the offer was already closed.
+    Cancel {
+        offer_id: OfferId,
+    },
+    /// A cancel-all or an expiry, with any number of changes.
+    CloseOffers,
+    /// `body` is an encoded [`LoopBody`].
+    Loop {
+        body: &'a [u8],
+    },
+    /// A rejection whose cause could disappear, recorded under the request id. It has no change.
+    Rejection(Box<Rejection>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoggedTerms<'a> {
+    pub lot_size: u64,
+    pub minimum_fill: u64,
+    pub expires_at: Option<UnixMillis>,
+    /// An encoded `OfferIdentity`.
+    pub identity: &'a [u8],
+    /// Encoded `Wants`.
+    pub wants: &'a [u8],
+}
+
+impl LoggedTerms<'_> {
+    pub fn build_offer(&self, revision: Revision, change: &Change) -> Offer {
+        let state = OfferState {
+            version: revision,
+            terms_version: revision,
+            quantity: change.quantity,
+            filled_quantity: change.filled_quantity,
+            lot_size: self.lot_size,
+            minimum_fill: self.minimum_fill,
+            expires_at: self.expires_at,
+            status: change.status,
+        };
+        Offer::from_parts(change.offer_id, decode_value(self.identity), decode_value(self.wants), &state)
+    }
+}
+
+impl Transaction<'_> {
+    /// The slots whose shards store part of this transaction. A slot can repeat.
+    pub fn list_slots(&self) -> impl Iterator<Item = Slot> + '_ {
+        let offer_slots = self.changes.iter().map(|change| change.offer_id.slot());
+        self.request.iter().map(|request| request.key.slot).chain(offer_slots)
+    }
+
+    /// The transaction as the change feed shows it.
+    pub fn list_offer_changes(&self) -> impl Iterator<Item = OfferChange> + '_ {
+        self.changes.iter().map(|change| match &self.detail {
+            Detail::Terms(terms) => OfferChange::Whole(terms.build_offer(self.revision, change)),
+            _ => OfferChange::Progress {
+                offer_id: change.offer_id,
+                version: self.revision,
+                filled_quantity: change.filled_quantity,
+                status: change.status,
+            },
+        })
+    }
+}
+
+/// The part of a receipt that the certifier does not read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoopBody {
+    pub proposal_id: RequestId,
+    pub solver: Subject,
+    pub legs: SmallVec<[LoopLeg; MAX_LEG_COUNT]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoopLeg {
+    pub member_id: MemberId,
+    pub give_good: Good,
+    pub quantity: u64,
+}
+
+impl LoopBody {
+    /// `spent_versions` gives each leg's offer and the version that it committed against.
+    pub fn into_receipt(
+        self,
+        revision: Revision,
+        committed_at: UnixMillis,
+        spent_versions: impl Iterator<Item = (OfferId, Revision)>,
+    ) -> Receipt {
+        let givers = self.legs.last().into_iter().chain(&self.legs);
+        let fills =
+            self.legs.iter().zip(givers).zip(spent_versions).map(|((leg, giver), (offer_id, version))| {
+                Fill {
+                    offer_id,
+                    version,
+                    member_id: leg.member_id,
+                    give_good: leg.give_good,
+                    give_quantity: leg.quantity,
+                    receive_good: giver.give_good,
+                    receive_quantity: giver.quantity,
+                }
+            });
+        Receipt {
+            fills: fills.collect(),
+            proposal_id: self.proposal_id,
+            solver: self.solver,
+            revision,
+            committed_at,
+        }
+    }
+}

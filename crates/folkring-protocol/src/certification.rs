@@ -1,0 +1,108 @@
+//! Candidates from a proxy to the leader, and the verdicts in return.
+//!
+//! Every candidate batch, even an empty one, is answered only after a log entry that the leader proposed
+//! after receiving it has committed. So no verdict depends on an uncommitted entry, and an empty batch is a
+//! linearizable read of the commit revision.
+
+use bytes::Bytes;
+use folkring_book::{OfferId, OfferState, Refusal, Rejection, Revision, StateOperation, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::RequestDigest;
+use crate::validation::BatchName;
+
+/// In a batch, each header is followed by `offer_count` encoded [`CandidateOffer`]s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CandidateHeader<'a> {
+    /// The request id, and the revision at which a replica reported it absent.
+    pub request: Option<(RequestDigest, Revision)>,
+    pub offer_count: u32,
+    #[serde(borrow)]
+    pub kind: CandidateKind<'a>,
+}
+
+/// Byte fields are copied to the log's `Detail` without decoding.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CandidateKind<'a> {
+    /// Its offer's `offer_id` is unset: the certifier derives it from the revision and the id's slot.
+    Post {
+        identity: &'a [u8],
+        wants: &'a [u8],
+    },
+    /// Unless `replaces_wants`, `wants` is as validated and a newer edit's wants take precedence.
+    Edit {
+        identity: &'a [u8],
+        wants: &'a [u8],
+        replaces_wants: bool,
+    },
+    OwnerFill,
+    Cancel,
+    CloseOffers,
+    Loop {
+        body: &'a [u8],
+    },
+    /// The proxy's rejection, which holds if the id is still absent. It is logged unless `is_permanent`.
+    Reject {
+        rejection: Box<Rejection>,
+        is_permanent: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CandidateOffer {
+    pub offer_id: OfferId,
+    /// The revision at which `state` was current.
+    pub validated_at: Revision,
+    pub state: OfferState,
+    pub operation: StateOperation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict<'a> {
+    Committed {
+        revision: Revision,
+        #[serde(borrow)]
+        patch: Patch<'a>,
+    },
+    /// Final: the cause is permanent, or the rejection was logged under the id.
+    Rejected(Rejection),
+    /// The id was committed, or a validation is older than the window. Validate at `min_revision` or later.
+    Revalidate {
+        min_revision: Revision,
+    },
+    Refused(Refusal),
+}
+
+/// What the proxy needs, beyond its validation, to build the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Patch<'a> {
+    /// For `CloseOffers`, and for a loop that committed against the validated versions.
+    None,
+    /// For a post, edit, fill or cancel: the resulting state, and the resulting wants if another edit
+    /// committed after the validation.
+    Offer { state: OfferState, wants: Option<&'a [u8]> },
+    /// For any other loop: the version that each leg committed against.
+    Versions(Vec<Revision>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VerdictBatch {
+    pub name: BatchName,
+    pub term: u64,
+    /// One encoded [`Verdict`] per candidate.
+    pub verdicts: Bytes,
+    /// The log time of the entry that holds the batch's transactions.
+    pub log_time: UnixMillis,
+    /// Committed, and at least every revision that was committed when the leader received the batch.
+    pub commit_revision: Revision,
+    pub durability: Durability,
+}
+
+/// The input to the acknowledgement rule.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Durability {
+    /// `shard_revisions` is meaningful only with the slot owners of exactly this map.
+    pub map_version: u64,
+    /// By shard: a majority of its replicas has synced everything in its slots up to this revision.
+    pub shard_revisions: Vec<Revision>,
+}

@@ -1,0 +1,142 @@
+//! What a role can observe, and the actions that it can request.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkring_book::UnixMillis;
+
+use crate::map::NodeSpec;
+use crate::{ClusterMap, Instant, Message, NodeId, Settings};
+
+/// Jobs on one lane run in submission order. Lanes run concurrently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum DiskLane {
+    Log,
+    Read,
+    Background,
+}
+
+/// The value that a [`DiskJob`] returned. Each role downcasts it to its own completion type.
+pub type DiskCompletion = Box<dyn Any + Send>;
+pub type DiskJob = Box<dyn FnOnce() -> DiskCompletion + Send>;
+
+pub enum Action {
+    /// The message may be lost, delayed or duplicated.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    RunDiskJob {
+        lane: DiskLane,
+        job: DiskJob,
+    },
+    /// Store this map for the supervisor and for the node's next start. It is only a routing hint there.
+    SaveMap(Arc<ClusterMap>),
+    /// Exit without executing any later action. The supervisor restarts the node.
+    Stop {
+        reason: String,
+    },
+}
+
+pub struct Context {
+    pub node_id: NodeId,
+    /// Distinguishes this process from earlier ones with the same `node_id`.
+    pub incarnation: u64,
+    pub now: Instant,
+    /// May jump in either direction.
+    pub wall_clock: UnixMillis,
+    pub settings: Arc<Settings>,
+    map: Arc<ClusterMap>,
+    counters: BTreeMap<&'static str, u64>,
+    pub(crate) actions: Vec<Action>,
+    pub(crate) next_poll: Instant,
+}
+
+impl Context {
+    pub fn new(node_id: NodeId, incarnation: u64, map: Arc<ClusterMap>, settings: Arc<Settings>) -> Self {
+        Self {
+            node_id,
+            incarnation,
+            now: Instant::default(),
+            wall_clock: 0,
+            settings,
+            map,
+            counters: BTreeMap::new(),
+            actions: Vec::new(),
+            next_poll: Instant::NEVER,
+        }
+    }
+
+    /// The newest committed map that this node has seen. It can be ahead of the node's log position.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// `None` once this node has been removed from the map.
+    pub fn get_own_spec(&self) -> Option<&NodeSpec> {
+        self.map.nodes.get(&self.node_id)
+    }
+
+    /// Adopts a committed map unless a newer one is known.
+    pub fn update_map(&mut self, map: &Arc<ClusterMap>) {
+        if map.version > self.map.version {
+            self.map = map.clone();
+            self.actions.push(Action::SaveMap(map.clone()));
+        }
+    }
+
+    pub fn send_message(&mut self, to: NodeId, message: Message) {
+        self.actions.push(Action::Send { to, message });
+    }
+
+    pub fn run_disk_job<T: Any + Send>(&mut self, lane: DiskLane, job: impl FnOnce() -> T + Send + 'static) {
+        self.actions.push(Action::RunDiskJob { lane, job: Box::new(move || Box::new(job())) });
+    }
+
+    pub fn stop_node(&mut self, reason: String) {
+        self.actions.push(Action::Stop { reason });
+    }
+
+    /// Requests a poll no later than `deadline`. Each poll must renew the requests that it still needs.
+    pub fn request_poll(&mut self, deadline: Instant) {
+        self.next_poll = self.next_poll.min(deadline);
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise requests a poll for it.
+    pub fn is_due(&mut self, deadline: Instant) -> bool {
+        if self.now < deadline {
+            self.request_poll(deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// Counts a rare branch. Counters appear in metrics and in the simulator's coverage report.
+    pub fn count_event(&mut self, name: &'static str) {
+        self.add_to_counter(name, 1);
+    }
+
+    /// Costs a map lookup, so call it per batch rather than per request.
+    pub fn add_to_counter(&mut self, name: &'static str, amount: u64) {
+        *self.counters.entry(name).or_default() += amount;
+    }
+
+    /// Adds one sample to a pair of counters: total microseconds and sample count.
+    pub fn record_duration(&mut self, [sum_name, count_name]: [&'static str; 2], duration: Duration) {
+        self.add_to_counter(sum_name, duration.as_micros() as u64);
+        self.count_event(count_name);
+    }
+
+    pub fn set_gauge(&mut self, name: &'static str, value: u64) {
+        self.counters.insert(name, value);
+    }
+
+    pub fn counters(&self) -> &BTreeMap<&'static str, u64> {
+        &self.counters
+    }
+
+    pub fn drain_actions(&mut self) -> std::vec::Drain<'_, Action> {
+        self.actions.drain(..)
+    }
+}

@@ -1,0 +1,120 @@
+//! What the gateway's front end submits, and what it receives.
+
+use folkring_book::{
+    Offer, OfferId, Receipt, Rejection, RequestId, Revision, Subject, WriteRequest, WriteResult,
+};
+use thiserror::Error;
+
+use crate::admin::AdminCommand;
+use crate::batch::{CommittedBatch, RequestDigest};
+use crate::query::{Scan, ScanCursor, ScanItems};
+use crate::status::ClusterStatus;
+
+/// A structurally valid write with its hashes. Any thread can prepare one, which keeps this work off the
+/// gateway's event loop.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct PreparedWrite {
+    pub(crate) digest: RequestDigest,
+    pub(crate) request: WriteRequest,
+}
+
+impl PreparedWrite {
+    /// `buffer` is scratch space.
+    pub fn new(request: WriteRequest, buffer: &mut Vec<u8>) -> Result<Self, Rejection> {
+        request.check_structure()?;
+        let body_hash = request.operation.compute_body_hash(buffer);
+        Ok(Self { digest: RequestDigest { key: request.compute_key(), body_hash }, request })
+    }
+}
+
+/// A read without a revision is linearizable.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ReadRequest {
+    Revision,
+    Offers {
+        offer_ids: Vec<OfferId>,
+        revision: Option<Revision>,
+    },
+    /// One page, gathered from as many shards as it takes.
+    Scan {
+        scan: Scan,
+        revision: Option<Revision>,
+    },
+    /// Acknowledged loops, in revision order.
+    Receipts {
+        after_revision: Revision,
+        limit: u32,
+    },
+    Proposal {
+        subject: Subject,
+        proposal_id: RequestId,
+    },
+    /// Batches that the front end no longer holds. The first can also contain earlier transactions.
+    Log {
+        after_revision: Revision,
+    },
+    ClusterStatus,
+    Admin(AdminCommand),
+}
+
+/// Each variant answers the [`ReadRequest`] of the same name.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ReadResponse {
+    Revision(Revision),
+    /// In request order, without the ids that do not exist at `revision`.
+    Offers {
+        revision: Revision,
+        offers: Vec<Offer>,
+    },
+    /// `next_cursor` is `None` at the end of the scan. A page with a cursor can be short.
+    Scan {
+        revision: Revision,
+        items: ScanItems,
+        next_cursor: Option<ScanCursor>,
+    },
+    /// Complete up to `last_revision`, which is the next request's `after_revision`.
+    Receipts {
+        receipts: Vec<Receipt>,
+        last_revision: Revision,
+    },
+    /// `None` if nothing has committed under the id.
+    Proposal(Option<Box<WriteResult>>),
+    /// Empty if nothing has committed after the revision.
+    Log(Vec<CommittedBatch>),
+    ClusterStatus(Box<ClusterStatus>),
+    Admin {
+        map_version: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum ReadError {
+    #[error("revision {revision} is no longer retained; the oldest revision is {oldest_revision}")]
+    RevisionExpired { revision: Revision, oldest_revision: Revision },
+    #[error("revision {revision} is beyond the commit revision {commit_revision}")]
+    FutureRevision { revision: Revision, commit_revision: Revision },
+    #[error("too many reads are pending; retry after a delay")]
+    Overloaded,
+    #[error("a required part of the cluster is unavailable; retry")]
+    Unavailable,
+    #[error("{0}")]
+    InvalidCommand(String),
+}
+
+/// Every submission gets exactly one result, which repeats the caller's `ticket`.
+#[derive(Debug)]
+pub enum GatewayOutput {
+    Write {
+        ticket: u64,
+        result: WriteResult,
+    },
+    Read {
+        ticket: u64,
+        result: Result<ReadResponse, ReadError>,
+    },
+    /// The next committed batch. Its `previous` position differs from the last batch's position only after
+    /// `FeedStarted`.
+    Batch(CommittedBatch),
+    /// Batches continue after this revision. Earlier ones are available through [`ReadRequest::Log`].
+    FeedStarted(Revision),
+}

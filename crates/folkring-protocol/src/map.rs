@@ -1,0 +1,200 @@
+//! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{SLOT_COUNT, Slot, Subject, UnixMillis, define_id};
+use serde::{Deserialize, Serialize};
+
+define_id! { MachineId(u32) }
+define_id! {
+    /// Never reused within a cluster.
+    NodeId(u32)
+}
+define_id! {
+    /// An index into [`ClusterMap::shards`].
+    ShardId(u16)
+}
+
+impl ShardId {
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+pub const REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineAddress {
+    pub host: String,
+    /// A node listens on `base_port + port_index`.
+    pub base_port: u16,
+    /// The gateway's port for gRPC and HTTP.
+    pub client_port: u16,
+    /// Empty if the machine shares a failure domain with no other.
+    pub failure_domain: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineSpec {
+    pub address: MachineAddress,
+    /// Machines form three zones of whole failure domains. A shard has one replica in each zone, and a
+    /// node prefers relays of its own zone.
+    pub zone: u8,
+}
+
+/// A relay's level in the distribution tree, from the leader downward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RelayTier {
+    /// The leader's only subscriber in a very large cluster.
+    Root,
+    /// The top of one zone.
+    Zone,
+    /// Above several storage machines.
+    StorageGroup,
+    /// On a storage machine, above its shards.
+    Machine,
+    /// Above several `Feed` relays.
+    FeedGroup,
+    /// Above several gateways.
+    Feed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Gateway,
+    Proxy,
+    Shard(ShardId),
+    Sequencer,
+    Relay(RelayTier),
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Proxy => "proxy",
+            Self::Shard(_) => "shard",
+            Self::Sequencer => "sequencer",
+            Self::Relay(_) => "relay",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogSource {
+    Leader,
+    Relay(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub machine_id: MachineId,
+    pub role: Role,
+    pub port_index: u16,
+    /// Where the node subscribes to the log: the preferred source, then alternates.
+    pub log_sources: Vec<LogSource>,
+    /// Where the node sends client requests or expiries: the preferred proxy or relay, then alternates.
+    pub request_targets: Vec<NodeId>,
+    /// The relay through which validation reaches this node.
+    pub validation_relay: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSpec {
+    pub replicas: [NodeId; REPLICA_COUNT],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// Token id to the token's expiry, after which the entry can be dropped.
+    pub tokens: BTreeMap<String, UnixMillis>,
+    /// Subject to the time before which its tokens are invalid.
+    pub subjects: BTreeMap<Subject, UnixMillis>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// 1 for a new cluster.
+    pub version: u64,
+    /// Incremented by each restore.
+    pub epoch: u32,
+    /// All machines are directories on one host.
+    pub is_local: bool,
+    pub machines: BTreeMap<MachineId, MachineSpec>,
+    pub nodes: BTreeMap<NodeId, NodeSpec>,
+    pub next_node_id: NodeId,
+    pub shards: Vec<ShardSpec>,
+    /// Indexed by slot.
+    pub slot_owners: Vec<ShardId>,
+    /// Slots that are being copied, with their destination. The owner serves them until the move ends.
+    pub slot_moves: BTreeMap<Slot, ShardId>,
+    pub revocations: Revocations,
+}
+
+impl ClusterMap {
+    pub fn get_slot_owner(&self, slot: Slot) -> ShardId {
+        self.slot_owners[slot.index()]
+    }
+
+    pub fn get_replicas(&self, shard_id: ShardId) -> &[NodeId; REPLICA_COUNT] {
+        &self.shards[shard_id.index()].replicas
+    }
+
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(&node_id, _)| node_id)
+    }
+
+    pub fn get_zone(&self, node_id: NodeId) -> Option<u8> {
+        Some(self.machines.get(&self.nodes.get(&node_id)?.machine_id)?.zone)
+    }
+
+    /// The node to which `sender` passes a validation request for `replica`.
+    pub fn get_validation_hop(&self, sender: NodeId, replica: NodeId) -> NodeId {
+        let mut hop = replica;
+        while let Some(relay) = self.nodes.get(&hop).and_then(|spec| spec.validation_relay) {
+            if relay == sender {
+                return hop;
+            }
+            hop = relay;
+        }
+        // A relay that is not on the replica's path has another map than the proxy. It must not forward upward.
+        let is_relay = self.nodes.get(&sender).is_none_or(|spec| matches!(spec.role, Role::Relay(_)));
+        if is_relay { replica } else { hop }
+    }
+}
+
+/// A set of slots, as a bitmap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotSet(Vec<u64>);
+
+impl Default for SlotSet {
+    fn default() -> Self {
+        Self(vec![0; SLOT_COUNT / 64])
+    }
+}
+
+impl SlotSet {
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0[slot.index() / 64] >> (slot.index() % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, slot: Slot) {
+        self.0[slot.index() / 64] |= 1 << (slot.index() % 64);
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        self.0[slot.index() / 64] &= !(1 << (slot.index() % 64));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Slot> + '_ {
+        (0..SLOT_COUNT as u16).map(Slot).filter(|&slot| self.contains(slot))
+    }
+}
+
+impl FromIterator<Slot> for SlotSet {
+    fn from_iter<I: IntoIterator<Item = Slot>>(slots: I) -> Self {
+        let mut set = Self::default();
+        slots.into_iter().for_each(|slot| set.insert(slot));
+        set
+    }
+}

@@ -1,0 +1,146 @@
+//! Every message between nodes. Append new variants at the end: the encoding is positional.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use folkring_book::{OfferId, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{AdminCommand, AdminResult};
+use crate::certification::VerdictBatch;
+use crate::query::{ShardQuery, ShardReply};
+use crate::sequencer::SequencerMessage;
+use crate::shard::ShardMessage;
+use crate::status::{ClusterStatus, NodeHealth};
+use crate::stream::{DurableReport, FetchReply, FetchRequest, PublisherMessage, SubscriberMessage};
+use crate::validation::{BatchName, ValidationPart, ValidationReply};
+use crate::{ClusterMap, NodeId};
+
+/// Each pair of nodes has up to two connections, so that a large transfer never delays clearing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    /// Persistent, between neighbours in the cluster map.
+    Clearing,
+    /// Opened on demand and closed when idle.
+    Bulk,
+}
+
+/// One process of a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    pub gateway: NodeId,
+    pub incarnation: u64,
+}
+
+/// A reply repeats the `tag` of its request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Gateway to proxy, possibly through a relay: encoded `proxy::Submission`s.
+    Submit {
+        origin: Origin,
+        submissions: Bytes,
+    },
+    /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
+    Responses {
+        origin: Origin,
+        responses: Bytes,
+    },
+    /// Proxy to shard replicas, possibly through relays. A replica replies to the sender.
+    Validate {
+        round: BatchName,
+        parts: Vec<ValidationPart>,
+    },
+    Validated {
+        round: BatchName,
+        replies: Vec<ValidationReply>,
+    },
+    /// Proxy to leader. If `map_version` is old, the leader sends `Map` before the verdicts.
+    Certify {
+        name: BatchName,
+        map_version: u64,
+        candidates: Bytes,
+    },
+    Verdicts(VerdictBatch),
+    /// To any sequencer, which replies with `Leader` if it knows one.
+    FindLeader,
+    /// Sent by a new leader to proxies and to its subscribers in the map, and by another sequencer in reply
+    /// to a message that only the leader handles.
+    Leader {
+        term: u64,
+        leader: NodeId,
+    },
+    /// Shard replica to proxy: open offers whose `expires_at` has passed by the replica's clock.
+    ExpiryDue(Vec<OfferId>),
+
+    FromSubscriber(SubscriberMessage),
+    FromPublisher(PublisherMessage),
+    /// Shard replica to leader, aggregated by each relay on the way.
+    Durable(Vec<DurableReport>),
+    /// To any sequencer: committed log that is too old for the relays.
+    FetchLog {
+        tag: u64,
+        request: FetchRequest,
+    },
+    FetchedLog {
+        tag: u64,
+        reply: FetchReply,
+    },
+
+    /// The replica answers at `revision`, which is committed, as soon as it has applied it.
+    Query {
+        tag: u64,
+        revision: Revision,
+        query: ShardQuery,
+    },
+    QueryReply {
+        tag: u64,
+        reply: ShardReply,
+    },
+
+    /// Toward the leader. The recipient replies with `Map` if `map_version`, the sender's, is old.
+    Health {
+        map_version: u64,
+        nodes: Vec<NodeHealth>,
+    },
+    Map(Arc<ClusterMap>),
+    /// To any sequencer, which replies with its own view.
+    GetStatus {
+        tag: u64,
+    },
+    Status {
+        tag: u64,
+        status: Box<ClusterStatus>,
+    },
+    /// To the leader.
+    Admin {
+        tag: u64,
+        command: AdminCommand,
+    },
+    AdminReply {
+        tag: u64,
+        result: AdminResult,
+    },
+
+    Sequencer(SequencerMessage),
+    Shard(ShardMessage),
+}
+
+impl Message {
+    pub fn channel(&self) -> Channel {
+        match self {
+            Self::FetchLog { .. }
+            | Self::FetchedLog { .. }
+            | Self::Query { .. }
+            | Self::QueryReply { .. }
+            | Self::GetStatus { .. }
+            | Self::Status { .. }
+            | Self::Admin { .. }
+            | Self::AdminReply { .. }
+            | Self::ExpiryDue(_) => Channel::Bulk,
+            Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
+            Self::Sequencer(message) => message.channel(),
+            Self::Shard(_) => Channel::Bulk,
+            _ => Channel::Clearing,
+        }
+    }
+}

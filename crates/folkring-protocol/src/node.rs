@@ -1,0 +1,155 @@
+//! One process: a role, plus the health reports and map updates that all roles share.
+
+use std::sync::Arc;
+
+use folkring_book::UnixMillis;
+use folkring_storage::{FileSystem, StorageError};
+use thiserror::Error;
+
+use crate::gateway::Gateway;
+use crate::proxy::Proxy;
+use crate::relay::Relay;
+use crate::sequencer::Sequencer;
+use crate::shard::Shard;
+use crate::status::{NodeHealth, NodeStatus, RoleStatus};
+use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
+
+/// The inputs of one role. `handle_*` methods record input; `poll` does the batched work.
+pub trait RoleMachine: std::any::Any + Send {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message);
+
+    fn handle_disk_completion(&mut self, _context: &mut Context, _completion: DiskCompletion) {}
+
+    /// A hint that the connection to `peer` was closed or refused. Roles also detect silent failures.
+    fn handle_link_down(&mut self, _context: &mut Context, _peer: NodeId) {}
+
+    fn poll(&mut self, context: &mut Context);
+
+    fn get_status(&self, context: &Context) -> RoleStatus;
+
+    /// The next node toward the leader. The leader returns its own id.
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId>;
+}
+
+pub struct NodeConfig {
+    pub node_id: NodeId,
+    /// The newest saved map.
+    pub map: Arc<ClusterMap>,
+    pub settings: Arc<Settings>,
+    pub file_system: Arc<dyn FileSystem>,
+    /// Must differ for every process start: it is the incarnation and seeds all random choices.
+    pub seed: u64,
+    /// True only for a node's first process in a new cluster. An empty disk does not imply it.
+    pub is_first_start: bool,
+}
+
+#[derive(Debug, Error)]
+pub enum StartError {
+    #[error("node_id {0} is not in the cluster map")]
+    UnknownNode(NodeId),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// The driver repeats this sequence:
+///
+/// 1. [`Node::set_time`], with a monotonic clock that is 0 when [`Node::open`] returns;
+/// 2. any number of `handle_*` calls, and submissions through [`Node::as_gateway`];
+/// 3. [`Node::poll`], which returns the latest time for the next iteration;
+/// 4. execute [`Context::drain_actions`] in order.
+pub struct Node {
+    pub context: Context,
+    role: Box<dyn RoleMachine>,
+    health_pacer: Pacer,
+}
+
+impl Node {
+    /// Recovers the role's state from disk, synchronously.
+    pub fn open(config: NodeConfig) -> Result<Self, StartError> {
+        let mut context =
+            Context::new(config.node_id, config.seed, config.map.clone(), config.settings.clone());
+        let spec = context.get_own_spec().ok_or(StartError::UnknownNode(config.node_id))?;
+        let role: Box<dyn RoleMachine> = match spec.role {
+            Role::Gateway => Box::new(Gateway::new(&context)),
+            Role::Proxy => Box::new(Proxy::new(&context)),
+            Role::Relay(_) => Box::new(Relay::new(&context)),
+            Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
+            Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),
+        };
+        Ok(Self { context, role, health_pacer: Pacer::default() })
+    }
+
+    pub fn set_time(&mut self, now: Instant, wall_clock: UnixMillis) {
+        self.context.now = now;
+        self.context.wall_clock = wall_clock;
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        match &message {
+            Message::Map(map) => return self.context.update_map(map),
+            Message::Health { map_version, .. } if *map_version < self.context.map().version => {
+                self.context.send_message(from, Message::Map(self.context.map().clone()));
+            }
+            _ => {}
+        }
+        self.role.handle_message(&mut self.context, from, message);
+    }
+
+    pub fn handle_disk_completion(&mut self, completion: DiskCompletion) {
+        self.role.handle_disk_completion(&mut self.context, completion);
+    }
+
+    pub fn handle_link_down(&mut self, peer: NodeId) {
+        self.role.handle_link_down(&mut self.context, peer);
+    }
+
+    pub fn poll(&mut self) -> Instant {
+        self.role.poll(&mut self.context);
+        let health_interval = self.context.settings.health_interval();
+        if self.health_pacer.poll_periodic(&mut self.context, health_interval) {
+            self.report_health();
+        }
+        std::mem::replace(&mut self.context.next_poll, Instant::NEVER)
+    }
+
+    pub fn as_gateway(&mut self) -> Option<(&mut Gateway, &mut Context)> {
+        self.as_role()
+    }
+
+    pub fn as_role<T: RoleMachine>(&mut self) -> Option<(&mut T, &mut Context)> {
+        let role: &mut dyn std::any::Any = self.role.as_mut();
+        Some((role.downcast_mut()?, &mut self.context))
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            node_id: self.context.node_id,
+            map_version: self.context.map().version,
+            role: self.role.get_status(&self.context),
+            counters: self.context.counters().iter().map(|(&name, &value)| (name.into(), value)).collect(),
+        }
+    }
+
+    fn report_health(&mut self) {
+        let status = self.get_status();
+        let message =
+            Message::Health { map_version: status.map_version, nodes: vec![NodeHealth::new(&status)] };
+        match self.role.get_health_recipient(&self.context) {
+            Some(recipient) if recipient == self.context.node_id => self.handle_message(recipient, message),
+            Some(recipient) => self.context.send_message(recipient, message),
+            None => self.request_newer_map(),
+        }
+    }
+
+    /// A node without a route may have a map whose neighbours no longer exist. It asks one other node per
+    /// interval, and any node with a newer map replies with it.
+    fn request_newer_map(&mut self) {
+        let map = self.context.map().clone();
+        let hash =
+            xxhash_rust::xxh3::xxh3_64_with_seed(&self.context.now.0.to_le_bytes(), self.context.incarnation);
+        let peer = map.nodes.keys().nth(hash as usize % map.nodes.len());
+        if let Some(&peer) = peer.filter(|&&peer| peer != self.context.node_id) {
+            self.context.send_message(peer, Message::Health { map_version: map.version, nodes: Vec::new() });
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Reads that a gateway sends to one shard replica.
+
+use bytes::Bytes;
+use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Slot};
+use serde::{Deserialize, Serialize};
+
+/// A position in a scan that is ordered by slot first. `key` is opaque outside the shard; `(0, 0)` is the
+/// start of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ScanCursor {
+    pub slot: Slot,
+    pub key: (u64, u64),
+}
+
+/// The reply holds at most `limit` items of bounded total size, possibly none, and the cursor at which to
+/// continue. The replica stops at `end_slot` (exclusive) or at the first slot that it does not own. The scan
+/// is complete when the cursor's slot equals `end_slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: ScanTable,
+    pub cursor: ScanCursor,
+    pub end_slot: Slot,
+    pub limit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ScanTable {
+    /// Open offers, in offer id order within a slot.
+    Offers,
+    /// One member's open offers, in offer id order.
+    MemberOffers(MemberId),
+    /// Fills, by member and then revision within a slot.
+    Fills,
+    /// One member's fills, oldest first.
+    MemberFills(MemberId),
+    /// Everything that a restore needs, as opaque chunks that never span two slots.
+    Backup,
+}
+
+impl Scan {
+    /// Scans a whole table from its start.
+    pub fn new(table: ScanTable, limit: u32) -> Self {
+        let (slot, end_slot) = match table {
+            ScanTable::MemberOffers(member_id) | ScanTable::MemberFills(member_id) => {
+                (member_id.slot(), Slot(member_id.slot().0 + 1))
+            }
+            _ => (Slot(0), Slot(folkring_book::SLOT_COUNT as u16)),
+        };
+        Self { table, cursor: ScanCursor { slot, key: (0, 0) }, end_slot, limit }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScanItems {
+    Offers(Vec<Offer>),
+    Fills(Vec<MemberFill>),
+    Backup(Vec<(Slot, Bytes)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardQuery {
+    /// Closed offers are included; ids that do not exist at the revision are omitted.
+    Offers(Vec<OfferId>),
+    Scan(Scan),
+    /// Receipts after `after_revision` whose proposal ids are in `slots`.
+    Receipts {
+        slots: crate::map::SlotSet,
+        after_revision: Revision,
+        limit: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardReply {
+    Offers(Vec<Offer>),
+    Scan {
+        items: ScanItems,
+        next_cursor: ScanCursor,
+    },
+    /// In revision order, and complete up to `last_revision`.
+    Receipts {
+        receipts: Vec<Receipt>,
+        last_revision: Revision,
+    },
+    RevisionExpired {
+        oldest_revision: Revision,
+    },
+    /// The replica is catching up, is overloaded or does not own a slot. Another replica may answer.
+    Unavailable,
+}

@@ -1,0 +1,29 @@
+use crate::status::RoleStatus;
+use crate::{Context, Message, NodeId, RoleMachine};
+pub struct Sequencer;
+impl RoleMachine for Sequencer {
+    fn handle_message(&mut self, _: &mut Context, _: NodeId, _: Message) {
+        todo!()
+    }
+    fn poll(&mut self, _: &mut Context) {
+        todo!()
+    }
+    fn get_status(&self, _: &Context) -> RoleStatus {
+        todo!()
+    }
+    fn get_health_recipient(&self, _: &Context) -> Option<NodeId> {
+        todo!()
+    }
+}
+impl Sequencer {
+    pub fn open(_: &mut Context, _: &crate::NodeConfig) -> folkring_storage::Result<Self> {
+        todo!()
+    }
+}
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub enum SequencerMessage {}
+impl SequencerMessage {
+    pub fn channel(&self) -> crate::Channel {
+        crate::Channel::Clearing
+    }
+}

@@ -1,0 +1,111 @@
+//! Every interval, timeout and size bound of the roles. The simulator randomizes them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Each line is `field: type = default`, optionally with `=> getter(Duration constructor)`.
+macro_rules! define_settings {
+    ($($(#[$attribute:meta])* $field:ident: $type:ty = $default:expr $(=> $getter:ident($unit:ident))?;)*) => {
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Settings {
+            $($(#[$attribute])* pub $field: $type,)*
+        }
+
+        impl Default for Settings {
+            fn default() -> Self {
+                Self { $($field: $default,)* }
+            }
+        }
+
+        impl Settings {
+            $($(pub fn $getter(&self) -> Duration {
+                Duration::$unit(self.$field)
+            })?)*
+        }
+    };
+}
+
+define_settings! {
+    // All roles.
+    health_interval_ms: u64 = 500 => health_interval(from_millis);
+    /// A node whose last report is older than this is not healthy.
+    health_timeout_ms: u64 = 2_000 => health_timeout(from_millis);
+    /// How long old revisions and feed positions remain readable.
+    revision_retention_ms: u64 = 65_000 => revision_retention(from_millis);
+
+    // Log stream.
+    /// An idle leader's subscribers receive a heartbeat at this interval.
+    stream_heartbeat_ms: u64 = 60 => stream_heartbeat(from_millis);
+    /// After this much silence a subscriber also subscribes to an alternate source.
+    stream_timeout_ms: u64 = 250 => stream_timeout(from_millis);
+    /// Recent log that a publisher keeps in memory.
+    stream_buffer_bytes: usize = 32 << 20;
+    /// Unacknowledged log per subscriber.
+    stream_window_bytes: usize = 8 << 20;
+
+    // Gateway.
+    /// Minimum time between two batches to the proxy.
+    gateway_interval_us: u64 = 250 => gateway_interval(from_micros);
+    /// After this time without a result the gateway resends its requests through another proxy.
+    proxy_timeout_ms: u64 = 300 => proxy_timeout(from_millis);
+    /// The longest time that a request stays in the cluster before it is `REFUSED` or `UNKNOWN`.
+    request_timeout_ms: u64 = 5_000 => request_timeout(from_millis);
+    /// Admission shrinks the number of requests in flight while even the fastest takes longer than this.
+    target_latency_ms: u64 = 40 => target_latency(from_millis);
+    max_in_flight_requests: usize = 32_768;
+    /// Per priority class.
+    max_queued_requests: usize = 65_536;
+    /// A proposal that waited this long for admission is refused.
+    proposal_queue_timeout_ms: u64 = 250 => proposal_queue_timeout(from_millis);
+    /// Offers whose last change the stale filter remembers.
+    stale_filter_entries: usize = 1 << 20;
+    /// After this time a read is repeated on another replica.
+    read_attempt_timeout_ms: u64 = 400 => read_attempt_timeout(from_millis);
+    max_pending_reads: usize = 8_192;
+
+    // Proxy.
+    /// Minimum time between two validation rounds.
+    proxy_interval_us: u64 = 0 => proxy_interval(from_micros);
+    /// After this time a shard's part of a round is also sent to another replica.
+    hedge_delay_us: u64 = 5_000 => hedge_delay(from_micros);
+    /// After this time without verdicts the proxy validates and submits the candidates again.
+    certify_timeout_ms: u64 = 1_000 => certify_timeout(from_millis);
+    max_proxy_requests: usize = 262_144;
+    /// Offers that one transaction of a cancel-all closes.
+    cancel_all_chunk_size: u32 = 256;
+
+    // Relay.
+    /// How long a relay waits for its slowest child before it forwards replies or durable reports.
+    gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
+    /// Minimum time between two forwarded groups of client requests.
+    relay_interval_us: u64 = 0 => relay_interval(from_micros);
+
+    // Sequencer.
+    /// Minimum time between two log entries.
+    sequencer_interval_us: u64 = 500 => sequencer_interval(from_micros);
+
+    // Shard.
+    /// How long a replica holds a request for a revision that it has not applied yet.
+    shard_wait_timeout_ms: u64 = 1_000 => shard_wait_timeout(from_millis);
+}
+
+impl Settings {
+    /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
+    pub fn for_network(machine_count: usize) -> Self {
+        let interval_us = if machine_count < 300 { 4_000 } else { 8_000 };
+        Self {
+            health_interval_ms: 1_000,
+            health_timeout_ms: 4_000,
+            gateway_interval_us: interval_us,
+            proxy_interval_us: interval_us,
+            relay_interval_us: interval_us,
+            sequencer_interval_us: interval_us,
+            gather_timeout_us: interval_us,
+            hedge_delay_us: 4 * interval_us,
+            target_latency_ms: interval_us / 50,
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Health and counters, which relays aggregate toward the leader.
+
+use bytes::Bytes;
+use folkring_book::{CompactString, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use crate::codec::{decode_value, encode_value};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    /// False while the node is catching up or cannot do its work.
+    pub is_healthy: bool,
+    pub is_leader: bool,
+    pub revision: Revision,
+    /// For the operator: what an unhealthy node is waiting for.
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node_id: NodeId,
+    pub map_version: u64,
+    pub role: RoleStatus,
+    pub counters: Vec<(CompactString, u64)>,
+}
+
+/// A [`NodeStatus`] that relays and the leader pass on without decoding it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeHealth {
+    pub node_id: NodeId,
+    pub is_healthy: bool,
+    encoded_status: Bytes,
+}
+
+impl NodeHealth {
+    pub fn new(status: &NodeStatus) -> Self {
+        let encoded_status = encode_value(status).into();
+        Self { node_id: status.node_id, is_healthy: status.role.is_healthy, encoded_status }
+    }
+
+    pub fn decode_status(&self) -> NodeStatus {
+        decode_value(&self.encoded_status)
+    }
+}
+
+/// One sequencer's view. Only the leader's covers the whole cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub leader: Option<NodeId>,
+    pub revision: Revision,
+    pub map_version: u64,
+    /// Nodes that reported within `health_timeout`. A node that is absent is not healthy.
+    pub nodes: Vec<NodeHealth>,
+    /// For the operator: conditions such as a missing quorum or a fenced shard.
+    pub problems: Vec<String>,
+}

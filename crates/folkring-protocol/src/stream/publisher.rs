@@ -1,0 +1,183 @@
+//! The sending side of the log stream: a bounded buffer and flow-controlled subscriptions.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::slice::SliceIndex;
+use super::{PublisherMessage, SubscriberMessage};
+use crate::batch::{CommittedBatch, Position};
+use crate::map::SlotSet;
+use crate::{Context, Instant, Message, NodeId};
+
+/// Log bytes per subscriber and poll, which bounds the delay that one catching-up subscriber causes.
+const MAX_MESSAGE_BYTES: u64 = 256 << 10;
+/// A subscription ends after this many `stream_timeout`s without an acknowledgement.
+const EXPIRY_TIMEOUT_COUNT: u32 = 8;
+
+struct BufferedBatch {
+    batch: CommittedBatch,
+    /// Total bytes appended before this batch.
+    byte_offset: u64,
+}
+
+struct Subscription {
+    subscription_id: u64,
+    slots: Option<SlotSet>,
+    /// `None` until a subscription to the end of an empty publisher can start.
+    sent_index: Option<u64>,
+    acknowledged_index: u64,
+    last_heard: Instant,
+    needs_heartbeat: bool,
+}
+
+#[derive(Default)]
+pub struct Publisher {
+    buffer: LogBuffer,
+    subscriptions: BTreeMap<NodeId, Subscription>,
+}
+
+#[derive(Default)]
+struct LogBuffer {
+    batches: VecDeque<BufferedBatch>,
+    end: Option<Position>,
+    end_byte_offset: u64,
+}
+
+impl LogBuffer {
+    fn get_batch_after(&self, index: u64) -> Option<&BufferedBatch> {
+        let offset = index.checked_sub(self.batches.front()?.batch.previous.index)?;
+        self.batches.get(offset as usize)
+    }
+
+    /// The byte offset after `index`, clamped to the buffer.
+    fn get_byte_offset(&self, index: u64) -> u64 {
+        let index = index.max(self.batches.front().map_or(0, |first| first.batch.previous.index));
+        self.get_batch_after(index).map_or(self.end_byte_offset, |next| next.byte_offset)
+    }
+}
+
+impl Publisher {
+    /// Discards the buffer and continues after `position`.
+    pub fn reset_position(&mut self, position: Position) {
+        self.buffer.batches.clear();
+        self.buffer.end = Some(position);
+    }
+
+    /// Appends the next whole batch. One that does not follow the last batch resets the buffer.
+    pub fn append_batch(&mut self, context: &Context, batch: CommittedBatch) {
+        assert_eq!(batch.position.index, batch.previous.index + 1, "a published batch is one log entry");
+        if self.buffer.end != Some(batch.previous) {
+            self.reset_position(batch.previous);
+        }
+        let buffer = &mut self.buffer;
+        let min_byte_offset =
+            buffer.end_byte_offset.saturating_sub(context.settings.stream_buffer_bytes as u64);
+        while buffer.batches.front().is_some_and(|first| first.byte_offset < min_byte_offset) {
+            buffer.batches.pop_front();
+        }
+        let byte_offset = buffer.end_byte_offset;
+        buffer.end_byte_offset += batch.count_bytes() as u64;
+        buffer.end = Some(batch.position);
+        buffer.batches.push_back(BufferedBatch { batch, byte_offset });
+    }
+
+    /// Makes the next poll send every subscriber a message, with or without batches.
+    pub fn request_heartbeat(&mut self) {
+        self.subscriptions.values_mut().for_each(|subscription| subscription.needs_heartbeat = true);
+    }
+
+    pub fn clear_subscriptions(&mut self) {
+        self.subscriptions.clear();
+    }
+
+    pub fn handle_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
+        match message {
+            SubscriberMessage::Subscribe { subscription_id, after_index, slots } => {
+                let subscription = Subscription {
+                    subscription_id,
+                    slots,
+                    sent_index: after_index,
+                    acknowledged_index: after_index.unwrap_or(0),
+                    last_heard: context.now,
+                    needs_heartbeat: false,
+                };
+                self.subscriptions.insert(from, subscription);
+            }
+            SubscriberMessage::Acknowledge { subscription_id, index } => {
+                if let Some(subscription) = self.get_subscription(from, subscription_id) {
+                    subscription.acknowledged_index = subscription.acknowledged_index.max(index);
+                    subscription.last_heard = context.now;
+                }
+            }
+            SubscriberMessage::Unsubscribe { subscription_id } => {
+                if self.get_subscription(from, subscription_id).is_some() {
+                    self.subscriptions.remove(&from);
+                }
+            }
+        }
+    }
+
+    fn get_subscription(&mut self, subscriber: NodeId, subscription_id: u64) -> Option<&mut Subscription> {
+        self.subscriptions.get_mut(&subscriber).filter(|entry| entry.subscription_id == subscription_id)
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let Some(end) = self.buffer.end else { return };
+        let expiry = context.settings.stream_timeout() * EXPIRY_TIMEOUT_COUNT;
+        let mut slice_indexes = BTreeMap::new();
+        self.subscriptions.retain(|&subscriber, subscription| {
+            let message = subscription.build_message(context, &self.buffer, end, &mut slice_indexes);
+            let is_too_old = matches!(message, Some(PublisherMessage::TooOld { .. }));
+            if let Some(message) = message {
+                context.send_message(subscriber, Message::FromPublisher(message));
+            }
+            !is_too_old && context.now < subscription.last_heard + expiry
+        });
+    }
+}
+
+impl Subscription {
+    fn build_message(
+        &mut self,
+        context: &mut Context,
+        buffer: &LogBuffer,
+        end: Position,
+        slice_indexes: &mut BTreeMap<u64, SliceIndex>,
+    ) -> Option<PublisherMessage> {
+        let subscription_id = self.subscription_id;
+        if self.sent_index.is_none() {
+            self.acknowledged_index = end.index;
+        }
+        let sent_index = self.sent_index.get_or_insert(end.index);
+        if *sent_index < end.index && buffer.get_batch_after(*sent_index).is_none() {
+            return Some(PublisherMessage::TooOld { subscription_id });
+        }
+        let window_end =
+            buffer.get_byte_offset(self.acknowledged_index) + context.settings.stream_window_bytes as u64;
+        let message_end = buffer.get_byte_offset(*sent_index) + MAX_MESSAGE_BYTES;
+        let mut batches = Vec::new();
+        while let Some(next) =
+            buffer.get_batch_after(*sent_index).filter(|next| next.byte_offset < window_end)
+        {
+            if next.byte_offset >= message_end {
+                context.request_poll(context.now);
+                break;
+            }
+            *sent_index += 1;
+            batches.push(match &self.slots {
+                Some(slots) => {
+                    let index =
+                        slice_indexes.entry(*sent_index).or_insert_with(|| SliceIndex::new(&next.batch));
+                    index.build_slice(&next.batch, slots)
+                }
+                None => next.batch.clone(),
+            });
+        }
+        let is_needed = std::mem::take(&mut self.needs_heartbeat) || !batches.is_empty();
+        is_needed.then_some(PublisherMessage::Batches {
+            subscription_id,
+            batches,
+            sent_index: *sent_index,
+            end,
+        })
+    }
+}

@@ -1,0 +1,341 @@
+//! The receiving side of the log stream.
+//!
+//! The subscriber never gives up its preferred source. While that source is silent it holds a second
+//! subscription, which rotates over the alternates, and drops it when the preferred source is current again.
+//! So the tree returns to its planned shape after every fault, a leader election included.
+
+use std::collections::VecDeque;
+
+use super::{FetchReply, FetchRequest, LeaderTracker, PublisherMessage, SubscriberMessage};
+use crate::batch::{CommittedBatch, Control, Position};
+use crate::map::{LogSource, SlotSet};
+use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
+
+const PREFERRED: usize = 0;
+const ALTERNATE: usize = 1;
+
+/// What to do when the sources no longer hold the next batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GapPolicy {
+    /// Read the missing batches from the sequencers' disks.
+    Fetch,
+    /// Continue at the source's end.
+    Skip,
+}
+
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// Follows the previous event's position.
+    Batch(CommittedBatch),
+    /// A stream without a position starts, or restarts after a gap, at this one.
+    Started(Position),
+    /// The sequencers that answered have truncated the next batch. The subscriber keeps trying, and repeats
+    /// this event, until [`Subscriber::restart_at`] gives it a later position.
+    Truncated,
+}
+
+struct Link {
+    source: NodeId,
+    subscription_id: u64,
+    subscribed_at: Instant,
+    last_heard: Option<Instant>,
+    unacknowledged_bytes: usize,
+}
+
+struct Fetch {
+    tag: u64,
+    deadline: Instant,
+    failure_count: usize,
+    is_truncated: bool,
+}
+
+/// Pass it `FromPublisher`, `FetchedLog` and `Leader` messages, then drain [`Subscriber::take_event`]. It
+/// also adopts every cluster map in the stream for routing.
+pub struct Subscriber {
+    /// The position after the last queued event.
+    position: Option<Position>,
+    slice: Option<(ShardId, SlotSet)>,
+    gap_policy: GapPolicy,
+    events: VecDeque<StreamEvent>,
+    links: [Option<Link>; 2],
+    alternate_index: usize,
+    preferred_heard_at: Instant,
+    /// When a source last showed that this subscriber had all of its log.
+    current_at: Option<Instant>,
+    fetch: Option<Fetch>,
+    fetch_source_index: usize,
+    leader: LeaderTracker,
+    acknowledge_pacer: Pacer,
+    last_id: u64,
+}
+
+impl Subscriber {
+    /// Starts after `position`, or at the end of the log without one.
+    pub fn new(
+        context: &Context,
+        position: Option<Position>,
+        slice: Option<(ShardId, SlotSet)>,
+        gap_policy: GapPolicy,
+    ) -> Self {
+        Self {
+            position,
+            slice,
+            gap_policy,
+            events: VecDeque::new(),
+            links: [None, None],
+            alternate_index: 0,
+            preferred_heard_at: context.now,
+            current_at: None,
+            fetch: None,
+            fetch_source_index: context.node_id.0 as usize,
+            leader: LeaderTracker::default(),
+            acknowledge_pacer: Pacer::default(),
+            last_id: context.incarnation,
+        }
+    }
+
+    /// Discards queued events and subscribes again, for example with other slots after a map change.
+    pub fn restart_at(&mut self, position: Option<Position>, slice: Option<(ShardId, SlotSet)>) {
+        (self.position, self.slice) = (position, slice);
+        self.events.clear();
+        self.links = [None, None];
+        self.fetch = None;
+    }
+
+    /// Events that are left in the queue are not acknowledged, which stops the source at its window.
+    pub fn take_event(&mut self) -> Option<StreamEvent> {
+        self.events.pop_front()
+    }
+
+    /// Whether a source that hears the leader has recently had nothing more to send.
+    pub fn is_current(&self, context: &Context) -> bool {
+        self.current_at.is_some_and(|time| context.now < time + context.settings.stream_timeout() * 4)
+    }
+
+    /// The responsive source, through which reports travel toward the leader.
+    pub fn get_upstream(&self, context: &Context) -> Option<NodeId> {
+        let timeout = context.settings.stream_timeout();
+        let is_responsive = |link: &&Link| link.last_heard.is_some_and(|time| context.now < time + timeout);
+        self.links.iter().flatten().find(is_responsive).map(|link| link.source)
+    }
+
+    pub fn handle_link_down(&mut self, peer: NodeId) {
+        if let Some(link) = self.links[PREFERRED].as_mut().filter(|link| link.source == peer)
+            && link.last_heard.take().is_some()
+        {
+            link.subscribed_at = Instant::default();
+            self.preferred_heard_at = Instant::default();
+        }
+    }
+
+    /// Ignores messages that are not for a subscriber.
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::FromPublisher(message) => self.handle_publisher_message(context, from, message),
+            Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
+            Message::Leader { term, leader } if self.leader.observe_leader(term, leader) => {
+                // A sequencer that leads again in a later term has dropped its subscriptions.
+                self.links.iter_mut().for_each(|link| drop(link.take_if(|link| link.source == leader)));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_publisher_message(&mut self, context: &mut Context, from: NodeId, message: PublisherMessage) {
+        let (PublisherMessage::Batches { subscription_id, .. }
+        | PublisherMessage::TooOld { subscription_id }) = message;
+        let matches_link =
+            |link: &Option<Link>| link.as_ref().is_some_and(|link| link.subscription_id == subscription_id);
+        let Some(link_index) = self.links.iter().position(matches_link) else {
+            let message = SubscriberMessage::Unsubscribe { subscription_id };
+            return context.send_message(from, Message::FromSubscriber(message));
+        };
+        let PublisherMessage::Batches { batches, sent_index, end, .. } = message else {
+            context.count_event("stream_position_too_old");
+            self.links = [None, None];
+            self.current_at = None;
+            match self.gap_policy {
+                GapPolicy::Fetch => self.send_fetch(context, 0, false),
+                GapPolicy::Skip => self.position = None,
+            }
+            return;
+        };
+        let link = self.links[link_index].as_mut().expect("link_index names a link");
+        link.last_heard = Some(context.now);
+        // The publisher's window counts whole batches, of which a slice shows only the transaction count.
+        let estimate_bytes = |batch: &CommittedBatch| {
+            batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize
+        };
+        link.unacknowledged_bytes += batches.iter().map(estimate_bytes).sum::<usize>();
+        if self.position.is_none() {
+            let start = batches.first().map_or(end, |first| first.previous);
+            self.position = Some(start);
+            self.events.push_back(StreamEvent::Started(start));
+        }
+        let index = self.accept_batches(context, batches);
+        if index < sent_index {
+            context.count_event("stream_gap_detected");
+            self.links[link_index] = None;
+        } else if index >= end.index {
+            self.current_at = Some(context.now);
+        }
+        if link_index == PREFERRED {
+            self.preferred_heard_at = context.now;
+            self.links[ALTERNATE] = None;
+        }
+    }
+
+    /// Queues the batches that continue the stream, and returns the resulting index.
+    fn accept_batches(&mut self, context: &mut Context, batches: Vec<CommittedBatch>) -> u64 {
+        let Some(position) = &mut self.position else { return 0 };
+        for batch in batches {
+            let same_index =
+                [batch.previous, batch.position].into_iter().find(|other| other.index == position.index);
+            if let Some(other) = same_index.filter(|other| other != position) {
+                context.stop_node(format!(
+                    "the log has forked: this node is at {position:?}, its source at {other:?}"
+                ));
+                break;
+            }
+            if batch.previous == *position {
+                if let Some(Control::Map(map)) = &batch.control {
+                    context.update_map(map);
+                }
+                *position = batch.position;
+                self.events.push_back(StreamEvent::Batch(batch));
+            }
+        }
+        position.index
+    }
+
+    fn handle_fetch_reply(&mut self, context: &mut Context, tag: u64, reply: FetchReply) {
+        let Some(fetch) = self.fetch.take_if(|fetch| fetch.tag == tag) else { return };
+        let previous_index = self.position.map_or(0, |position| position.index);
+        match reply {
+            // After progress, the next poll subscribes again and returns here if the gap remains.
+            FetchReply::Batches(batches) => {
+                if self.accept_batches(context, batches) == previous_index {
+                    self.retry_fetch(context, &fetch);
+                }
+            }
+            FetchReply::Truncated { .. } => self.retry_fetch(context, &Fetch { is_truncated: true, ..fetch }),
+        }
+    }
+
+    fn retry_fetch(&mut self, context: &mut Context, failed: &Fetch) {
+        self.fetch_source_index += 1;
+        self.send_fetch(context, failed.failure_count + 1, failed.is_truncated);
+    }
+
+    fn send_fetch(&mut self, context: &mut Context, failure_count: usize, is_truncated: bool) {
+        let sequencers: Vec<_> = context.map().list_nodes(Role::Sequencer).collect();
+        let Some(position) = self.position.filter(|_| failure_count <= sequencers.len()) else { return };
+        let tag = self.allocate_id();
+        let mut timeout = context.settings.stream_timeout();
+        if failure_count < sequencers.len() {
+            context.count_event("stream_fetches");
+            let request = FetchRequest::AfterIndex { index: position.index, slice: self.slice.clone() };
+            let source = sequencers[self.fetch_source_index % sequencers.len()];
+            context.send_message(source, Message::FetchLog { tag, request });
+            timeout *= 4;
+        } else if is_truncated {
+            context.count_event("stream_truncated");
+            self.events.push_back(StreamEvent::Truncated);
+        }
+        // Once every sequencer has failed, this entry only delays the next subscription.
+        self.fetch = Some(Fetch { tag, deadline: context.now + timeout, failure_count, is_truncated });
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    /// Call it after taking events.
+    pub fn poll(&mut self, context: &mut Context) {
+        if let Some(fetch) = self.fetch.take_if(|fetch| context.now >= fetch.deadline) {
+            self.retry_fetch(context, &fetch);
+        }
+        if let Some(fetch) = &self.fetch {
+            return context.request_poll(fetch.deadline);
+        }
+        // A new subscription has a new window, so the consumer must first take what is queued.
+        if self.events.is_empty() {
+            self.maintain_links(context);
+        }
+        self.send_acknowledgements(context);
+    }
+
+    fn maintain_links(&mut self, context: &mut Context) {
+        let map = context.map().clone();
+        let sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
+        let Some((&preferred, alternates)) = sources.split_first() else { return };
+        let timeout = context.settings.stream_timeout();
+        for (link_index, link) in self.links.iter_mut().enumerate() {
+            let is_silent =
+                |link: &mut Link| context.is_due(link.last_heard.unwrap_or(link.subscribed_at) + timeout);
+            if link.take_if(is_silent).is_some() && link_index == ALTERNATE {
+                self.alternate_index += 1;
+            }
+        }
+        let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
+        self.ensure_link(context, PREFERRED, preferred, is_preferred_silent);
+        if is_preferred_silent && !alternates.is_empty() {
+            let is_silent = self.get_upstream(context).is_none();
+            self.ensure_link(
+                context,
+                ALTERNATE,
+                alternates[self.alternate_index % alternates.len()],
+                is_silent,
+            );
+        }
+    }
+
+    fn ensure_link(&mut self, context: &mut Context, link_index: usize, source: LogSource, is_silent: bool) {
+        let source = match source {
+            LogSource::Relay(relay) => relay,
+            LogSource::Leader => {
+                if is_silent || self.leader.leader().is_none() {
+                    self.leader.search_leader(context);
+                }
+                let Some(leader) = self.leader.leader() else { return };
+                leader
+            }
+        };
+        if self.links[link_index].as_ref().is_some_and(|link| link.source == source) {
+            return;
+        }
+        if link_index == ALTERNATE {
+            context.count_event("stream_alternate_subscriptions");
+        }
+        let subscription_id = self.allocate_id();
+        let after_index = self.position.map(|position| position.index);
+        let slots = self.slice.as_ref().map(|(_, slots)| slots.clone());
+        let message = SubscriberMessage::Subscribe { subscription_id, after_index, slots };
+        context.send_message(source, Message::FromSubscriber(message));
+        context.request_poll(context.now + context.settings.stream_timeout());
+        let link = Link {
+            source,
+            subscription_id,
+            subscribed_at: context.now,
+            last_heard: None,
+            unacknowledged_bytes: 0,
+        };
+        self.links[link_index] = Some(link);
+    }
+
+    fn send_acknowledgements(&mut self, context: &mut Context) {
+        let is_periodic = self.acknowledge_pacer.poll_periodic(context, context.settings.stream_timeout());
+        let index = match self.events.front() {
+            Some(StreamEvent::Batch(batch)) => batch.previous.index,
+            _ => self.position.map_or(0, |position| position.index),
+        };
+        for link in self.links.iter_mut().flatten() {
+            if is_periodic || link.unacknowledged_bytes >= context.settings.stream_window_bytes / 4 {
+                link.unacknowledged_bytes = 0;
+                let message = SubscriberMessage::Acknowledge { subscription_id: link.subscription_id, index };
+                context.send_message(link.source, Message::FromSubscriber(message));
+            }
+        }
+    }
+}
