@@ -11,6 +11,16 @@ use super::{
 };
 use crate::{Result, record::RecordReader};
 
+const PREFETCH_ENTRY_COUNT: usize = 32;
+
+/// Key order visits a memtable at random. The independent loads of this loop overlap their cache misses.
+fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
+    let values = entry_indexes.iter().take(PREFETCH_ENTRY_COUNT).map(|index| get_entry(chunks, *index).value);
+    std::hint::black_box(
+        values.fold(0, |sum, value| sum ^ value.first().unwrap_or(&0) ^ value.last().unwrap_or(&0)),
+    );
+}
+
 #[derive(Debug)]
 enum Source {
     Run { reader: RecordReader, block: Bytes, header: EntryHeader },
@@ -33,6 +43,9 @@ impl Source {
                 Ok(Some(header.key))
             }
             Self::Memory { chunks, remaining_indexes, entry_index } => {
+                if remaining_indexes.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
+                    prefetch_entries(chunks, remaining_indexes.as_slice());
+                }
                 Ok(remaining_indexes.next().map(|index| {
                     *entry_index = index;
                     get_entry(chunks, index).key
