@@ -1,13 +1,48 @@
 //! Operator commands, which the leader turns into changes of the cluster map.
 
-use folkring_book::{Subject, UnixMillis};
+use folkring_book::{Slot, Subject, UnixMillis};
 use serde::{Deserialize, Serialize};
+
+use crate::map::MachineAddress;
+use crate::{MachineId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminCommand {
-    RevokeToken { token_id: String, expires_at: UnixMillis },
-    RevokeSubject { subject: Subject, issued_before: UnixMillis },
+    RevokeToken {
+        token_id: String,
+        expires_at: UnixMillis,
+    },
+    RevokeSubject {
+        subject: Subject,
+        issued_before: UnixMillis,
+    },
+    /// Adds each address that is not in the map yet as a gateway machine. The controller assigns other
+    /// roles once the machines run.
+    AddMachines {
+        addresses: Vec<MachineAddress>,
+    },
+    /// Moves every node to other machines. The machine is drained when the map gives it no node.
+    DrainMachine {
+        machine_id: MachineId,
+    },
+    /// Drains the machine and then deletes it from the map.
+    RemoveMachine {
+        machine_id: MachineId,
+    },
+    /// Returns a draining or drained machine to service.
+    ResumeMachine {
+        machine_id: MachineId,
+    },
+    /// Starts a move of the slots `first_slot..=last_slot` to `shard_id`.
+    MoveSlots {
+        first_slot: Slot,
+        last_slot: Slot,
+        shard_id: ShardId,
+    },
+    /// Declares that the disks of the running sequencers are current, so that they can elect a leader
+    /// without the missing ones. If that is untrue, committed writes can be lost. Any sequencer executes it.
+    AcceptSurvivingDisks,
 }
 
 /// The committed map version that reflects the command, or why the command is invalid. Commands are
