@@ -66,7 +66,6 @@ fn find_related_attempts(input: ReplayInput, revisions: &[u64]) -> Result<Vec<Un
             if is_cancel_all || keys.contains(&MatchKey::from_operation(&attempt.operation)) {
                 attempts.push(UnresolvedWrite { attempt, history_index: block.history_index });
             }
-            Ok(())
         })?;
     }
     Ok(attempts)

@@ -102,12 +102,10 @@ fn visit_feed_events(
     recording: &Recording,
     mut visit_event: impl FnMut(usize, &FeedEvent),
 ) -> Result<(), Error> {
-    recording.list_blocks(BlockKind::Feed).into_iter().try_for_each(|block| {
-        block.visit_events(|_, event| {
-            visit_event(block.history_index, &event);
-            Ok(())
-        })
-    })
+    recording
+        .list_blocks(BlockKind::Feed)
+        .into_iter()
+        .try_for_each(|block| block.visit_events(|_, event| visit_event(block.history_index, &event)))
 }
 
 pub(crate) fn check_subscribers<'a>(

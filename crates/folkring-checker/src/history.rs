@@ -95,13 +95,13 @@ impl Block<'_> {
     /// Decodes each event in order. `T` must be the event type of the block's kind.
     pub fn visit_events<T: DeserializeOwned>(
         &self,
-        mut visit_event: impl FnMut(Location, T) -> Result<(), Error>,
+        mut visit_event: impl FnMut(Location, T),
     ) -> Result<(), Error> {
         let mut remainder = self.payload;
         while !remainder.is_empty() {
             let offset = (self.payload.len() - remainder.len()) as u32;
             let (event, next) = postcard::take_from_bytes(remainder)?;
-            visit_event(Location { block_index: self.index, offset }, event)?;
+            visit_event(Location { block_index: self.index, offset }, event);
             remainder = next;
         }
         Ok(())

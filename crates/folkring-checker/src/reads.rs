@@ -34,7 +34,6 @@ pub(crate) fn index_reads(recording: &Recording, timelines: &mut [Timeline]) -> 
                 index.lookup_offer_ids.extend(found_offer_ids.chain(read.missing_offer_ids));
             }
             index.reads.push((read.revision, location));
-            Ok(())
         })?;
     }
     index.reads.sort_unstable();

@@ -101,7 +101,6 @@ fn scan_block(block: &Block) -> Result<(Vec<Entry>, Timeline), Error> {
         }
         let (is_committed, is_unknown) = (commit.is_some(), attempt.outcome == Outcome::Unknown);
         entries.push(Entry { request_key: attempt.request_key, write, is_committed, is_unknown });
-        Ok(())
     })?;
     Ok((entries, timeline))
 }

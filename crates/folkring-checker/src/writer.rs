@@ -79,7 +79,8 @@ impl<W: Write> HistoryWriter<W> {
 
     fn append_value(&mut self, kind: BlockKind, value: &impl Serialize) {
         let buffer = &mut self.buffers[kind as usize];
-        postcard::to_io(value, &mut *buffer).expect("encoding into a vector cannot fail");
+        *buffer =
+            postcard::to_extend(value, std::mem::take(buffer)).expect("encoding into a vector cannot fail");
         if buffer.len() >= BLOCK_LENGTH {
             self.write_block(kind);
         }
