@@ -48,3 +48,9 @@ impl From<Status> for Error {
         }
     }
 }
+
+impl From<folkring_api::ConversionError> for Error {
+    fn from(error: folkring_api::ConversionError) -> Self {
+        Self::new(Reason::InvalidArgument, format!("the gateway's response cannot be decoded: {error}"))
+    }
+}

@@ -60,7 +60,8 @@ impl Feed {
             Some(stream) => stream,
             None => {
                 let mut stub = self.pool.connector.create_stub(&self.gateway.endpoint)?;
-                let request = v1::StreamFeedRequest { after_revision: self.cursor.position() };
+                let request =
+                    v1::StreamFeedRequest { after_revision: self.cursor.position(), ..Default::default() };
                 self.cursor.handle_subscribe(self.pool.get_time_us());
                 self.stream.insert(await_response(timeout, stub.stream_feed(request)).await?.into_inner())
             }

@@ -3,6 +3,7 @@
 //! [`Client`] does the I/O. The decisions are in [`retry`] and [`cursor`], which do none, so that the
 //! simulator drives the same code.
 
+mod book_follower;
 mod client;
 mod connection;
 pub mod cursor;
@@ -10,10 +11,12 @@ mod error;
 mod feed;
 mod pool;
 mod reads;
+pub mod replica;
 pub mod retry;
 mod snapshot;
 mod writer;
 
+pub use book_follower::{BookUpdate, LiveBook};
 pub use client::{Client, ClientOptions, generate_request_id};
 pub use connection::{Connector, Stub};
 pub use error::{Error, Result};

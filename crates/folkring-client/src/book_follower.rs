@@ -1,0 +1,151 @@
+//! Keeps a replica current: subscribes, downloads a snapshot while buffering the feed, then forwards frames.
+//! If the feed position expires, it starts again with a new snapshot.
+
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+
+use folkring_api::columns::{decode_changes, decode_offers};
+use folkring_api::v1::{self, Reason};
+use folkring_book::{OfferChange, Revision};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use crate::replica::BookReplica;
+use crate::{Client, Error, Feed, Result};
+
+const UPDATE_QUEUE_LENGTH: usize = 256;
+/// Beyond this the feed is left unread during the download, and resumes by revision afterwards.
+const MAX_BUFFERED_FEED_BYTES: usize = 256 << 20;
+
+pub enum BookUpdate {
+    /// Replaces the replica. Always the first update.
+    Snapshot(Box<BookReplica>),
+    /// The arguments of [`BookReplica::apply_frame`].
+    Frame { changes: Vec<OfferChange>, last_revision: Revision },
+}
+
+impl Client {
+    /// Returns the updates for a replica that the caller owns; [`LiveBook`] applies them by itself.
+    /// An error reports an outage longer than the request timeout. Updates continue if it is transient.
+    pub fn follow_book(&self) -> mpsc::Receiver<Result<BookUpdate>> {
+        let (sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
+        let client = self.clone();
+        tokio::spawn(async move {
+            loop {
+                let error = tokio::select! {
+                    Err(error) = forward_updates(&client, &sender) => error,
+                    () = sender.closed() => return,
+                };
+                if error.reason != Reason::RevisionExpired
+                    && (sender.send(Err(error.clone())).await.is_err() || !error.is_transient())
+                {
+                    return;
+                }
+            }
+        });
+        updates
+    }
+
+    /// Downloads a snapshot into a replica.
+    pub async fn download_replica(&self, request: v1::StreamSnapshotRequest) -> Result<BookReplica> {
+        let add_chunk = |book: &mut BookReplica, chunk: v1::SnapshotChunk| {
+            for offer in decode_offers(&chunk.columns)? {
+                book.insert_offer(&offer);
+            }
+            book.advance_revision(Revision(chunk.revision));
+            Ok(())
+        };
+        self.download_snapshot(request, BookReplica::default, add_chunk).await
+    }
+}
+
+async fn forward_updates(client: &Client, sender: &mpsc::Sender<Result<BookUpdate>>) -> Result<()> {
+    let mut feed = client.follow_feed(None);
+    let (book, buffered_frames) = bootstrap_replica(client, &mut feed).await?;
+    let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
+    let mut buffered_frames = buffered_frames.into_iter();
+    loop {
+        let frame = match buffered_frames.next() {
+            Some(frame) => Ok(frame),
+            None => feed.next_frame().await,
+        };
+        let update = match frame {
+            Ok(frame) => Ok(BookUpdate::Frame {
+                changes: decode_changes(&frame.columns)?,
+                last_revision: Revision(frame.last_revision),
+            }),
+            Err(error) if error.is_transient() => Err(error),
+            Err(error) => return Err(error),
+        };
+        let _ = sender.send(update).await;
+    }
+}
+
+async fn bootstrap_replica(client: &Client, feed: &mut Feed) -> Result<(BookReplica, Vec<v1::FeedFrame>)> {
+    let minimum_revision = Some(feed.next_frame().await?.last_revision);
+    let mut download = Box::pin(
+        client.download_replica(v1::StreamSnapshotRequest { minimum_revision, ..Default::default() }),
+    );
+    let (mut frames, mut byte_count) = (Vec::new(), 0);
+    loop {
+        tokio::select! {
+            book = &mut download => return Ok((book?, frames)),
+            frame = feed.next_frame(), if byte_count < MAX_BUFFERED_FEED_BYTES => {
+                let frame = frame?;
+                byte_count += size_of_val(&frame) + frame.columns.len();
+                frames.push(frame);
+            }
+        }
+    }
+}
+
+/// A replica that a background task keeps current until this value is dropped.
+pub struct LiveBook {
+    replica: Arc<RwLock<BookReplica>>,
+    /// The replica's revision, or the error that interrupted the updates. `None` before the first snapshot.
+    status: watch::Receiver<Option<Result<Revision>>>,
+    _task: JoinSet<()>,
+}
+
+impl LiveBook {
+    /// Returns when the first snapshot is loaded.
+    pub async fn open(client: &Client) -> Result<Self> {
+        let replica = Arc::new(RwLock::new(BookReplica::default()));
+        let (status_sender, status) = watch::channel(None);
+        let (mut updates, shared_replica) = (client.follow_book(), replica.clone());
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            while let Some(update) = updates.recv().await {
+                status_sender.send_replace(Some(update.map(|update| apply_update(&shared_replica, update))));
+            }
+        });
+        let book = Self { replica, status, _task: task };
+        book.wait_for_revision(Revision(0)).await?;
+        Ok(book)
+    }
+
+    /// Locks the replica at one revision; updates wait for the guard. Fails while updates are interrupted.
+    pub fn read(&self) -> Result<RwLockReadGuard<'_, BookReplica>> {
+        self.status.borrow().clone().transpose()?;
+        Ok(self.replica.read().expect("the update task does not panic"))
+    }
+
+    /// Waits until the replica has reached `revision`, and returns its revision then.
+    pub async fn wait_for_revision(&self, revision: Revision) -> Result<Revision> {
+        let is_ready = |status: &Result<Revision>| !status.as_ref().is_ok_and(|current| *current < revision);
+        let mut status = self.status.clone();
+        let status = status.wait_for(|status| status.as_ref().is_some_and(is_ready)).await;
+        status
+            .ok()
+            .and_then(|status| status.clone())
+            .unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the runtime has shut down")))
+    }
+}
+
+fn apply_update(replica: &RwLock<BookReplica>, update: BookUpdate) -> Revision {
+    let mut replica = replica.write().expect("the update task does not panic");
+    match update {
+        BookUpdate::Snapshot(book) => *replica = *book,
+        BookUpdate::Frame { changes, last_revision } => replica.apply_frame(&changes, last_revision),
+    }
+    replica.revision()
+}

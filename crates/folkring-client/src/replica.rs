@@ -1,0 +1,259 @@
+//! A local copy of the open offers, indexed by id, given good and wanted good. Does no I/O.
+//!
+//! Offers are stored in one array, and the indexes hold 4-byte positions. The terms that most offers lack
+//! are boxed, so a single-want offer takes 80 bytes and no allocation.
+
+use std::hash::BuildHasher;
+
+use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, UnixMillis, Want};
+use hashbrown::HashTable;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+
+/// An offer's position in a replica. It is stable while the offer is open, and reused afterwards.
+pub type OfferIndex = u32;
+
+#[derive(Debug, Clone)]
+struct ExtendedTerms {
+    wants: Box<[Want]>,
+    lot_size: u64,
+    minimum_fill: u64,
+    expires_at: Option<UnixMillis>,
+}
+
+/// An open offer.
+#[derive(Debug, Clone)]
+pub struct ReplicaOffer {
+    pub offer_id: OfferId,
+    pub version: Revision,
+    pub member_id: MemberId,
+    pub give_good: Good,
+    pub quantity: u64,
+    pub filled_quantity: u64,
+    is_open: bool,
+    first_want: Want,
+    extended: Option<Box<ExtendedTerms>>,
+}
+
+impl ReplicaOffer {
+    fn new(offer: &Offer) -> Option<Self> {
+        let &Offer { offer_id, version, member_id, give_good, quantity, filled_quantity, .. } = offer;
+        let &Offer { lot_size, minimum_fill, expires_at, .. } = offer;
+        let is_extended = offer.wants.len() > 1 || lot_size > 0 || minimum_fill > 0 || expires_at.is_some();
+        let extended = is_extended.then(|| {
+            Box::new(ExtendedTerms { wants: offer.wants[..].into(), lot_size, minimum_fill, expires_at })
+        });
+        let first_want = *offer.wants.first().filter(|_| offer.status == OfferStatus::Open)?;
+        Some(Self {
+            offer_id,
+            version,
+            member_id,
+            give_good,
+            quantity,
+            filled_quantity,
+            is_open: true,
+            first_want,
+            extended,
+        })
+    }
+
+    pub fn remaining_quantity(&self) -> u64 {
+        self.quantity - self.filled_quantity
+    }
+
+    pub fn wants(&self) -> &[Want] {
+        self.extended.as_ref().map_or(std::slice::from_ref(&self.first_want), |terms| &terms.wants)
+    }
+
+    pub fn lot_size(&self) -> u64 {
+        self.extended.as_ref().map_or(0, |terms| terms.lot_size)
+    }
+
+    pub fn minimum_fill(&self) -> u64 {
+        self.extended.as_ref().map_or(0, |terms| terms.minimum_fill)
+    }
+
+    pub fn expires_at(&self) -> Option<UnixMillis> {
+        self.extended.as_ref()?.expires_at
+    }
+}
+
+/// Insert a snapshot's offers, then apply each feed frame with [`BookReplica::apply_frame`].
+#[derive(Default)]
+pub struct BookReplica {
+    revision: Revision,
+    offers: Vec<ReplicaOffer>,
+    free_indexes: Vec<OfferIndex>,
+    by_id: HashTable<OfferIndex>,
+    by_give_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
+    by_want_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
+}
+
+impl BookReplica {
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Records that every change up to `revision` is present. The revision never decreases.
+    pub fn advance_revision(&mut self, revision: Revision) {
+        self.revision = self.revision.max(revision);
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    /// Every offer's index is below this.
+    pub fn index_limit(&self) -> OfferIndex {
+        self.offers.len() as OfferIndex
+    }
+
+    pub fn find_index(&self, offer_id: OfferId) -> Option<OfferIndex> {
+        self.by_id
+            .find(FxBuildHasher.hash_one(offer_id), |&index| self.offers[index as usize].offer_id == offer_id)
+            .copied()
+    }
+
+    #[inline]
+    pub fn get_by_index(&self, index: OfferIndex) -> Option<&ReplicaOffer> {
+        self.offers.get(index as usize).filter(|offer| offer.is_open)
+    }
+
+    pub fn get_offer(&self, offer_id: OfferId) -> Option<&ReplicaOffer> {
+        self.get_by_index(self.find_index(offer_id)?)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (OfferIndex, &ReplicaOffer)> {
+        (0..).zip(&self.offers).filter(|(_, offer)| offer.is_open)
+    }
+
+    pub fn list_offers_giving(&self, good: Good) -> impl Iterator<Item = &ReplicaOffer> {
+        self.by_give_good.get(&good).into_iter().flatten().map(|&index| &self.offers[index as usize])
+    }
+
+    pub fn list_offers_wanting(&self, good: Good) -> impl Iterator<Item = &ReplicaOffer> {
+        self.by_want_good.get(&good).into_iter().flatten().map(|&index| &self.offers[index as usize])
+    }
+
+    /// Adds or replaces an offer, or removes it if it is closed. Returns its index if it is open.
+    pub fn insert_offer(&mut self, offer: &Offer) -> Option<OfferIndex> {
+        // The free list is a stack, so a replaced offer gets its own index back.
+        self.remove_offer(offer.offer_id);
+        let entry = ReplicaOffer::new(offer)?;
+        let index = self.free_indexes.pop().unwrap_or(self.index_limit());
+        match self.offers.get_mut(index as usize) {
+            Some(free_entry) => *free_entry = entry,
+            None => self.offers.push(entry),
+        }
+        let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
+        self.by_id.insert_unique(hash_index(&index), index, hash_index);
+        self.by_give_good.entry(offer.give_good).or_default().insert(index);
+        for want in &offer.wants {
+            self.by_want_good.entry(want.good).or_default().insert(index);
+        }
+        Some(index)
+    }
+
+    fn remove_offer(&mut self, offer_id: OfferId) {
+        let has_id = |&index: &OfferIndex| self.offers[index as usize].offer_id == offer_id;
+        let Ok(entry) = self.by_id.find_entry(FxBuildHasher.hash_one(offer_id), has_id) else { return };
+        let (index, _) = entry.remove();
+        let offer = &mut self.offers[index as usize];
+        remove_from_index(&mut self.by_give_good, offer.give_good, index);
+        for want in offer.wants() {
+            remove_from_index(&mut self.by_want_good, want.good, index);
+        }
+        (offer.is_open, offer.extended) = (false, None);
+        self.free_indexes.push(index);
+    }
+
+    /// Whether the replica already reflects `change`, as it does for frames buffered before its snapshot.
+    pub fn contains_change(&self, change: &OfferChange) -> bool {
+        let (OfferChange::Whole(Offer { version, .. }) | OfferChange::Progress { version, .. }) = change;
+        *version <= self.revision
+    }
+
+    /// Applies one change without advancing the revision. Returns the index of the changed offer if it is open.
+    pub fn apply_change(&mut self, change: &OfferChange) -> Option<OfferIndex> {
+        match *change {
+            _ if self.contains_change(change) => None,
+            OfferChange::Whole(ref offer) => self.insert_offer(offer),
+            OfferChange::Progress { offer_id, version, filled_quantity, status: OfferStatus::Open } => {
+                let index = self.find_index(offer_id)?;
+                let offer = &mut self.offers[index as usize];
+                (offer.version, offer.filled_quantity) = (version, filled_quantity);
+                Some(index)
+            }
+            OfferChange::Progress { offer_id, .. } => {
+                self.remove_offer(offer_id);
+                None
+            }
+        }
+    }
+
+    pub fn apply_frame(&mut self, changes: &[OfferChange], last_revision: Revision) {
+        for change in changes {
+            self.apply_change(change);
+        }
+        self.advance_revision(last_revision);
+    }
+}
+
+fn remove_from_index(by_good: &mut FxHashMap<Good, FxHashSet<OfferIndex>>, good: Good, index: OfferIndex) {
+    if by_good.get_mut(&good).is_some_and(|indexes| indexes.remove(&index) && indexes.is_empty()) {
+        by_good.remove(&good);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_change(offer_id: u64, version: u64, want_goods: &[u32]) -> OfferChange {
+        let wants = want_goods
+            .iter()
+            .map(|&good| Want { good: Good(good), limit_give: 1, limit_receive: 1 })
+            .collect();
+        OfferChange::Whole(Offer {
+            offer_id: OfferId(offer_id),
+            version: Revision(version),
+            quantity: 9,
+            wants,
+            ..Offer::default()
+        })
+    }
+
+    fn build_progress(version: u64, status: OfferStatus) -> OfferChange {
+        OfferChange::Progress { offer_id: OfferId(1), version: Revision(version), filled_quantity: 4, status }
+    }
+
+    #[test]
+    fn indexes_follow_edits_fills_and_closures() {
+        let mut book = BookReplica::default();
+        let count_wanting =
+            |book: &BookReplica| [5, 6, 7].map(|good| book.list_offers_wanting(Good(good)).count());
+        book.apply_frame(&[build_change(1, 1, &[5, 6, 6]), build_change(2, 2, &[5])], Revision(2));
+        assert_eq!(count_wanting(&book), [2, 1, 0]);
+        book.apply_frame(&[build_change(1, 3, &[7]), build_progress(4, OfferStatus::Open)], Revision(4));
+        assert_eq!(count_wanting(&book), [1, 0, 1]);
+        assert_eq!(book.find_index(OfferId(1)), Some(0));
+        assert_eq!(book.get_offer(OfferId(1)).unwrap().remaining_quantity(), 5);
+        book.apply_frame(&[build_progress(5, OfferStatus::Cancelled)], Revision(5));
+        assert_eq!(
+            (count_wanting(&book), book.list_offers_giving(Good(0)).count(), book.len()),
+            ([1, 0, 0], 1, 1)
+        );
+    }
+
+    #[test]
+    fn ignores_changes_that_precede_the_snapshot() {
+        let mut book = BookReplica::default();
+        book.advance_revision(Revision(2));
+        book.apply_frame(&[build_change(1, 1, &[5])], Revision(1));
+        book.apply_frame(&[build_change(2, 2, &[5]), build_change(3, 3, &[5])], Revision(3));
+        assert_eq!(book.iter().map(|(_, offer)| offer.offer_id).collect::<Vec<_>>(), [OfferId(3)]);
+    }
+}

@@ -1,0 +1,209 @@
+//! Connects a [`Solver`] to a cluster: applies the feed, proposes loops and releases their offers.
+//!
+//! An offer stays reserved until the replica shows its proposal's result, so a solver never competes with
+//! itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use folkring_book::{Leg, OfferId, Revision};
+use folkring_client::v1::{self, Outcome, Reason};
+use folkring_client::{BookUpdate, Client, Error, Operation, Result, generate_request_id};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use serde::Serialize;
+use tokio::sync::{oneshot, watch};
+
+use crate::{SearchStep, Solver};
+
+const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
+/// The search yields to the feed and to results after this time.
+const SEARCH_SLICE: Duration = Duration::from_micros(500);
+/// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.
+const REJECTION_BACKOFF: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StopCondition {
+    /// Stop when no loop remains and the book has not changed during a whole sweep.
+    Idle,
+    /// Run until the future is dropped.
+    Never,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct SolverReport {
+    pub cleared_count: u64,
+    /// Proposals that have a result.
+    pub proposal_count: u64,
+    /// `cleared_count` divided by `proposal_count`.
+    pub win_rate: f64,
+    /// Proposals that did not clear, by reason.
+    pub reason_counts: BTreeMap<&'static str, u64>,
+    pub open_offer_count: usize,
+    /// The replica's revision.
+    pub revision: u64,
+    /// The offers from which the final sweep reached its step limit. 0 means that the search was complete.
+    pub truncated_search_count: u64,
+}
+
+struct Runner {
+    client: Client,
+    solver: Solver,
+    proposals: FuturesUnordered<BoxFuture<'static, (Vec<Leg>, v1::WriteResult)>>,
+    /// Cleared loops that the replica has yet to show.
+    cleared: BTreeMap<Revision, Vec<Leg>>,
+    rejected: VecDeque<(Instant, OfferId)>,
+    report: SolverReport,
+}
+
+/// Runs the solver on a thread of its own and publishes its counters to `progress`.
+pub async fn run_solver(
+    client: Client,
+    stop: StopCondition,
+    progress: watch::Sender<SolverReport>,
+) -> Result<SolverReport> {
+    let (_cancel_on_drop, cancelled) = oneshot::channel::<()>();
+    let runner = Runner {
+        client,
+        solver: Solver::new(Default::default(), 0),
+        proposals: FuturesUnordered::new(),
+        cleared: BTreeMap::new(),
+        rejected: VecDeque::new(),
+        report: SolverReport::default(),
+    };
+    let run_until_cancelled = async move {
+        tokio::select! {
+            report = runner.run(stop, progress) => report,
+            _ = cancelled => Ok(SolverReport::default()),
+        }
+    };
+    let thread =
+        tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(run_until_cancelled));
+    thread.await.expect("the solver thread does not panic")
+}
+
+impl Runner {
+    async fn run(
+        mut self,
+        stop: StopCondition,
+        progress: watch::Sender<SolverReport>,
+    ) -> Result<SolverReport> {
+        // A gateway's feed may lag, and a loop among offers acknowledged before the start must be found.
+        let start_revision = Revision(self.client.get_revision().await?);
+        let mut updates = self.client.follow_book();
+        loop {
+            for _ in 0..updates.len() {
+                updates.try_recv().map_or(Ok(()), |update| self.handle_update(update, stop))?;
+            }
+            self.release_offers();
+            let is_idle = self.search_loops();
+            self.report.open_offer_count = self.solver.book().len();
+            self.report.revision = self.solver.book().revision().0;
+            progress.send_modify(|report| report.clone_from(&self.report));
+            let has_reservations =
+                !(self.proposals.is_empty() && self.cleared.is_empty() && self.rejected.is_empty());
+            if stop == StopCondition::Idle
+                && is_idle
+                && !has_reservations
+                && self.solver.book().revision() >= start_revision
+            {
+                return Ok(SolverReport {
+                    truncated_search_count: self.solver.truncated_search_count(),
+                    ..self.report
+                });
+            }
+            tokio::select! {
+                biased;
+                Some(first) = self.proposals.next() => {
+                    self.handle_result(first)?;
+                    while let Some(Some(next)) = self.proposals.next().now_or_never() {
+                        self.handle_result(next)?;
+                    }
+                }
+                Some(update) = updates.recv() => self.handle_update(update, stop)?,
+                () = tokio::task::yield_now(), if !is_idle && self.has_capacity() => {}
+                () = tokio::time::sleep(REJECTION_BACKOFF), if !self.rejected.is_empty() => {}
+            }
+        }
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.proposals.len() + self.cleared.len() < MAX_PENDING_PROPOSAL_COUNT
+    }
+
+    fn handle_update(&mut self, update: Result<BookUpdate>, stop: StopCondition) -> Result<()> {
+        match update {
+            Ok(BookUpdate::Snapshot(book)) => self.solver = Solver::new(*book, rand::random()),
+            Ok(BookUpdate::Frame { changes, last_revision }) => {
+                self.solver.apply_frame(&changes, last_revision)
+            }
+            Err(error) if error.is_transient() && stop == StopCondition::Never => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Searches for one time slice. Returns whether the solver is idle.
+    fn search_loops(&mut self) -> bool {
+        let deadline = Instant::now() + SEARCH_SLICE;
+        while self.has_capacity() && Instant::now() < deadline {
+            match self.solver.search_next() {
+                SearchStep::Found(legs) => {
+                    self.proposals.push(propose_loop(self.client.clone(), legs).boxed())
+                }
+                SearchStep::Searching => {}
+                SearchStep::Idle => return true,
+            }
+        }
+        false
+    }
+
+    fn handle_result(&mut self, (legs, result): (Vec<Leg>, v1::WriteResult)) -> Result<()> {
+        if matches!(result.reason(), Reason::Unauthenticated | Reason::PermissionDenied) {
+            return Err(Error::new(result.reason(), result.message));
+        }
+        if result.outcome() == Outcome::Committed {
+            self.report.cleared_count += 1;
+            self.cleared.insert(Revision(result.revision), legs);
+        } else {
+            *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
+            for (index, leg) in (0..).zip(legs) {
+                if result.leg_index.is_none_or(|leg_index| leg_index == index) {
+                    self.rejected.push_back((Instant::now() + REJECTION_BACKOFF, leg.offer_id));
+                } else {
+                    self.solver.release_offer(leg.offer_id);
+                }
+            }
+        }
+        self.report.proposal_count += 1;
+        self.report.win_rate = self.report.cleared_count as f64 / self.report.proposal_count as f64;
+        Ok(())
+    }
+
+    fn release_offers(&mut self) {
+        while let Some(entry) = self.cleared.first_entry()
+            && *entry.key() <= self.solver.book().revision()
+        {
+            let legs = entry.remove();
+            legs.iter().for_each(|leg| self.solver.release_offer(leg.offer_id));
+            // The remainder of a seed that had one loop is likely to have another.
+            self.solver.prioritize_offer(legs[legs.len() - 1].offer_id);
+        }
+        while let Some((_, offer_id)) =
+            self.rejected.pop_front_if(|(deadline, _)| *deadline <= Instant::now())
+        {
+            self.solver.release_offer(offer_id);
+        }
+    }
+}
+
+async fn propose_loop(client: Client, legs: Vec<Leg>) -> (Vec<Leg>, v1::WriteResult) {
+    let proposal = v1::Proposal {
+        proposal_id: generate_request_id(),
+        legs: legs.iter().map(Into::into).collect(),
+        version_check: v1::VersionCheck::SameTerms.into(),
+        dry_run: false,
+    };
+    (legs, client.write(Operation::Propose(proposal)).await)
+}

@@ -1,0 +1,262 @@
+//! Finds a short loop through one offer, the *seed*.
+//!
+//! A forward pass from the seed's given good computes, per path length and good, upper bounds on the margin
+//! sum and on the quantity that can arrive. Where it meets an edge into one of the seed's wanted goods, a
+//! backward depth-first search enumerates the paths that those bounds allow, with distinct members, until one
+//! has valid integer quantities. A loop may pass through a good twice.
+//!
+//! Every cycle with a non-negative margin sum has a rotation whose prefix sums are all non-negative. The
+//! exhaustive search therefore drops a path as soon as its sum is negative: it may miss a loop through its
+//! seed, but then finds it from another of the loop's offers.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use folkring_book::limits::MAX_LEG_COUNT;
+use folkring_book::{Leg, MemberId, OfferId};
+use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use crate::graph::{Edge, Graph, VertexIndex};
+use crate::{LegLimits, compute_quantities};
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct SearchLimits {
+    /// The number of edges followed per path length, best margins first.
+    pub beam_width: usize,
+    pub max_step_count: usize,
+    /// Whether to drop paths with a negative prefix sum, which requires that every offer becomes a seed.
+    pub prunes_prefixes: bool,
+}
+
+pub(crate) enum SearchResult {
+    Found(Vec<Leg>),
+    NotFound,
+    StepLimitReached,
+}
+
+/// All paths of one length from the seed to one good.
+#[derive(Clone)]
+struct State {
+    vertex: VertexIndex,
+    max_margin: i64,
+    max_quantity: u64,
+    /// The state's entries in `Search::transitions`. Empty for the initial state.
+    transitions: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Transition {
+    edge: Edge,
+    source_state: usize,
+    max_margin: i64,
+    max_quantity: u64,
+}
+
+/// The last edge of a loop, and the seed's alternative that it pays.
+type ClosingEdges = FxHashMap<VertexIndex, SmallVec<[(Edge, Edge); 1]>>;
+
+pub(crate) struct Search<'a> {
+    book: &'a BookReplica,
+    graph: &'a Graph,
+    reserved: &'a FxHashSet<OfferId>,
+    limits: SearchLimits,
+    step_count: usize,
+    states: Vec<State>,
+    transitions: Vec<Transition>,
+    /// The legs chosen so far, from the seed backward.
+    path: Vec<(&'a ReplicaOffer, u32)>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(
+        book: &'a BookReplica,
+        graph: &'a Graph,
+        reserved: &'a FxHashSet<OfferId>,
+        limits: SearchLimits,
+    ) -> Self {
+        Self {
+            book,
+            graph,
+            reserved,
+            limits,
+            step_count: 0,
+            states: Vec::new(),
+            transitions: Vec::new(),
+            path: Vec::new(),
+        }
+    }
+
+    pub fn find_loop(mut self, seed_index: OfferIndex) -> SearchResult {
+        match self.search_from_seed(seed_index) {
+            Some(legs) => SearchResult::Found(legs),
+            None if self.step_count > self.limits.max_step_count => SearchResult::StepLimitReached,
+            None => SearchResult::NotFound,
+        }
+    }
+
+    fn search_from_seed(&mut self, seed_index: OfferIndex) -> Option<Vec<Leg>> {
+        let seed =
+            self.book.get_by_index(seed_index).filter(|seed| !self.reserved.contains(&seed.offer_id))?;
+        let max_quantity = LegLimits::new(seed, 0).round_down(u128::MAX)?;
+        let mut seed_edges: SmallVec<[(Edge, Edge); 1]> = (0..seed.wants().len())
+            .map(|want_index| self.graph.build_edges(seed_index, seed, want_index))
+            .filter(|(edge, _)| !self.limits.prunes_prefixes || edge.margin() >= 0)
+            .collect();
+        seed_edges.sort_unstable();
+        let (best_edge, _) = *seed_edges.first()?;
+        let min_margin = if self.limits.prunes_prefixes { -best_edge.margin() } else { i64::MIN };
+        let closing_edges = self.collect_closing_edges(&seed_edges);
+        if closing_edges.is_empty() {
+            return None;
+        }
+        self.states.push(State {
+            vertex: best_edge.other_vertex,
+            max_margin: 0,
+            max_quantity,
+            transitions: 0..0,
+        });
+        let mut layer = 0..1;
+        for _ in 0..MAX_LEG_COUNT - 2 {
+            layer = self.expand_layer(layer, seed.member_id, min_margin);
+            for state_index in layer.clone() {
+                for &(edge, seed_edge) in
+                    closing_edges.get(&self.states[state_index].vertex).into_iter().flatten()
+                {
+                    self.path.clear();
+                    self.path.push((seed, seed_edge.want_index));
+                    if let Some(quantity) =
+                        LegLimits::new(seed, seed_edge.want_index as usize).compute_min_receive(1)
+                        && let Some(legs) = self.extend_path(edge, state_index, seed_edge.margin(), quantity)
+                    {
+                        return Some(legs);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns whether the search is still within its step limit.
+    fn count_steps(&mut self, count: usize) -> bool {
+        self.step_count += count;
+        self.step_count <= self.limits.max_step_count
+    }
+
+    fn get_available_offer(&self, edge: &Edge, seed_member: MemberId) -> Option<&'a ReplicaOffer> {
+        let offer = self.book.get_by_index(edge.offer_index)?;
+        (offer.member_id != seed_member && !self.reserved.contains(&offer.offer_id)).then_some(offer)
+    }
+
+    /// Reads no offer, because most of these edges never meet the forward pass.
+    fn collect_closing_edges(&mut self, seed_edges: &[(Edge, Edge)]) -> ClosingEdges {
+        let mut closing_edges = ClosingEdges::default();
+        let edge_count = self.limits.beam_width.div_ceil(seed_edges.len());
+        for &(_, seed_edge) in seed_edges {
+            let incoming = self.graph.get_vertex(seed_edge.other_vertex).incoming.iter().take(edge_count);
+            closing_edges.reserve(incoming.len().min(64));
+            for &edge in incoming.take_while(|_| self.count_steps(1)) {
+                closing_edges.entry(edge.other_vertex).or_default().push((edge, seed_edge));
+            }
+        }
+        closing_edges
+    }
+
+    /// Appends the states that are one edge beyond `layer`, best first, and returns their range.
+    fn expand_layer(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) -> Range<usize> {
+        let (first_transition, first_state) = (self.transitions.len(), self.states.len());
+        let state_count = layer.len().min(self.limits.beam_width.isqrt()).max(1);
+        for source_state in layer {
+            let unused_width = self.limits.beam_width - (self.transitions.len() - first_transition);
+            let end = self.transitions.len() + unused_width.min(self.limits.beam_width / state_count);
+            let source = self.states[source_state].clone();
+            for &edge in
+                self.graph.get_vertex(source.vertex).outgoing.iter().take(unused_width.saturating_mul(64))
+            {
+                let max_margin = source.max_margin + edge.margin();
+                if self.transitions.len() == end || max_margin < min_margin || !self.count_steps(1) {
+                    break;
+                }
+                if let Some(offer) = self.get_available_offer(&edge, seed_member)
+                    && let Some(max_quantity) =
+                        LegLimits::new(offer, edge.want_index as usize).compute_max_give(source.max_quantity)
+                {
+                    self.transitions.push(Transition { edge, source_state, max_margin, max_quantity });
+                }
+            }
+        }
+        let transitions = &mut self.transitions[first_transition..];
+        transitions.sort_unstable_by_key(|transition| {
+            (transition.edge.other_vertex, Reverse(transition.max_margin))
+        });
+        let mut start = first_transition;
+        for group in transitions.chunk_by(|left, right| left.edge.other_vertex == right.edge.other_vertex) {
+            self.states.push(State {
+                vertex: group[0].edge.other_vertex,
+                max_margin: group[0].max_margin,
+                max_quantity: group
+                    .iter()
+                    .fold(0, |maximum, transition| maximum.max(transition.max_quantity)),
+                transitions: start..start + group.len(),
+            });
+            start += group.len();
+        }
+        self.states[first_state..].sort_unstable_by_key(|state| Reverse(state.max_margin));
+        first_state..self.states.len()
+    }
+
+    /// Prepends `edge`, which leaves state `state_index` and must give at least `give_quantity`, to a path
+    /// whose margins sum to `path_margin`.
+    fn extend_path(
+        &mut self,
+        edge: Edge,
+        state_index: usize,
+        path_margin: i64,
+        give_quantity: u64,
+    ) -> Option<Vec<Leg>> {
+        let state = self.states[state_index].clone();
+        let path_margin = path_margin + edge.margin();
+        if !self.count_steps(1) || state.max_margin + path_margin < 0 {
+            return None;
+        }
+        let offer = self.get_available_offer(&edge, self.path[0].0.member_id)?;
+        if self.path.iter().any(|(other, _)| other.member_id == offer.member_id) {
+            return None;
+        }
+        let receive_quantity = LegLimits::new(offer, edge.want_index as usize)
+            .compute_min_receive(give_quantity)
+            .filter(|&quantity| quantity <= state.max_quantity)?;
+        self.path.push((offer, edge.want_index));
+        let mut legs = if state.transitions.is_empty() { self.build_legs() } else { None };
+        for index in state.transitions {
+            let transition = self.transitions[index];
+            if legs.is_some() || transition.max_margin + path_margin < 0 || !self.count_steps(0) {
+                break;
+            }
+            legs = self.extend_path(transition.edge, transition.source_state, path_margin, receive_quantity);
+        }
+        self.path.pop();
+        legs
+    }
+
+    fn build_legs(&mut self) -> Option<Vec<Leg>> {
+        self.count_steps(self.path.len());
+        let limits: SmallVec<[LegLimits; MAX_LEG_COUNT]> = self
+            .path
+            .iter()
+            .rev()
+            .map(|&(offer, want_index)| LegLimits::new(offer, want_index as usize))
+            .collect();
+        let legs = self.path.iter().rev().zip(compute_quantities(&limits)?);
+        Some(
+            legs.map(|(&(offer, want_index), quantity)| Leg {
+                offer_id: offer.offer_id,
+                version: offer.version,
+                quantity,
+                want_index,
+            })
+            .collect(),
+        )
+    }
+}

@@ -1,0 +1,201 @@
+//! Compares the quantity function and the search with brute force, using the book's own rules as the judge.
+
+use folkring_book::*;
+use folkring_client::replica::{BookReplica, ReplicaOffer};
+use folkring_solver::{LegLimits, SearchStep, Solver, compute_quantities};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+fn build_leg(remaining_quantity: u64, limit_give: u64, limit_receive: u64) -> LegLimits {
+    LegLimits {
+        remaining_quantity,
+        lot_size: 0,
+        minimum_fill: 0,
+        want: Want { good: Good(0), limit_give, limit_receive },
+    }
+}
+
+fn generate_leg(random: &mut ChaCha8Rng) -> LegLimits {
+    let leg = build_leg(random.random_range(1..=12), random.random_range(1..=5), random.random_range(1..=5));
+    LegLimits { lot_size: random.random_range(0..4), minimum_fill: random.random_range(0..6), ..leg }
+}
+
+fn is_valid(legs: &[LegLimits], quantities: &[u64]) -> bool {
+    legs.iter().zip(quantities).enumerate().all(|(index, (leg, &quantity))| {
+        let state = OfferState {
+            quantity: leg.remaining_quantity,
+            lot_size: leg.lot_size,
+            minimum_fill: leg.minimum_fill,
+            ..OfferState::default()
+        };
+        quantity > 0
+            && leg.want.accepts_price(quantity, quantities[(index + legs.len() - 1) % legs.len()])
+            && state.apply_operation(&StateOperation::OwnerFill { quantity }, Revision(1), 0).is_ok()
+    })
+}
+
+#[test]
+fn finds_quantities_exactly_when_they_exist() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut feasible_count = 0;
+    for _ in 0..10_000 {
+        let legs = [(); 3].map(|()| generate_leg(&mut random));
+        let expected =
+            (0..12 * 12 * 12).any(|code| is_valid(&legs, &[1, 12, 144].map(|unit| code / unit % 12 + 1)));
+        assert_eq!(
+            compute_quantities(&legs).map(|quantities| is_valid(&legs, &quantities)),
+            expected.then_some(true),
+            "{legs:?}"
+        );
+        feasible_count += u32::from(expected);
+    }
+    assert!(feasible_count > 1000);
+}
+
+#[test]
+fn quantities_of_any_magnitude_are_valid() {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let mut generate_value = || (random.random::<u64>() >> random.random_range(1..64)).max(1);
+    let mut feasible_count = 0;
+    for index in 0..100_000 {
+        let legs: Vec<_> = (0..3 + index % 6)
+            .map(|_| LegLimits {
+                lot_size: generate_value() >> 40,
+                ..build_leg(limits::MAX_QUANTITY - generate_value() + 1, generate_value(), generate_value())
+            })
+            .collect();
+        if let Some(quantities) = compute_quantities(&legs) {
+            assert!(is_valid(&legs, &quantities), "{legs:?}");
+            feasible_count += 1;
+        }
+    }
+    assert!(feasible_count > 10_000);
+}
+
+#[test]
+fn shares_the_surplus_equally() {
+    let legs = [build_leg(1210, 1331, 1000), build_leg(5000, 1, 1), build_leg(5000, 1, 1)];
+    assert_eq!(compute_quantities(&legs).unwrap()[..], [1210, 1100, 1000]);
+}
+
+#[test]
+fn distinguishes_a_rate_product_of_one_from_slightly_less() {
+    let (maximum, primes) = (limits::MAX_QUANTITY, [1_000_000_007, 998_244_353, 2_147_483_647]);
+    let legs = [0, 1, 2].map(|index| build_leg(maximum, primes[index], primes[(index + 2) % 3]));
+    assert_eq!(compute_quantities(&legs).unwrap()[..], primes.map(|prime| maximum / primes[2] * prime));
+    let unit_leg = build_leg(maximum, 1, 1);
+    assert_eq!(compute_quantities(&[unit_leg, unit_leg, build_leg(maximum, maximum - 1, maximum)]), None);
+}
+
+fn has_loop<'a>(book: &'a BookReplica, path: &[(&'a ReplicaOffer, LegLimits)]) -> bool {
+    if let [(_, first), _, .., (last, _)] = path
+        && first.want.good == last.give_good
+        && compute_quantities(&path.iter().map(|leg| leg.1).collect::<Vec<_>>()).is_some()
+    {
+        return true;
+    }
+    let offers = book
+        .iter()
+        .map(|(_, offer)| offer)
+        .filter(|offer| path.len() < 8 && path.iter().all(|leg| leg.0.member_id != offer.member_id));
+    offers
+        .flat_map(|offer| (0..offer.wants().len()).map(move |index| (offer, LegLimits::new(offer, index))))
+        .filter(|(_, limits)| path.last().is_none_or(|last| last.0.give_good == limits.want.good))
+        .any(|leg| has_loop(book, &[path, &[leg]].concat()))
+}
+
+fn clear_loop(solver: &mut Solver, legs: &[Leg]) {
+    let version = solver.book().revision().next();
+    let (mut terms, mut limits, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+    for leg in legs {
+        let offer = solver.book().get_offer(leg.offer_id).unwrap();
+        assert_eq!(leg.version, offer.version);
+        limits.push(LegLimits::new(offer, leg.want_index as usize));
+        terms.push(LegTerms {
+            member_id: offer.member_id,
+            give_good: offer.give_good,
+            want: limits.last().map(|leg| leg.want),
+        });
+        let filled_quantity = offer.filled_quantity + leg.quantity;
+        let status = if filled_quantity == offer.quantity { OfferStatus::Filled } else { OfferStatus::Open };
+        changes.push(OfferChange::Progress { offer_id: leg.offer_id, version, filled_quantity, status });
+        solver.release_offer(leg.offer_id);
+    }
+    check_ring(legs, &terms).unwrap();
+    assert!(is_valid(&limits, &legs.iter().map(|leg| leg.quantity).collect::<Vec<_>>()));
+    solver.apply_frame(&changes, version);
+}
+
+/// Returns the leg count of each cleared loop.
+fn solve_until_idle(solver: &mut Solver) -> Vec<usize> {
+    let mut leg_counts = Vec::new();
+    loop {
+        match solver.search_next() {
+            SearchStep::Found(legs) => {
+                clear_loop(solver, &legs);
+                leg_counts.push(legs.len());
+            }
+            SearchStep::Searching => {}
+            SearchStep::Idle => return leg_counts,
+        }
+    }
+}
+
+#[test]
+fn leaves_no_loop_after_random_posts_and_edits() {
+    let mut leg_counts = std::collections::BTreeSet::new();
+    for seed in 0..400 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut solver = Solver::new(BookReplica::default(), random.random());
+        let good_count = random.random_range(8..24);
+        for round in 0..300 {
+            let LegLimits { remaining_quantity: quantity, lot_size, minimum_fill, .. } =
+                generate_leg(&mut random);
+            let version = solver.book().revision().next();
+            let offer = Offer {
+                offer_id: OfferId(random.random_range(0..24)),
+                member_id: MemberId(random.random_range(0..20)),
+                give_good: Good(random.random_range(0..good_count)),
+                wants: (0..random.random_range(1..3))
+                    .map(|_| Want {
+                        good: Good(random.random_range(0..good_count)),
+                        ..generate_leg(&mut random).want
+                    })
+                    .collect(),
+                version,
+                quantity,
+                lot_size,
+                minimum_fill,
+                ..Offer::default()
+            };
+            solver.apply_frame(&[OfferChange::Whole(offer)], version);
+            if round % 30 == 29 {
+                leg_counts.extend(solve_until_idle(&mut solver));
+                assert!(!has_loop(solver.book(), &[]), "seed {seed}");
+            }
+        }
+    }
+    assert!((3..=7).all(|count| leg_counts.contains(&count)), "{leg_counts:?}");
+}
+
+#[test]
+fn sweep_clears_rings_of_three_to_eight_legs_only() {
+    for leg_count in 1..=10 {
+        let mut book = BookReplica::default();
+        for index in 0..leg_count {
+            let next = (index + 1) % leg_count;
+            let wants =
+                [Want { good: Good(next as u32), limit_give: index + 2, limit_receive: next + 2 }].into();
+            book.insert_offer(&Offer {
+                offer_id: OfferId(index),
+                member_id: MemberId(index),
+                give_good: Good(index as u32),
+                quantity: 100,
+                wants,
+                ..Offer::default()
+            });
+        }
+        let expected = if (3..=8).contains(&leg_count) { vec![leg_count as usize] } else { vec![] };
+        assert_eq!(solve_until_idle(&mut Solver::new(book, 0)), expected);
+    }
+}
