@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, OfferId, OfferTerms, RequestId, Revision, StateEdit, Subject, Wants};
+use crate::{MemberId, OfferId, OfferTerms, RequestId, Revision, StateEdit, StateOperation, Subject, Wants};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRequest {
@@ -54,6 +54,12 @@ pub enum VersionCheck {
     SameTerms,
 }
 
+impl Leg {
+    pub fn to_operation(&self, version_check: VersionCheck) -> StateOperation {
+        StateOperation::Spend { version: self.version, version_check, quantity: self.quantity }
+    }
+}
+
 impl VersionCheck {
     /// The oldest version that a leg may name for an offer at `version`, last edited at `terms_version`.
     pub fn select_oldest_version(self, version: Revision, terms_version: Revision) -> Revision {
@@ -75,6 +81,14 @@ impl Operation {
             | Self::CancelAll { member_id } => Some(*member_id),
             Self::Propose(_) => None,
         }
+    }
+
+    pub fn is_cancel(&self) -> bool {
+        matches!(self, Self::Cancel { .. } | Self::CancelAll { .. })
+    }
+
+    pub fn is_dry_run(&self) -> bool {
+        matches!(self, Self::Propose(proposal) if proposal.dry_run)
     }
 
     /// Distinguishes a retry from another write under the same id. `buffer` is scratch space.

@@ -38,6 +38,7 @@ pub enum Message {
     /// Gateway to proxy, possibly through a relay: encoded `proxy::Submission`s.
     Submit {
         origin: Origin,
+        sequence: u64,
         submissions: Bytes,
     },
     /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
@@ -57,6 +58,7 @@ pub enum Message {
     /// Proxy to leader. If `map_version` is old, the leader sends `Map` before the verdicts.
     Certify {
         name: BatchName,
+        term: u64,
         map_version: u64,
         candidates: Bytes,
     },

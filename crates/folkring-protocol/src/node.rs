@@ -25,6 +25,9 @@ pub trait RoleMachine: std::any::Any + Send {
 
     fn poll(&mut self, context: &mut Context);
 
+    /// Runs before each health report, for values that are too costly to record as they change.
+    fn publish_counters(&self, _context: &mut Context) {}
+
     fn get_status(&self, context: &Context) -> RoleStatus;
 
     /// The next node toward the leader. The leader returns its own id.
@@ -71,7 +74,7 @@ impl Node {
         let spec = context.get_own_spec().ok_or(StartError::UnknownNode(config.node_id))?;
         let role: Box<dyn RoleMachine> = match spec.role {
             Role::Gateway => Box::new(Gateway::new(&context)),
-            Role::Proxy => Box::new(Proxy::new(&context)),
+            Role::Proxy => Box::new(Proxy::default()),
             Role::Relay(_) => Box::new(Relay::new(&context)),
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
             Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),
@@ -131,6 +134,7 @@ impl Node {
     }
 
     fn report_health(&mut self) {
+        self.role.publish_counters(&mut self.context);
         let status = self.get_status();
         let message =
             Message::Health { map_version: status.map_version, nodes: vec![NodeHealth::new(&status)] };

@@ -54,6 +54,7 @@ define_settings! {
     request_timeout_ms: u64 = 5_000 => request_timeout(from_millis);
     /// Admission shrinks the number of requests in flight while even the fastest takes longer than this.
     target_latency_ms: u64 = 40 => target_latency(from_millis);
+    min_in_flight_requests: usize = 1_024;
     max_in_flight_requests: usize = 32_768;
     /// Per priority class.
     max_queued_requests: usize = 65_536;
@@ -72,6 +73,8 @@ define_settings! {
     hedge_delay_us: u64 = 5_000 => hedge_delay(from_micros);
     /// After this time without verdicts the proxy validates and submits the candidates again.
     certify_timeout_ms: u64 = 1_000 => certify_timeout(from_millis);
+    /// When no replica of a shard answers for this long, requests that touch it are refused.
+    validation_timeout_ms: u64 = 1_500 => validation_timeout(from_millis);
     max_proxy_requests: usize = 262_144;
     /// Offers that one transaction of a cancel-all closes.
     cancel_all_chunk_size: u32 = 256;
@@ -104,6 +107,7 @@ impl Settings {
             sequencer_interval_us: interval_us,
             gather_timeout_us: interval_us,
             hedge_delay_us: 4 * interval_us,
+            min_in_flight_requests: 256,
             target_latency_ms: interval_us / 50,
             ..Self::default()
         }

@@ -17,6 +17,17 @@ pub struct RoleStatus {
     pub detail: String,
 }
 
+impl RoleStatus {
+    pub fn from_problem(revision: Revision, problem: Option<&str>) -> Self {
+        Self {
+            is_healthy: problem.is_none(),
+            is_leader: false,
+            revision,
+            detail: problem.unwrap_or_default().into(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,

@@ -1,39 +1,245 @@
-use crate::status::RoleStatus;
-use crate::{Context, Message, NodeId, RoleMachine};
-pub struct Gateway;
-impl RoleMachine for Gateway {
-    fn handle_message(&mut self, _: &mut Context, _: NodeId, _: Message) {
-        todo!()
-    }
-    fn poll(&mut self, _: &mut Context) {
-        todo!()
-    }
-    fn get_status(&self, _: &Context) -> RoleStatus {
-        todo!()
-    }
-    fn get_health_recipient(&self, _: &Context) -> Option<NodeId> {
-        todo!()
-    }
-}
-impl Gateway {
-    pub fn new(_: &Context) -> Self {
-        Self
-    }
-}
+//! The gateway's logic: the stale filter, admission, the link to a proxy, and reads.
+//!
+//! The front end authenticates and decodes requests, submits them here, and after each poll drains the
+//! results and the committed batches for the change feed.
+
+mod admission;
+mod calls;
+mod proxy_link;
+mod read_plan;
+mod reads;
 mod request;
+mod stale_filter;
+
+use std::time::Duration;
+
+use folkring_book::{Refusal, RejectionReason, Revision, WriteResult};
+
+use self::admission::Admission;
+use self::proxy_link::{Caller, Completion, ProxyLink};
+use self::reads::Reads;
 pub use self::request::{GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
+use self::stale_filter::StaleFilter;
+use crate::codec::decode_values;
+use crate::proxy::{Response, Task};
+use crate::status::RoleStatus;
+use crate::stream::{GapPolicy, StreamEvent, Subscriber};
+use crate::{Context, Message, NodeId, Pacer, RoleMachine};
+
+/// Per-request counts, which each poll copies to the node's counters.
+#[derive(Default)]
+struct Statistics {
+    filtered_count: u64,
+    /// Stale proposals that the filter let through.
+    unfiltered_count: u64,
+    overload_refusal_count: u64,
+    commit_count: u64,
+    commit_latency_sum: Duration,
+}
+
+pub struct Gateway {
+    subscriber: Subscriber,
+    filter: StaleFilter,
+    admission: Admission,
+    queue_timeout_pacer: Pacer,
+    proxy_link: ProxyLink,
+    reads: Reads,
+    outputs: Vec<GatewayOutput>,
+    statistics: Statistics,
+}
+
 impl Gateway {
-    pub fn submit_write(&mut self, _context: &mut Context, _ticket: u64, _write: PreparedWrite) {
-        todo!()
+    pub fn new(context: &Context) -> Self {
+        Self {
+            subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            filter: StaleFilter::new(0, Revision(0)),
+            admission: Admission::new(context),
+            queue_timeout_pacer: Pacer::default(),
+            proxy_link: ProxyLink::default(),
+            reads: Reads::default(),
+            outputs: Vec::new(),
+            statistics: Statistics::default(),
+        }
     }
-    pub fn submit_read(&mut self, _context: &mut Context, _ticket: u64, _request: ReadRequest) {
-        todo!()
+
+    pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        if self.reject_if_stale(ticket, &write) {
+            return;
+        }
+        if self.admission.has_capacity(self.proxy_link.in_flight_weight()) {
+            self.proxy_link.submit_task(context, Caller::Write { ticket }, &Task::Write(write));
+        } else if !self.admission.try_enqueue(context, ticket, write) {
+            self.refuse_write(ticket);
+        }
     }
+
+    pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
+        if let Some((read_id, task)) = self.reads.start_read(context, ticket, request) {
+            self.proxy_link.submit_task(context, Caller::Read { read_id }, &task);
+        }
+    }
+
     /// Call it after each poll.
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, GatewayOutput> {
-        todo!()
+        self.outputs.append(&mut self.reads.outputs);
+        self.outputs.drain(..)
     }
-    pub fn is_ready(&self, _context: &Context) -> bool {
-        todo!()
+
+    pub fn is_ready(&self, context: &Context) -> bool {
+        self.subscriber.is_current(context)
+    }
+
+    fn reject_if_stale(&mut self, ticket: u64, write: &PreparedWrite) -> bool {
+        let Some(rejection) = self.filter.find_rejection(write) else { return false };
+        self.statistics.filtered_count += 1;
+        self.outputs.push(GatewayOutput::Write { ticket, result: WriteResult::Rejected(rejection) });
+        true
+    }
+
+    fn refuse_write(&mut self, ticket: u64) {
+        self.statistics.overload_refusal_count += 1;
+        self.outputs.push(GatewayOutput::Write { ticket, result: WriteResult::Refused(Refusal::Overloaded) });
+    }
+
+    fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
+        let mut has_reached_leader = false;
+        for (task_id, response) in decode_values(responses) {
+            has_reached_leader |=
+                matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));
+            if let Some(completion) = self.proxy_link.complete_task(context, task_id, response) {
+                self.handle_completion(context, completion);
+            }
+        }
+        if has_reached_leader {
+            self.proxy_link.record_progress(context, from);
+        }
+    }
+
+    fn handle_completion(
+        &mut self,
+        context: &mut Context,
+        Completion { caller, response, latency }: Completion,
+    ) {
+        let (ticket, result) = match (caller, response) {
+            (Caller::Write { ticket }, Response::Write(result)) => (ticket, result),
+            (Caller::Read { read_id }, response) => {
+                return self.reads.handle_proxy_response(context, read_id, response);
+            }
+            _ => return,
+        };
+        match &result {
+            WriteResult::Committed(_) => {
+                self.admission.record_latency(context, latency);
+                self.statistics.commit_count += 1;
+                self.statistics.commit_latency_sum += latency;
+            }
+            WriteResult::Rejected(rejection) if rejection.leg_index.is_some() => {
+                let is_stale = matches!(
+                    rejection.reason(),
+                    RejectionReason::StaleVersion | RejectionReason::OfferClosed
+                );
+                self.statistics.unfiltered_count += u64::from(is_stale);
+            }
+            _ => {}
+        }
+        self.outputs.push(GatewayOutput::Write { ticket, result });
+    }
+
+    fn follow_log(&mut self, context: &mut Context) {
+        while let Some(event) = self.subscriber.take_event() {
+            match event {
+                StreamEvent::Batch(batch) => {
+                    self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
+                    self.filter.apply_batch(&batch);
+                    self.outputs.push(GatewayOutput::Batch(batch));
+                }
+                StreamEvent::Started(position) => {
+                    self.reads.commit_revision = self.reads.commit_revision.max(position.revision);
+                    self.filter = StaleFilter::new(context.settings.stale_filter_entries, position.revision);
+                    self.outputs.push(GatewayOutput::FeedStarted(position.revision));
+                }
+                StreamEvent::Truncated => self.subscriber.restart_at(None, None),
+            }
+        }
+        self.subscriber.poll(context);
+    }
+
+    fn admit_queued_writes(&mut self, context: &mut Context) {
+        let interval = context.settings.proposal_queue_timeout() / 16;
+        if self.admission.get_queued_weight() > 0 && self.queue_timeout_pacer.poll_periodic(context, interval)
+        {
+            self.admission
+                .remove_timed_out(context.now)
+                .into_iter()
+                .for_each(|ticket| self.refuse_write(ticket));
+        }
+        while let Some(queued) = self.admission.take_next(context, self.proxy_link.in_flight_weight()) {
+            if !self.reject_if_stale(queued.ticket, &queued.write) {
+                self.proxy_link.submit_task(
+                    context,
+                    Caller::Write { ticket: queued.ticket },
+                    &Task::Write(queued.write),
+                );
+            }
+        }
+    }
+}
+
+impl RoleMachine for Gateway {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Responses { origin, responses } if origin.incarnation == context.incarnation => {
+                self.handle_responses(context, from, &responses);
+            }
+            Message::QueryReply { tag, .. }
+            | Message::Status { tag, .. }
+            | Message::AdminReply { tag, .. } => {
+                self.reads.handle_reply(context, from, tag, message);
+            }
+            Message::FetchedLog { tag, .. } if !self.subscriber.is_fetching(tag) => {
+                self.reads.handle_reply(context, from, tag, message)
+            }
+            Message::Leader { leader, .. } => {
+                self.reads.handle_leader(context, from, leader);
+                self.subscriber.handle_message(context, from, message);
+            }
+            message => self.subscriber.handle_message(context, from, message),
+        }
+    }
+
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.subscriber.handle_link_down(peer);
+        self.reads.handle_link_down(context, peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        self.follow_log(context);
+        for completion in self.proxy_link.handle_timeouts(context) {
+            self.handle_completion(context, completion);
+        }
+        self.admit_queued_writes(context);
+        self.proxy_link.send_due_batch(context);
+        self.reads.poll(context);
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge("gateway_stale_filtered", self.statistics.filtered_count);
+        context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
+        context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
+        context.set_gauge("stage_gateway_count", self.statistics.commit_count);
+        context.set_gauge("stage_gateway_us_sum", self.statistics.commit_latency_sum.as_micros() as u64);
+        context.set_gauge("gateway_admission_window", self.admission.window() as u64);
+        context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        RoleStatus::from_problem(
+            self.reads.commit_revision,
+            (!self.is_ready(context)).then_some("waiting for the log"),
+        )
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.subscriber.get_upstream(context)
     }
 }

@@ -1,22 +1,259 @@
+//! The proxy takes a request through validation and certification to its response.
+//!
+//! ```text
+//! Submit -> validator -> decision -> submitter -> verdict -> responder -> Responses
+//! ```
+//!
+//! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
+//! the first attempt, or the certifier's window does.
+
+mod candidate;
+mod decision;
+mod replicas;
+mod request;
+mod responder;
+mod submitter;
+mod validator;
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
+
+use self::decision::{Decision, decide_next_step};
+use self::request::{ReplyRoute, Request, RequestState};
+pub use self::request::{Response, Submission, Task};
+use self::responder::Responder;
+use self::submitter::Submitter;
+use self::validator::Validator;
+use crate::certification::{Verdict, VerdictBatch};
+use crate::codec::decode_values;
+use crate::message::Origin;
 use crate::status::RoleStatus;
-use crate::{Context, Message, NodeId, RoleMachine};
-pub struct Proxy;
-impl RoleMachine for Proxy {
-    fn handle_message(&mut self, _: &mut Context, _: NodeId, _: Message) {
-        todo!()
+use crate::validation::BatchName;
+use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
+
+fn allocate_batch_name(context: &Context, last_sequence: &mut u64) -> BatchName {
+    *last_sequence += 1;
+    BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence: *last_sequence }
+}
+
+#[derive(Default)]
+pub struct Proxy {
+    validator: Validator,
+    submitter: Submitter,
+    responder: Responder,
+    started_count: usize,
+    commit_revision: Revision,
+    /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
+    earlier_commit_revisions: [Revision; 2],
+    lag_pacer: Pacer,
+    durability_pacer: Pacer,
+    /// The last `Submit` of each gateway process. A duplicate must not run: its original may have been refused.
+    last_submits: BTreeMap<Origin, (u64, Instant)>,
+}
+
+impl Proxy {
+    fn handle_submit(&mut self, context: &mut Context, route: ReplyRoute, sequence: u64, submissions: &[u8]) {
+        match self.last_submits.get(&route.origin) {
+            Some(&(last_sequence, _)) if sequence <= last_sequence => {
+                return context.count_event("proxy_duplicate_submits");
+            }
+            Some(_) => {}
+            None => self
+                .last_submits
+                .retain(|_, (_, time)| context.now < *time + context.settings.request_timeout() * 12),
+        }
+        self.last_submits.insert(route.origin, (sequence, context.now));
+        for (ticket, task) in decode_values::<Submission>(submissions) {
+            self.admit_task(context, task, Some((route, ticket)));
+        }
     }
-    fn poll(&mut self, _: &mut Context) {
-        todo!()
+
+    fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(ReplyRoute, u64)>) {
+        let is_cancel = matches!(&task, Task::Write(write) if write.request.operation.is_cancel());
+        let capacity = context.settings.max_proxy_requests * if is_cancel { 2 } else { 1 };
+        self.started_count += 1;
+        let request = Box::new(RequestState {
+            task,
+            reply_to,
+            // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
+            deadline: context.now + context.settings.request_timeout() / 2,
+            may_have_committed: false,
+            min_revision: Revision(0),
+            read_revision: None,
+            observations: Vec::new(),
+        });
+        if self.started_count - self.responder.finished_count > capacity {
+            context.count_event("proxy_overload_refusals");
+            return self.refuse_request(context, request, Refusal::Overloaded);
+        }
+        let needs_read_revision = request.task.needs_read_revision();
+        self.start_attempt(context, request, needs_read_revision);
     }
-    fn get_status(&self, _: &Context) -> RoleStatus {
-        todo!()
+
+    fn start_attempt(&mut self, context: &mut Context, request: Request, needs_read_revision: bool) {
+        if context.now >= request.deadline {
+            self.refuse_request(context, request, Refusal::Unavailable);
+        } else if needs_read_revision {
+            self.submitter.open_batch(context).readers.push(request);
+        } else {
+            self.validator.enqueue_request(request);
+        }
     }
-    fn get_health_recipient(&self, _: &Context) -> Option<NodeId> {
-        todo!()
+
+    fn revalidate_request(&mut self, context: &mut Context, mut request: Request, min_revision: Revision) {
+        request.min_revision = request.min_revision.max(min_revision);
+        self.start_attempt(context, request, false);
+    }
+
+    fn refuse_request(&mut self, context: &mut Context, request: Request, refusal: Refusal) {
+        let response = request.build_refusal(refusal);
+        self.responder.respond(context, request, response);
+    }
+
+    fn handle_validated(&mut self, context: &mut Context, request: Request) {
+        match decide_next_step(&request, self.commit_revision) {
+            Decision::Certify => self.submitter.add_candidate(context, request, None),
+            Decision::CertifyRejection { rejection, is_permanent } => {
+                self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
+            }
+            Decision::Respond(response) => self.responder.respond(context, request, response),
+            Decision::Refuse(refusal) => self.refuse_request(context, request, refusal),
+            Decision::ReadRevision => {
+                context.count_event("proxy_revision_reads_after_validation");
+                self.start_attempt(context, request, true);
+            }
+            Decision::Revalidate { min_revision } => {
+                context.count_event("proxy_lagging_validations");
+                self.revalidate_request(context, request, min_revision);
+            }
+        }
+    }
+
+    fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
+        let Some(batch) = self.submitter.take_batch(reply.name) else { return };
+        self.submitter.observe_leader(context, from, reply.term, from);
+        context.record_duration(
+            ["stage_commit_us_sum", "stage_commit_count"],
+            context.now.duration_since(batch.time),
+        );
+        self.commit_revision = self.commit_revision.max(reply.commit_revision);
+        self.responder.update_durability(context, reply.durability);
+        let mut verdicts = decode_values(&reply.verdicts);
+        for request in batch.writers {
+            let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
+            self.handle_verdict(context, request, verdict, reply.log_time);
+        }
+        let (commit_revision, mut durable_revision) = (reply.commit_revision, None);
+        for mut request in batch.readers {
+            if request.task == Task::ReadRevision {
+                let durable_revision =
+                    *durable_revision.get_or_insert_with(|| self.responder.compute_durable_revision());
+                self.responder.respond(
+                    context,
+                    request,
+                    Response::Revision { commit_revision, durable_revision },
+                );
+            } else {
+                request.read_revision = Some(commit_revision);
+                self.revalidate_request(context, request, commit_revision);
+            }
+        }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        context: &mut Context,
+        mut request: Request,
+        verdict: Verdict,
+        log_time: UnixMillis,
+    ) {
+        let result = match (verdict, &request.task) {
+            (Verdict::Revalidate { min_revision }, _) => {
+                context.count_event("proxy_repeated_validations");
+                return self.revalidate_request(context, request, min_revision);
+            }
+            (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
+            (Verdict::Rejected(rejection), _) => WriteResult::Rejected(rejection),
+            (Verdict::Committed { revision, .. }, Task::Write(_))
+                if request.get_candidate_id(&context.settings).is_none() =>
+            {
+                context.count_event("proxy_cancel_all_parts");
+                request.may_have_committed = true;
+                return self.revalidate_request(context, request, revision);
+            }
+            (Verdict::Committed { revision, patch }, Task::Write(write)) => WriteResult::Committed(Commit {
+                revision,
+                effect: request.build_effect(&write.request, revision, log_time, patch),
+            }),
+            // An expiry has no caller.
+            (Verdict::Committed { .. }, _) => return self.responder.finished_count += 1,
+        };
+        self.responder.respond(context, request, Response::Write(result));
     }
 }
-impl Proxy {
-    pub fn new(_: &Context) -> Self {
-        Self
+
+impl RoleMachine for Proxy {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Submit { origin, sequence, submissions } => {
+                self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
+            }
+            Message::ExpiryDue(offer_ids) => {
+                for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
+                    self.admit_task(context, Task::Expire(chunk.to_vec()), None);
+                }
+            }
+            Message::Validated { round, replies } => {
+                let is_complete =
+                    self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
+                for request in std::mem::take(&mut self.validator.validated) {
+                    self.handle_validated(context, request);
+                }
+                if is_complete {
+                    self.submitter.send_batch(context);
+                }
+            }
+            Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::Leader { term, leader } => self.submitter.observe_leader(context, from, term, leader),
+            _ => {}
+        }
+    }
+
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.validator.handle_link_down(context, peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        if self.earlier_commit_revisions[1] < self.commit_revision
+            && self.lag_pacer.try_acquire(context, context.settings.stream_heartbeat())
+        {
+            self.earlier_commit_revisions = [self.commit_revision, self.earlier_commit_revisions[0]];
+        }
+        // Durability arrives with verdicts, so an otherwise idle proxy sends empty batches to learn it.
+        let is_waiting = self.responder.is_holding_results() && self.submitter.is_idle();
+        if is_waiting && self.durability_pacer.try_acquire(context, context.settings.hedge_delay()) {
+            self.submitter.open_batch(context);
+        }
+        self.submitter.poll(context);
+        for batch in std::mem::take(&mut self.submitter.abandoned) {
+            context.request_poll(context.now);
+            batch.writers.into_iter().for_each(|request| self.start_attempt(context, request, false));
+            batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
+        }
+        self.validator.poll(context, self.commit_revision);
+        for request in std::mem::take(&mut self.validator.failed) {
+            self.refuse_request(context, request, Refusal::Unavailable);
+        }
+        self.responder.poll(context);
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        let leader = self.submitter.get_responsive_leader(context);
+        RoleStatus::from_problem(self.commit_revision, leader.is_none().then_some("waiting for a leader"))
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.submitter.get_responsive_leader(context)
     }
 }

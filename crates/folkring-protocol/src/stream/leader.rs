@@ -16,6 +16,10 @@ impl LeaderTracker {
         self.leader
     }
 
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     /// Records an announcement, and returns whether it names another leader or term than before.
     pub fn observe_leader(&mut self, term: u64, leader: NodeId) -> bool {
         let is_known = (term, Some(leader)) == (self.term, self.leader);

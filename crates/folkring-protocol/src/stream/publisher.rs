@@ -12,6 +12,7 @@ use crate::{Context, Instant, Message, NodeId};
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 /// A subscription ends after this many `stream_timeout`s without an acknowledgement.
 const EXPIRY_TIMEOUT_COUNT: u32 = 8;
+const MAX_DEPTH: u8 = 8;
 
 struct BufferedBatch {
     batch: CommittedBatch,
@@ -33,6 +34,7 @@ struct Subscription {
 pub struct Publisher {
     buffer: LogBuffer,
     subscriptions: BTreeMap<NodeId, Subscription>,
+    depth: u8,
 }
 
 #[derive(Default)]
@@ -85,6 +87,15 @@ impl Publisher {
         self.subscriptions.values_mut().for_each(|subscription| subscription.needs_heartbeat = true);
     }
 
+    /// Repeats a heartbeat from a source at `source_depth`. Relays without a leader can follow each other in
+    /// a cycle, which the depth limit ends.
+    pub fn forward_heartbeat(&mut self, source_depth: u8) {
+        self.depth = source_depth.saturating_add(1);
+        if self.depth <= MAX_DEPTH {
+            self.request_heartbeat();
+        }
+    }
+
     pub fn clear_subscriptions(&mut self) {
         self.subscriptions.clear();
     }
@@ -125,7 +136,8 @@ impl Publisher {
         let expiry = context.settings.stream_timeout() * EXPIRY_TIMEOUT_COUNT;
         let mut slice_indexes = BTreeMap::new();
         self.subscriptions.retain(|&subscriber, subscription| {
-            let message = subscription.build_message(context, &self.buffer, end, &mut slice_indexes);
+            let message =
+                subscription.build_message(context, &self.buffer, end, self.depth, &mut slice_indexes);
             let is_too_old = matches!(message, Some(PublisherMessage::TooOld { .. }));
             if let Some(message) = message {
                 context.send_message(subscriber, Message::FromPublisher(message));
@@ -141,6 +153,7 @@ impl Subscription {
         context: &mut Context,
         buffer: &LogBuffer,
         end: Position,
+        depth: u8,
         slice_indexes: &mut BTreeMap<u64, SliceIndex>,
     ) -> Option<PublisherMessage> {
         let subscription_id = self.subscription_id;
@@ -177,6 +190,7 @@ impl Subscription {
             subscription_id,
             batches,
             sent_index: *sent_index,
+            depth,
             end,
         })
     }

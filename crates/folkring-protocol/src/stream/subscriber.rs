@@ -119,6 +119,10 @@ impl Subscriber {
         self.links.iter().flatten().find(is_responsive).map(|link| link.source)
     }
 
+    pub fn is_fetching(&self, tag: u64) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.tag == tag)
+    }
+
     pub fn handle_link_down(&mut self, peer: NodeId) {
         if let Some(link) = self.links[PREFERRED].as_mut().filter(|link| link.source == peer)
             && link.last_heard.take().is_some()
@@ -135,7 +139,9 @@ impl Subscriber {
             Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
             Message::Leader { term, leader } if self.leader.observe_leader(term, leader) => {
                 // A sequencer that leads again in a later term has dropped its subscriptions.
-                self.links.iter_mut().for_each(|link| drop(link.take_if(|link| link.source == leader)));
+                for link in &mut self.links {
+                    link.take_if(|link| link.source == leader);
+                }
             }
             _ => {}
         }

@@ -1,0 +1,182 @@
+//! Decides which writes enter the cluster when it is saturated.
+//!
+//! A window bounds the work in flight and adapts to latency, so the backlog forms here, where it can be
+//! ordered and refused, rather than inside the cluster. Cancels bypass the window. Other trader writes go
+//! before proposals, but proposals keep half of the admissions, so a flood of posts cannot stop clearing.
+//! Within a class, subjects take turns.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use folkring_book::{Operation, Subject};
+use rustc_hash::FxHashMap;
+
+use super::PreparedWrite;
+use crate::{Context, Instant};
+
+pub(super) struct QueuedWrite {
+    pub(super) ticket: u64,
+    pub(super) write: PreparedWrite,
+    pub(super) deadline: Instant,
+}
+
+impl PreparedWrite {
+    /// The write's size in units of an ordinary request.
+    pub(super) fn compute_weight(&self) -> usize {
+        let want_count = match &self.request.operation {
+            Operation::Post(terms) => terms.wants.len(),
+            Operation::Edit { edit, .. } => edit.wants.as_ref().map_or(0, |wants| wants.len()),
+            _ => 0,
+        };
+        1 + want_count / 16
+    }
+}
+
+#[derive(Default)]
+struct FairQueue {
+    /// Each subject's total weight and writes. No queue is empty.
+    queues: FxHashMap<Subject, (usize, VecDeque<QueuedWrite>)>,
+    turn_order: VecDeque<Subject>,
+    weight: usize,
+}
+
+impl FairQueue {
+    /// A subject may fill its share of `capacity`. Shares shrink as subjects arrive, hence the total limit.
+    fn try_push(&mut self, queued: QueuedWrite, capacity: usize) -> bool {
+        let subject = &queued.write.request.subject;
+        let subject_weight = self.queues.get(subject).map_or(0, |(weight, _)| *weight);
+        if subject_weight * self.queues.len() >= capacity || self.weight >= 2 * capacity {
+            return false;
+        }
+        if subject_weight == 0 {
+            self.turn_order.push_back(subject.clone());
+        }
+        let (subject_weight, writes) = self.queues.entry(subject.clone()).or_default();
+        *subject_weight += queued.write.compute_weight();
+        self.weight += queued.write.compute_weight();
+        writes.push_back(queued);
+        true
+    }
+
+    /// Takes the oldest write of the subject whose turn it is.
+    fn pop(&mut self) -> Option<QueuedWrite> {
+        let subject = self.turn_order.pop_front()?;
+        let (subject_weight, writes) =
+            self.queues.get_mut(&subject).expect("a subject in turn_order has a queue");
+        let queued = writes.pop_front()?;
+        let weight = queued.write.compute_weight();
+        *subject_weight -= weight;
+        self.weight -= weight;
+        if writes.is_empty() {
+            self.queues.remove(&subject);
+        } else {
+            self.turn_order.push_back(subject);
+        }
+        Some(queued)
+    }
+
+    fn remove_timed_out(&mut self, now: Instant, tickets: &mut Vec<u64>) {
+        self.queues.retain(|_, (subject_weight, writes)| {
+            while let Some(queued) = writes.pop_front_if(|queued| now >= queued.deadline) {
+                *subject_weight -= queued.write.compute_weight();
+                self.weight -= queued.write.compute_weight();
+                tickets.push(queued.ticket);
+            }
+            !writes.is_empty()
+        });
+        self.turn_order.retain(|subject| self.queues.contains_key(subject));
+    }
+}
+
+const CANCELS: usize = 0;
+const TRADER_WRITES: usize = 1;
+const PROPOSALS: usize = 2;
+
+pub(super) struct Admission {
+    queues: [FairQueue; 3],
+    last_class: usize,
+    window: usize,
+    period_end: Instant,
+    period_min_latency: Duration,
+}
+
+impl Admission {
+    pub(super) fn new(context: &Context) -> Self {
+        let window =
+            (context.settings.min_in_flight_requests * 4).min(context.settings.max_in_flight_requests);
+        Self {
+            queues: Default::default(),
+            last_class: PROPOSALS,
+            window,
+            period_end: context.now,
+            period_min_latency: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn window(&self) -> usize {
+        self.window
+    }
+
+    pub(super) fn get_queued_weight(&self) -> usize {
+        self.queues.iter().map(|queue| queue.weight).sum()
+    }
+
+    /// Whether a new write can skip the queues.
+    pub(super) fn has_capacity(&self, in_flight_weight: usize) -> bool {
+        in_flight_weight < self.window && self.get_queued_weight() == 0
+    }
+
+    /// Returns false if the write must be refused.
+    pub(super) fn try_enqueue(&mut self, context: &Context, ticket: u64, write: PreparedWrite) -> bool {
+        let settings = &context.settings;
+        let (class, timeout) = match &write.request.operation {
+            Operation::Propose(_) => (PROPOSALS, settings.proposal_queue_timeout()),
+            operation if operation.is_cancel() => (CANCELS, settings.request_timeout() / 2),
+            _ => (TRADER_WRITES, settings.proposal_queue_timeout() * 3),
+        };
+        self.queues[class].try_push(
+            QueuedWrite { ticket, write, deadline: context.now + timeout },
+            settings.max_queued_requests,
+        )
+    }
+
+    pub(super) fn take_next(&mut self, context: &Context, in_flight_weight: usize) -> Option<QueuedWrite> {
+        if in_flight_weight < self.window + context.settings.min_in_flight_requests * 2
+            && let Some(cancel) = self.queues[CANCELS].pop()
+        {
+            return Some(cancel);
+        }
+        if in_flight_weight >= self.window {
+            return None;
+        }
+        (0..2).find_map(|_| {
+            self.last_class = if self.last_class == PROPOSALS { TRADER_WRITES } else { PROPOSALS };
+            self.queues[self.last_class].pop()
+        })
+    }
+
+    /// Returns the tickets of the writes that have waited too long.
+    pub(super) fn remove_timed_out(&mut self, now: Instant) -> Vec<u64> {
+        let mut tickets = Vec::new();
+        self.queues.iter_mut().for_each(|queue| queue.remove_timed_out(now, &mut tickets));
+        tickets
+    }
+
+    /// Records the time from admission to commit. A period's minimum shows a standing queue, while a slow
+    /// shard or a single stall does not raise it.
+    pub(super) fn record_latency(&mut self, context: &Context, latency: Duration) {
+        self.period_min_latency = self.period_min_latency.min(latency);
+        if context.now < self.period_end {
+            return;
+        }
+        let settings = &context.settings;
+        if self.period_min_latency > settings.target_latency() {
+            self.window -= self.window / 4;
+        } else if self.get_queued_weight() > 0 {
+            self.window += self.window.div_ceil(4);
+        }
+        self.window = self.window.max(settings.min_in_flight_requests).min(settings.max_in_flight_requests);
+        self.period_end = context.now + settings.target_latency();
+        self.period_min_latency = Duration::MAX;
+    }
+}

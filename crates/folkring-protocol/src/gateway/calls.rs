@@ -1,0 +1,212 @@
+//! Requests from a gateway to shard replicas and sequencers, repeated on another node until one answers.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Revision, Slot};
+
+use crate::admin::AdminCommand;
+use crate::query::ShardQuery;
+use crate::stream::FetchRequest;
+use crate::{ClusterMap, Context, Instant, Message, NodeId, Role, ShardId};
+
+/// A node that failed a call is tried last for this many `read_attempt_timeout`s.
+const AVOIDANCE_TIMEOUT_COUNT: u32 = 12;
+
+#[derive(Clone)]
+pub(super) enum CallRequest {
+    Query { revision: Revision, query: ShardQuery },
+    Log { after_revision: Revision },
+    Status,
+    Admin(AdminCommand),
+}
+
+pub(super) struct Call {
+    pub(super) read_id: u64,
+    pub(super) request: CallRequest,
+    /// The nodes that have been tried, with repetitions. The last is the current one.
+    tried_nodes: Vec<NodeId>,
+    candidate_count: usize,
+    retry_at: Instant,
+}
+
+impl Call {
+    pub(super) fn has_tried_every_node(&self) -> bool {
+        self.tried_nodes.len() >= self.candidate_count
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    calls: BTreeMap<u64, Call>,
+    /// Unanswered calls by read id.
+    call_counts: BTreeMap<u64, usize>,
+    last_tag: u64,
+    avoided_until: BTreeMap<NodeId, Instant>,
+    leader: Option<NodeId>,
+    /// No call's `retry_at` is earlier.
+    next_retry_at: Instant,
+}
+
+/// Splits a query by the current owners of its slots.
+fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)> {
+    fn group_by_owner<T>(
+        map: &ClusterMap,
+        items: impl Iterator<Item = (Slot, T)>,
+    ) -> BTreeMap<ShardId, Vec<T>> {
+        let mut groups: BTreeMap<_, Vec<T>> = BTreeMap::new();
+        items.for_each(|(slot, item)| groups.entry(map.get_slot_owner(slot)).or_default().push(item));
+        groups
+    }
+    match query {
+        ShardQuery::Scan(scan) => vec![(map.get_slot_owner(scan.cursor.slot), query)],
+        ShardQuery::Offers(offer_ids) => {
+            let groups =
+                group_by_owner(map, offer_ids.into_iter().map(|offer_id| (offer_id.slot(), offer_id)));
+            groups
+                .into_iter()
+                .map(|(shard_id, offer_ids)| (shard_id, ShardQuery::Offers(offer_ids)))
+                .collect()
+        }
+        ShardQuery::Receipts { slots, after_revision, limit } => {
+            let build_query = |slots: Vec<_>| ShardQuery::Receipts {
+                slots: slots.into_iter().collect(),
+                after_revision,
+                limit,
+            };
+            let groups = group_by_owner(map, slots.iter().map(|slot| (slot, slot)));
+            groups.into_iter().map(|(shard_id, slots)| (shard_id, build_query(slots))).collect()
+        }
+    }
+}
+
+impl Calls {
+    pub(super) fn start_call(&mut self, context: &mut Context, read_id: u64, request: CallRequest) {
+        self.dispatch_request(context, read_id, request, &[]);
+    }
+
+    pub(super) fn has_calls(&self, read_id: u64) -> bool {
+        self.call_counts.contains_key(&read_id)
+    }
+
+    fn dispatch_request(
+        &mut self,
+        context: &mut Context,
+        read_id: u64,
+        request: CallRequest,
+        tried_nodes: &[NodeId],
+    ) {
+        let map = context.map().clone();
+        let targeted_requests = match request {
+            CallRequest::Query { revision, query } => split_query(&map, query)
+                .into_iter()
+                .map(|(shard_id, query)| {
+                    (map.get_replicas(shard_id).to_vec(), CallRequest::Query { revision, query })
+                })
+                .collect(),
+            request => vec![(map.list_nodes(Role::Sequencer).collect(), request)],
+        };
+        for (candidates, request) in targeted_requests {
+            let candidate_count = candidates.len();
+            let node_id = self.select_node(context, candidates, &request, tried_nodes);
+            self.last_tag += 1;
+            // Tags count down from the incarnation, because the log subscriber's count up from it.
+            let tag = context.incarnation.wrapping_sub(self.last_tag);
+            let message = match request.clone() {
+                CallRequest::Query { revision, query } => Message::Query { tag, revision, query },
+                CallRequest::Log { after_revision } => {
+                    Message::FetchLog { tag, request: FetchRequest::AfterRevision(after_revision) }
+                }
+                CallRequest::Status => Message::GetStatus { tag },
+                CallRequest::Admin(command) => Message::Admin { tag, command },
+            };
+            context.send_message(node_id, message);
+            let retry_at = context.now
+                + context.settings.read_attempt_timeout() * (1 + tried_nodes.len() / candidate_count) as u32;
+            let tried_nodes = [tried_nodes, &[node_id]].concat();
+            self.insert_call(tag, Call { read_id, request, tried_nodes, candidate_count, retry_at });
+        }
+    }
+
+    fn select_node(
+        &self,
+        context: &Context,
+        mut candidates: Vec<NodeId>,
+        request: &CallRequest,
+        tried_nodes: &[NodeId],
+    ) -> NodeId {
+        let rotation = context.node_id.0 as usize % candidates.len();
+        candidates.rotate_left(rotation);
+        let needs_leader = matches!(request, CallRequest::Status | CallRequest::Admin(_));
+        let compute_cost = |node_id: &NodeId| {
+            let is_avoided = self.avoided_until.get(node_id).is_some_and(|&time| context.now < time);
+            let attempt_count = tried_nodes.iter().filter(|&tried| tried == node_id).count();
+            (attempt_count, is_avoided, (self.leader == Some(*node_id)) != needs_leader)
+        };
+        candidates.into_iter().min_by_key(compute_cost).expect("a call has a candidate node")
+    }
+
+    fn insert_call(&mut self, tag: u64, call: Call) {
+        *self.call_counts.entry(call.read_id).or_default() += 1;
+        self.next_retry_at = self.next_retry_at.min(call.retry_at);
+        self.calls.insert(tag, call);
+    }
+
+    pub(super) fn take_call(&mut self, tag: u64) -> Option<Call> {
+        let call = self.calls.remove(&tag)?;
+        let call_count = self.call_counts.get_mut(&call.read_id).expect("every call is counted");
+        *call_count -= 1;
+        if *call_count == 0 {
+            self.call_counts.remove(&call.read_id);
+        }
+        Some(call)
+    }
+
+    /// Repeats a taken call on the next node: at once until every node has failed, and then with a delay.
+    pub(super) fn retry_call(&mut self, context: &Context, tag: u64, mut call: Call) {
+        let delay = context.settings.read_attempt_timeout() / 8 * u32::from(call.has_tried_every_node());
+        call.retry_at = call.retry_at.min(context.now + delay);
+        self.insert_call(tag, call);
+    }
+
+    /// Repeats the calls that wait for `node_id` and match `filter`.
+    pub(super) fn retry_calls_to(
+        &mut self,
+        context: &Context,
+        node_id: NodeId,
+        filter: impl Fn(&CallRequest) -> bool,
+    ) {
+        let matching = self
+            .calls
+            .iter()
+            .filter(|(_, call)| call.tried_nodes.last() == Some(&node_id) && filter(&call.request));
+        for tag in matching.map(|(&tag, _)| tag).collect::<Vec<_>>() {
+            let call = self.take_call(tag).expect("tag names a call");
+            self.retry_call(context, tag, call);
+        }
+    }
+
+    pub(super) fn set_leader(&mut self, leader: NodeId) {
+        self.leader = Some(leader);
+        self.avoided_until.remove(&leader);
+    }
+
+    /// Repeats the calls that are due, and drops those for which `is_read_open` is false.
+    pub(super) fn poll(&mut self, context: &mut Context, is_read_open: impl Fn(u64) -> bool) {
+        if !context.is_due(self.next_retry_at) {
+            return;
+        }
+        let due_calls = self.calls.iter().filter(|(_, call)| context.now >= call.retry_at);
+        for tag in due_calls.map(|(&tag, _)| tag).collect::<Vec<_>>() {
+            let call = self.take_call(tag).expect("tag names a call");
+            let avoided_until =
+                context.now + context.settings.read_attempt_timeout() * AVOIDANCE_TIMEOUT_COUNT;
+            self.avoided_until.extend(call.tried_nodes.last().map(|&node_id| (node_id, avoided_until)));
+            if is_read_open(call.read_id) {
+                context.count_event("gateway_read_retries");
+                self.dispatch_request(context, call.read_id, call.request, &call.tried_nodes);
+            }
+        }
+        self.next_retry_at = self.calls.values().map(|call| call.retry_at).min().unwrap_or(Instant::NEVER);
+        context.request_poll(self.next_retry_at);
+    }
+}

@@ -1,0 +1,209 @@
+//! Reads in progress. A read first fixes its revision, through the leader unless the caller names one that
+//! is known to be committed, and then asks any replica that has applied it.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{RequestKey, Revision, WriteResult};
+
+use super::calls::{Call, CallRequest, Calls};
+use super::{GatewayOutput, ReadError, ReadRequest, ReadResponse};
+use crate::proxy::{Response, Task};
+use crate::query::ShardReply;
+use crate::stream::FetchReply;
+use crate::{Context, Instant, Message, NodeId};
+
+type ReadResult = Result<ReadResponse, ReadError>;
+
+struct Read {
+    ticket: u64,
+    request: ReadRequest,
+    deadline: Instant,
+    /// The response so far, once the revision is fixed.
+    response: Option<ReadResponse>,
+    /// One node's final answer, which stands if no other node gives a better one.
+    fallback: Option<ReadResult>,
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// By read id, which is also the order of the deadlines.
+    reads: BTreeMap<u64, Read>,
+    last_read_id: u64,
+    calls: Calls,
+    /// The newest revision known to be committed.
+    pub(super) commit_revision: Revision,
+    pub(super) outputs: Vec<GatewayOutput>,
+}
+
+impl Reads {
+    /// Returns the read's id with a task if the read continues with the proxy's response to that task.
+    pub(super) fn start_read(
+        &mut self,
+        context: &mut Context,
+        ticket: u64,
+        request: ReadRequest,
+    ) -> Option<(u64, Task)> {
+        if self.reads.len() >= context.settings.max_pending_reads {
+            self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Overloaded) });
+            return None;
+        }
+        self.last_read_id += 1;
+        let read_id = self.last_read_id;
+        let deadline = context.now + context.settings.request_timeout();
+        let read = self.reads.entry(read_id).or_insert(Read {
+            ticket,
+            request,
+            deadline,
+            response: None,
+            fallback: None,
+        });
+        match &read.request {
+            ReadRequest::Proposal { subject, proposal_id } => {
+                return Some((read_id, Task::LookUpResult(RequestKey::new(subject, None, proposal_id))));
+            }
+            ReadRequest::ClusterStatus => self.calls.start_call(context, read_id, CallRequest::Status),
+            ReadRequest::Admin(command) => {
+                self.calls.start_call(context, read_id, CallRequest::Admin(command.clone()))
+            }
+            ReadRequest::Receipts { .. } => return Some((read_id, Task::ReadRevision)),
+            request => match request.get_named_revision() {
+                Some(revision) if revision <= self.commit_revision => {
+                    self.read_at_revision(context, read_id, revision)
+                }
+                _ => return Some((read_id, Task::ReadRevision)),
+            },
+        }
+        None
+    }
+
+    pub(super) fn handle_proxy_response(&mut self, context: &mut Context, read_id: u64, response: Response) {
+        let Some(read) = self.reads.get(&read_id) else { return };
+        let result = match (response, &read.request) {
+            (Response::Revision { commit_revision, durable_revision }, request) => {
+                self.commit_revision = self.commit_revision.max(commit_revision);
+                let revision = request.get_named_revision().unwrap_or(commit_revision);
+                if revision <= commit_revision {
+                    let is_receipts = matches!(request, ReadRequest::Receipts { .. });
+                    return self.read_at_revision(
+                        context,
+                        read_id,
+                        if is_receipts { durable_revision } else { revision },
+                    );
+                }
+                Err(ReadError::FutureRevision { revision, commit_revision })
+            }
+            (Response::ResultNotFound, _) => Ok(ReadResponse::Proposal(None)),
+            (Response::Write(WriteResult::Refused(_)), _) => Err(ReadError::Unavailable),
+            (Response::Write(result), ReadRequest::Proposal { .. }) => {
+                Ok(ReadResponse::Proposal(Some(Box::new(result))))
+            }
+            (Response::Write(_), _) => Err(ReadError::Unavailable),
+        };
+        self.finish_read(read_id, result);
+    }
+
+    fn read_at_revision(&mut self, context: &mut Context, read_id: u64, revision: Revision) {
+        let read = self.reads.get_mut(&read_id).expect("read_id names a read");
+        let oldest_revision = Revision::from_epoch(context.map().epoch);
+        if revision < oldest_revision && !matches!(read.request, ReadRequest::Receipts { .. }) {
+            return self.finish_read(read_id, Err(ReadError::RevisionExpired { revision, oldest_revision }));
+        }
+        let (response, call) = read.request.plan_read(context.map(), revision);
+        read.response = Some(response);
+        self.continue_read(context, read_id, call);
+    }
+
+    fn continue_read(&mut self, context: &mut Context, read_id: u64, next_call: Option<CallRequest>) {
+        if let Some(request) = next_call {
+            self.calls.start_call(context, read_id, request);
+        }
+        if !self.calls.has_calls(read_id) {
+            let read = self.reads.get_mut(&read_id).expect("read_id names a read");
+            let mut response = read.response.take().expect("a read at a revision has a response");
+            read.request.finish_response(&mut response);
+            self.finish_read(read_id, Ok(response));
+        }
+    }
+
+    fn finish_read(&mut self, read_id: u64, result: ReadResult) {
+        if let Some(read) = self.reads.remove(&read_id) {
+            self.outputs.push(GatewayOutput::Read { ticket: read.ticket, result });
+        }
+    }
+
+    /// Handles the reply to the call `tag`.
+    pub(super) fn handle_reply(&mut self, context: &mut Context, from: NodeId, tag: u64, message: Message) {
+        let Some(call) = self.calls.take_call(tag) else { return };
+        let Some(read) = self.reads.get_mut(&call.read_id) else { return };
+        let revision = match call.request {
+            CallRequest::Query { revision, .. } | CallRequest::Log { after_revision: revision } => revision,
+            CallRequest::Status | CallRequest::Admin(_) => Revision(0),
+        };
+        let build_expired =
+            |oldest_revision| Some(Err(ReadError::RevisionExpired { revision, oldest_revision }));
+        let fallback = match message {
+            Message::QueryReply { reply: ShardReply::Unavailable, .. } => None,
+            Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
+                build_expired(oldest_revision)
+            }
+            Message::QueryReply { reply, .. } => {
+                let response = read.response.as_mut().expect("a read at a revision has a response");
+                let next_call = read.request.merge_reply(response, reply);
+                return self.continue_read(context, call.read_id, next_call);
+            }
+            Message::FetchedLog { reply: FetchReply::Truncated { oldest }, .. } => {
+                build_expired(oldest.revision)
+            }
+            Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => {
+                if !batches.is_empty() || revision >= self.commit_revision {
+                    return self.finish_read(call.read_id, Ok(ReadResponse::Log(batches)));
+                }
+                None
+            }
+            Message::Status { status, .. } => {
+                status.leader.inspect(|&leader| self.calls.set_leader(leader));
+                if status.leader.is_none_or(|leader| leader == from) {
+                    return self.finish_read(call.read_id, Ok(ReadResponse::ClusterStatus(status)));
+                }
+                Some(Ok(ReadResponse::ClusterStatus(status)))
+            }
+            Message::AdminReply { result, .. } => {
+                let result = result.map(|map_version| ReadResponse::Admin { map_version });
+                return self.finish_read(call.read_id, result.map_err(ReadError::InvalidCommand));
+            }
+            _ => None,
+        };
+        self.try_next_node(context, tag, call, fallback);
+    }
+
+    /// Another node may retain more history, or know more, than the one that gave `fallback`.
+    fn try_next_node(&mut self, context: &Context, tag: u64, call: Call, fallback: Option<ReadResult>) {
+        let read = self.reads.get_mut(&call.read_id).expect("the call's read is open");
+        read.fallback = fallback.or(read.fallback.take());
+        match read.fallback.take_if(|_| call.has_tried_every_node()) {
+            Some(result) => self.finish_read(call.read_id, result),
+            None => self.calls.retry_call(context, tag, call),
+        }
+    }
+
+    pub(super) fn handle_leader(&mut self, context: &Context, from: NodeId, leader: NodeId) {
+        self.calls.set_leader(leader);
+        if from != leader {
+            self.calls.retry_calls_to(context, from, |request| matches!(request, CallRequest::Admin(_)));
+        }
+    }
+
+    pub(super) fn handle_link_down(&mut self, context: &Context, peer: NodeId) {
+        self.calls.retry_calls_to(context, peer, |_| true);
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        while let Some(mut oldest) = self.reads.first_entry()
+            && context.is_due(oldest.get().deadline)
+        {
+            let (read_id, fallback) = (*oldest.key(), oldest.get_mut().fallback.take());
+            self.finish_read(read_id, fallback.unwrap_or(Err(ReadError::Unavailable)));
+        }
+        self.calls.poll(context, |read_id| self.reads.contains_key(&read_id));
+    }
+}

@@ -1,0 +1,131 @@
+//! Rejects proposals that name a version which the feed has shown to be superseded.
+//!
+//! The retry of a cleared loop also names superseded versions. So the filter remembers the id of every loop
+//! after a floor revision, and rejects only if all writes since the named version are above that floor and
+//! this id is not among them. The offer table may forget anything: that only lets a proposal through.
+
+use folkring_book::{
+    Leg, OfferId, OfferStatus, Operation, Rejection, RejectionCause, Revision, VersionCheck,
+};
+use rustc_hash::FxHashSet;
+
+use super::PreparedWrite;
+use crate::batch::{Change, CommittedBatch, Detail};
+
+/// One cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Entry {
+    offer_id: OfferId,
+    /// Every write since this version is at `first_revision` or later.
+    base_version: Revision,
+    first_revision: Revision,
+    version: Revision,
+    /// The last edit seen, or 0.
+    terms_version: Revision,
+    remaining_quantity: u64,
+    status: OfferStatus,
+}
+
+/// The table grows in pages, so that an idle gateway stays small and no resize ever pauses a busy one.
+const PAGE_ENTRY_COUNT: usize = 256;
+
+pub(super) struct StaleFilter {
+    /// Direct-mapped by offer id.
+    pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
+    /// Fingerprints of loop ids: the current generation and the previous one.
+    loop_ids: [FxHashSet<u32>; 2],
+    /// The revision after which each generation starts. The second is the floor.
+    generation_starts: [Revision; 2],
+    generation_capacity: usize,
+}
+
+impl StaleFilter {
+    /// The filter must see every batch after `start`. An `entry_count` of 0 disables it.
+    pub(super) fn new(entry_count: usize, start: Revision) -> Self {
+        Self {
+            pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
+            loop_ids: Default::default(),
+            generation_starts: [start; 2],
+            generation_capacity: entry_count / 5,
+        }
+    }
+
+    /// Returns the page index and the index within the page.
+    fn locate_entry(&self, offer_id: OfferId) -> (usize, usize) {
+        let hash = offer_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let index = ((hash * (self.pages.len() * PAGE_ENTRY_COUNT) as u64) >> 32) as usize;
+        (index / PAGE_ENTRY_COUNT, index % PAGE_ENTRY_COUNT)
+    }
+
+    pub(super) fn apply_batch(&mut self, batch: &CommittedBatch) {
+        if self.pages.is_empty() {
+            return;
+        }
+        for transaction in batch.decode_transactions() {
+            if let (Detail::Loop { .. }, Some(request)) = (&transaction.detail, &transaction.request) {
+                self.loop_ids[0].insert(request.key.low as u32);
+            }
+            let is_edit = matches!(transaction.detail, Detail::Terms(_));
+            for change in transaction.changes.iter().filter(|change| change.previous_version.0 != 0) {
+                self.record_change(transaction.revision, change, is_edit);
+            }
+        }
+        if self.loop_ids[0].len() > self.generation_capacity {
+            self.loop_ids.swap(0, 1);
+            self.loop_ids[0].clear();
+            self.generation_starts = [batch.position.revision, self.generation_starts[0]];
+        }
+    }
+
+    fn record_change(&mut self, revision: Revision, change: &Change, is_edit: bool) {
+        let (page_index, index) = self.locate_entry(change.offer_id);
+        let page =
+            self.pages[page_index].get_or_insert_with(|| Box::new([Entry::default(); PAGE_ENTRY_COUNT]));
+        let entry = &mut page[index];
+        if entry.offer_id != change.offer_id {
+            *entry = Entry { offer_id: change.offer_id, ..Entry::default() };
+        }
+        if entry.first_revision <= self.generation_starts[1] {
+            (entry.base_version, entry.first_revision) = (change.previous_version, revision);
+        }
+        if is_edit {
+            entry.terms_version = revision;
+        }
+        entry.version = revision;
+        entry.status = change.status;
+        entry.remaining_quantity = change.quantity - change.filled_quantity;
+    }
+
+    pub(super) fn find_rejection(&self, write: &PreparedWrite) -> Option<Rejection> {
+        let Operation::Propose(proposal) = &write.request.operation else { return None };
+        let mut legs = proposal.legs.iter().enumerate();
+        let rejection =
+            legs.find_map(|(index, leg)| Some(self.check_leg(leg, proposal.version_check)?.with_leg(index)))?;
+        let fingerprint = write.digest.key.low as u32;
+        (!self.loop_ids.iter().any(|ids| ids.contains(&fingerprint))).then_some(rejection)
+    }
+
+    fn check_leg(&self, leg: &Leg, version_check: VersionCheck) -> Option<Rejection> {
+        let (page_index, index) = self.locate_entry(leg.offer_id);
+        let entry = &self.pages.get(page_index)?.as_ref()?[index];
+        if entry.offer_id != leg.offer_id || leg.version >= entry.version {
+            return None;
+        }
+        let floor = self.generation_starts[1];
+        if leg.version < floor && (leg.version < entry.base_version || entry.first_revision <= floor) {
+            return None;
+        }
+        let (cause, remaining_quantity) = if entry.status != OfferStatus::Open {
+            (RejectionCause::OfferClosed { status: entry.status }, 0)
+        } else if leg.version < version_check.select_oldest_version(entry.version, entry.terms_version) {
+            (RejectionCause::StaleVersion { version: leg.version }, entry.remaining_quantity)
+        } else {
+            return None;
+        };
+        Some(Rejection {
+            current: Some((entry.version, remaining_quantity)),
+            ..Rejection::new(cause).with_offer(leg.offer_id)
+        })
+    }
+}

@@ -1,0 +1,222 @@
+//! Builds a candidate from a validated request, and the client's result from the certifier's patch.
+
+use folkring_book::{
+    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferTerms, Operation, Proposal, Rejection, Revision,
+    StateOperation, UnixMillis, Wants, WriteRequest,
+};
+
+use super::request::{Observation, RequestState, Task};
+use crate::Settings;
+use crate::batch::{LoopBody, LoopLeg, RequestDigest};
+use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, Patch};
+use crate::codec::{append_value, decode_value};
+use crate::validation::Answer;
+
+impl Observation {
+    fn get_state(&self) -> Option<OfferState> {
+        match self.answer {
+            Answer::Leg { state, .. } | Answer::Offer { state, .. } => Some(state),
+            _ => None,
+        }
+    }
+
+    fn build_candidate_offer(&self, offer_id: OfferId, operation: StateOperation) -> Option<CandidateOffer> {
+        Some(CandidateOffer { offer_id, validated_at: self.revision, state: self.get_state()?, operation })
+    }
+}
+
+impl RequestState {
+    /// The id under which the candidate commits. Only the last part of a cancel-all carries it.
+    pub(super) fn get_candidate_id(&self, settings: &Settings) -> Option<(RequestDigest, Revision)> {
+        let Task::Write(write) = &self.task else { return None };
+        let is_partial = matches!(
+            self.observations.last().map(|observation| &observation.answer),
+            Some(Answer::OpenOffers(offers)) if offers.len() >= settings.cancel_all_chunk_size as usize
+        );
+        (!is_partial).then(|| (write.digest, self.observations[0].revision))
+    }
+
+    /// The identity and wants of a trader's offer after the write, unless a concurrent edit intervenes.
+    fn get_offer_terms<'a>(&'a self, operation: &'a Operation) -> (OfferIdentity, &'a Wants) {
+        if let Operation::Post(OfferTerms { member_id, give_good, client_reference, wants, .. }) = operation {
+            let client_reference = client_reference.clone();
+            return (OfferIdentity { member_id: *member_id, give_good: *give_good, client_reference }, wants);
+        }
+        let Answer::Offer { identity, wants, .. } = &self.observations[1].answer else {
+            unreachable!("a trader's write becomes a candidate only if its offer exists");
+        };
+        match operation {
+            Operation::Edit { edit, .. } => (identity.clone(), edit.wants.as_ref().unwrap_or(wants)),
+            _ => (identity.clone(), wants),
+        }
+    }
+
+    fn build_loop_body(&self, request: &WriteRequest, proposal: &Proposal) -> LoopBody {
+        let legs = proposal.legs.iter().zip(&self.observations[1..]).map(|(leg, observation)| {
+            let Answer::Leg { terms, .. } = &observation.answer else {
+                unreachable!("a loop becomes a candidate only if all its offers exist");
+            };
+            LoopLeg { member_id: terms.member_id, give_good: terms.give_good, quantity: leg.quantity }
+        });
+        LoopBody {
+            proposal_id: request.request_id.clone(),
+            solver: request.subject.clone(),
+            legs: legs.collect(),
+        }
+    }
+
+    /// The effect of `request`, this request's write, which committed at `revision`.
+    pub(super) fn build_effect(
+        &self,
+        request: &WriteRequest,
+        revision: Revision,
+        log_time: UnixMillis,
+        patch: Patch,
+    ) -> Effect {
+        let offer_id = match &request.operation {
+            Operation::CancelAll { .. } => return Effect::CancelledAll,
+            Operation::Propose(proposal) => {
+                let get_version = |leg_index: usize| match &patch {
+                    Patch::Versions(versions) => versions[leg_index],
+                    _ => self.observations[leg_index + 1].get_state().expect("every leg has a state").version,
+                };
+                let versions =
+                    proposal.legs.iter().enumerate().map(|(index, leg)| (leg.offer_id, get_version(index)));
+                return Effect::Receipt(
+                    self.build_loop_body(request, proposal).into_receipt(revision, log_time, versions),
+                );
+            }
+            Operation::Post(terms) => OfferId::new(revision, terms.member_id.slot()),
+            Operation::Edit { offer_id, .. }
+            | Operation::Fill { offer_id, .. }
+            | Operation::Cancel { offer_id, .. } => *offer_id,
+        };
+        let Patch::Offer { state, wants: newer_wants } = patch else {
+            unreachable!("the verdict of a trader's write has Patch::Offer");
+        };
+        let (identity, wants) = self.get_offer_terms(&request.operation);
+        Effect::Offer(Offer::from_parts(
+            offer_id,
+            identity,
+            newer_wants.map_or_else(|| wants.clone(), decode_value),
+            &state,
+        ))
+    }
+}
+
+/// Encodes candidates one after another.
+#[derive(Default)]
+pub(super) struct CandidateEncoder {
+    pub(super) candidates: Vec<u8>,
+    /// Scratch space for the parts that the certifier does not decode.
+    body: Vec<u8>,
+}
+
+impl CandidateEncoder {
+    pub(super) fn append_rejection(
+        &mut self,
+        settings: &Settings,
+        request: &RequestState,
+        rejection: Rejection,
+        is_permanent: bool,
+    ) {
+        let kind = CandidateKind::Reject { rejection: Box::new(rejection), is_permanent };
+        append_candidate(&mut self.candidates, request.get_candidate_id(settings), kind, None);
+    }
+
+    pub(super) fn append_request(&mut self, settings: &Settings, request: &RequestState) {
+        let id = request.get_candidate_id(settings);
+        let write = match &request.task {
+            Task::Write(write) => &write.request,
+            Task::Expire(offer_ids) => {
+                let offers = offer_ids.iter().zip(&request.observations);
+                let offers = offers.filter_map(|(&offer_id, observation)| {
+                    observation.build_candidate_offer(offer_id, StateOperation::Expire)
+                });
+                return append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
+            }
+            Task::LookUpResult(_) | Task::ReadRevision => unreachable!("a read has no candidate"),
+        };
+        self.body.clear();
+        match &write.operation {
+            Operation::Propose(proposal) => {
+                append_value(&mut self.body, &request.build_loop_body(write, proposal));
+                let offers =
+                    proposal.legs.iter().zip(&request.observations[1..]).filter_map(|(leg, observation)| {
+                        observation
+                            .build_candidate_offer(leg.offer_id, leg.to_operation(proposal.version_check))
+                    });
+                append_candidate(&mut self.candidates, id, CandidateKind::Loop { body: &self.body }, offers);
+            }
+            Operation::CancelAll { .. } => {
+                let Observation { answer: Answer::OpenOffers(offers), revision, .. } =
+                    &request.observations[1]
+                else {
+                    unreachable!("Check::OpenOffers gives Answer::OpenOffers");
+                };
+                let (validated_at, operation) = (*revision, StateOperation::Cancel);
+                let offers = offers.iter().map(|&(offer_id, state)| CandidateOffer {
+                    offer_id,
+                    validated_at,
+                    state,
+                    operation,
+                });
+                append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
+            }
+            operation => {
+                let (kind, offer) = build_offer_write(request, operation, &mut self.body);
+                append_candidate(&mut self.candidates, id, kind, offer);
+            }
+        }
+    }
+}
+
+/// Builds the candidate of a post, edit, fill or cancel.
+fn build_offer_write<'a>(
+    request: &RequestState,
+    operation: &Operation,
+    body: &'a mut Vec<u8>,
+) -> (CandidateKind<'a>, Option<CandidateOffer>) {
+    let encode_terms = |body: &'a mut Vec<u8>| {
+        let (identity, wants) = request.get_offer_terms(operation);
+        append_value(body, &identity);
+        let identity_length = body.len();
+        append_value(body, wants);
+        body.split_at(identity_length)
+    };
+    let (kind, offer_id, operation) = match *operation {
+        Operation::Post(ref terms) => {
+            let (identity, wants) = encode_terms(body);
+            let (state, operation) = (OfferState::from_terms(terms), StateOperation::Post);
+            let offer = CandidateOffer { offer_id: OfferId(0), validated_at: Revision(0), state, operation };
+            return (CandidateKind::Post { identity, wants }, Some(offer));
+        }
+        Operation::Edit { offer_id, ref edit, .. } => {
+            let (identity, wants) = encode_terms(body);
+            (
+                CandidateKind::Edit { identity, wants, replaces_wants: edit.wants.is_some() },
+                offer_id,
+                StateOperation::Edit(edit.state),
+            )
+        }
+        Operation::Fill { offer_id, quantity, .. } => {
+            (CandidateKind::OwnerFill, offer_id, StateOperation::OwnerFill { quantity })
+        }
+        Operation::Cancel { offer_id, .. } => (CandidateKind::Cancel, offer_id, StateOperation::Cancel),
+        Operation::CancelAll { .. } | Operation::Propose(_) => {
+            unreachable!("{operation:?} has several offers")
+        }
+    };
+    (kind, request.observations[1].build_candidate_offer(offer_id, operation))
+}
+
+fn append_candidate(
+    buffer: &mut Vec<u8>,
+    request: Option<(RequestDigest, Revision)>,
+    kind: CandidateKind,
+    offers: impl IntoIterator<Item = CandidateOffer, IntoIter: Clone>,
+) {
+    let offers = offers.into_iter();
+    append_value(buffer, &CandidateHeader { request, offer_count: offers.clone().count() as u32, kind });
+    offers.for_each(|offer| append_value(buffer, &offer));
+}

@@ -1,0 +1,118 @@
+//! A request on the wire between gateway and proxy, and its state inside the proxy.
+
+use folkring_book::{
+    OfferId, Operation, Refusal, RequestKey, Revision, UnixMillis, UnknownCause, WriteResult,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::gateway::PreparedWrite;
+use crate::message::Origin;
+use crate::validation::{Answer, Check};
+use crate::{Instant, NodeId, Settings};
+
+/// A ticket, which the response repeats, and the work.
+pub type Submission = (u64, Task);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Task {
+    Write(PreparedWrite),
+    LookUpResult(RequestKey),
+    ReadRevision,
+    Expire(Vec<OfferId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    /// Also the failure of any other task.
+    Write(WriteResult),
+    ResultNotFound,
+    /// Every transaction up to `durable_revision` meets the acknowledgement rule.
+    Revision {
+        commit_revision: Revision,
+        durable_revision: Revision,
+    },
+}
+
+/// Where responses go: to the node that delivered the submission, on behalf of `origin`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReplyRoute {
+    pub(super) hop: NodeId,
+    pub(super) origin: Origin,
+}
+
+/// A replica's answer to one check.
+pub(super) struct Observation {
+    pub(super) answer: Answer,
+    pub(super) revision: Revision,
+    pub(super) log_time: UnixMillis,
+}
+
+pub(super) struct RequestState {
+    pub(super) task: Task,
+    /// `None` for an expiry.
+    pub(super) reply_to: Option<(ReplyRoute, u64)>,
+    pub(super) deadline: Instant,
+    /// An earlier candidate had an effect or got no verdict, so the request can no longer be `REFUSED`.
+    pub(super) may_have_committed: bool,
+    /// The next validation must be at this revision or later.
+    pub(super) min_revision: Revision,
+    /// A commit revision that the leader confirmed after the request arrived.
+    pub(super) read_revision: Option<Revision>,
+    /// In the order of [`Task::visit_checks`].
+    pub(super) observations: Vec<Observation>,
+}
+
+/// Boxed, because it moves through several queues.
+pub(super) type Request = Box<RequestState>;
+
+impl RequestState {
+    pub(super) fn build_refusal(&self, refusal: Refusal) -> Response {
+        Response::Write(match self.may_have_committed {
+            true => WriteResult::Unknown(UnknownCause::Timeout),
+            false => WriteResult::Refused(refusal),
+        })
+    }
+}
+
+impl Task {
+    /// Whether the task must observe everything that was acknowledged before it arrived, although the
+    /// certifier cannot check that.
+    pub(super) fn needs_read_revision(&self) -> bool {
+        match self {
+            Self::Write(write) => match &write.request.operation {
+                Operation::CancelAll { .. } => true,
+                Operation::Propose(proposal) => proposal.dry_run,
+                _ => false,
+            },
+            Self::LookUpResult(_) | Self::ReadRevision => true,
+            Self::Expire(_) => false,
+        }
+    }
+
+    /// Visits the check of the request id, if there is one, and then those of the offers.
+    pub(super) fn visit_checks(&self, settings: &Settings, mut visit: impl FnMut(Check)) {
+        let write = match self {
+            Self::Write(write) => write,
+            Self::LookUpResult(key) => return visit(Check::Id(*key)),
+            Self::Expire(offer_ids) => return offer_ids.iter().copied().map(Check::Offer).for_each(visit),
+            Self::ReadRevision => return,
+        };
+        visit(Check::Id(write.digest.key));
+        match write.request.operation {
+            Operation::Post(_) => {}
+            Operation::Edit { offer_id, .. }
+            | Operation::Fill { offer_id, .. }
+            | Operation::Cancel { offer_id, .. } => {
+                visit(Check::Offer(offer_id));
+            }
+            Operation::CancelAll { member_id } => {
+                visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size })
+            }
+            Operation::Propose(ref proposal) => {
+                for leg in &proposal.legs {
+                    visit(Check::Leg { offer_id: leg.offer_id, want_index: leg.want_index });
+                }
+            }
+        }
+    }
+}

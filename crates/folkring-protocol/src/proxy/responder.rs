@@ -1,0 +1,101 @@
+//! The only way out of the proxy. It holds every `COMMITTED` result, first or repeated, until a majority of
+//! each touched shard has synced it.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Commit, Effect, Revision, SLOT_COUNT, Slot, UnknownCause, WriteResult};
+
+use super::request::{ReplyRoute, Request, Response, Task};
+use crate::certification::Durability;
+use crate::codec::append_value;
+use crate::{ClusterMap, Context, Message, Pacer};
+
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Responder {
+    /// Durable revisions by shard, with the map whose slot owners they refer to.
+    durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
+    held: Vec<(Request, Commit)>,
+    timeout_pacer: Pacer,
+    buffers: BTreeMap<ReplyRoute, Vec<u8>>,
+    pub(super) finished_count: usize,
+}
+
+impl Responder {
+    pub(super) fn is_holding_results(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub(super) fn update_durability(&mut self, context: &mut Context, durability: Durability) {
+        if durability.map_version != context.map().version {
+            return;
+        }
+        self.durability = Some((context.map().clone(), durability.shard_revisions));
+        for (request, commit) in std::mem::take(&mut self.held) {
+            self.respond(context, request, Response::Write(WriteResult::Committed(commit)));
+        }
+    }
+
+    /// The revision up to which every slot is durable.
+    pub(super) fn compute_durable_revision(&self) -> Revision {
+        (0..SLOT_COUNT as u16).map(|slot| self.get_durable_revision(Slot(slot))).min().unwrap_or_default()
+    }
+
+    fn get_durable_revision(&self, slot: Slot) -> Revision {
+        let Some((map, shard_revisions)) = &self.durability else { return Revision(0) };
+        shard_revisions.get(map.get_slot_owner(slot).index()).copied().unwrap_or_default()
+    }
+
+    fn is_durable(&self, task: &Task, commit: &Commit) -> bool {
+        let id_slot = match task {
+            Task::Write(write) => write.digest.key.slot,
+            Task::LookUpResult(key) => key.slot,
+            Task::ReadRevision | Task::Expire(_) => unreachable!("only a request with an id has a commit"),
+        };
+        // A trader's offers are in the slot of the request id.
+        let fills = if let Effect::Receipt(receipt) = &commit.effect { &receipt.fills[..] } else { &[] };
+        let mut slots = fills.iter().map(|fill| fill.offer_id.slot()).chain([id_slot]);
+        slots.all(|slot| self.get_durable_revision(slot) >= commit.revision)
+    }
+
+    pub(super) fn respond(&mut self, context: &mut Context, request: Request, response: Response) {
+        let response = match response {
+            Response::Write(WriteResult::Committed(commit)) if !self.is_durable(&request.task, &commit) => {
+                return self.held.push((request, commit));
+            }
+            response => response,
+        };
+        self.finished_count += 1;
+        let Some((route, ticket)) = request.reply_to else { return };
+        let buffer = self.buffers.entry(route).or_insert_with(|| Vec::with_capacity(4096));
+        append_value(buffer, &(ticket, response));
+        if buffer.len() >= MAX_MESSAGE_BYTES {
+            self.send_buffers(context);
+        }
+    }
+
+    fn send_buffers(&mut self, context: &mut Context) {
+        for (route, buffer) in std::mem::take(&mut self.buffers) {
+            context.send_message(
+                route.hop,
+                Message::Responses { origin: route.origin, responses: buffer.into() },
+            );
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        if self.is_holding_results()
+            && self.timeout_pacer.poll_periodic(context, context.settings.stream_heartbeat())
+        {
+            let now = context.now;
+            let timed_out: Vec<_> =
+                self.held.extract_if(.., |(request, _)| now >= request.deadline).collect();
+            for (request, _) in timed_out {
+                context.count_event("proxy_durability_timeouts");
+                self.respond(context, request, Response::Write(WriteResult::Unknown(UnknownCause::Timeout)));
+            }
+        }
+        self.send_buffers(context);
+    }
+}

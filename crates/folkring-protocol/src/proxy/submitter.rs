@@ -1,0 +1,141 @@
+//! Sends candidate batches to the leader and tracks them until their verdicts arrive.
+
+use std::collections::BTreeMap;
+
+use folkring_book::Rejection;
+
+use super::allocate_batch_name;
+use super::candidate::CandidateEncoder;
+use super::request::Request;
+use crate::stream::LeaderTracker;
+use crate::validation::BatchName;
+use crate::{Context, Instant, Message, NodeId};
+
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Batch {
+    /// One per candidate.
+    pub(super) writers: Vec<Request>,
+    /// Requests that only need the commit revision.
+    pub(super) readers: Vec<Request>,
+    /// When the first request was added, and later when the batch was sent.
+    pub(super) time: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Submitter {
+    leader: LeaderTracker,
+    last_heard: Option<Instant>,
+    encoder: CandidateEncoder,
+    open_batch: Option<Batch>,
+    sent_batches: BTreeMap<BatchName, Batch>,
+    last_sequence: u64,
+    /// Batches that will get no verdict. Their requests start again.
+    pub(super) abandoned: Vec<Batch>,
+}
+
+impl Submitter {
+    /// The leader, if it has answered recently.
+    pub(super) fn get_responsive_leader(&self, context: &Context) -> Option<NodeId> {
+        self.leader.leader().filter(|_| {
+            self.last_heard.is_some_and(|time| context.now < time + context.settings.health_timeout())
+        })
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.open_batch.is_none() && self.sent_batches.is_empty()
+    }
+
+    pub(super) fn open_batch(&mut self, context: &Context) -> &mut Batch {
+        self.open_batch.get_or_insert_with(|| Batch { time: context.now, ..Batch::default() })
+    }
+
+    /// Adds the request's candidate, or its `rejection` with whether that is permanent.
+    pub(super) fn add_candidate(
+        &mut self,
+        context: &mut Context,
+        request: Request,
+        rejection: Option<(Rejection, bool)>,
+    ) {
+        match rejection {
+            Some((rejection, is_permanent)) => {
+                self.encoder.append_rejection(&context.settings, &request, rejection, is_permanent)
+            }
+            None => self.encoder.append_request(&context.settings, &request),
+        }
+        self.open_batch(context).writers.push(request);
+        if self.encoder.candidates.len() >= MAX_BATCH_BYTES {
+            self.send_batch(context);
+        }
+    }
+
+    /// Without a known leader the batch only waits, until an announcement or a timeout abandons it.
+    pub(super) fn send_batch(&mut self, context: &mut Context) {
+        let Some(batch) = self.open_batch.take() else { return };
+        let name = allocate_batch_name(context, &mut self.last_sequence);
+        let candidates = bytes::Bytes::copy_from_slice(&self.encoder.candidates);
+        self.encoder.candidates.clear();
+        if let Some(leader) = self.leader.leader() {
+            context.send_message(
+                leader,
+                Message::Certify {
+                    name,
+                    term: self.leader.term(),
+                    map_version: context.map().version,
+                    candidates,
+                },
+            );
+        }
+        self.sent_batches.insert(name, Batch { time: context.now, ..batch });
+    }
+
+    pub(super) fn observe_leader(&mut self, context: &mut Context, from: NodeId, term: u64, leader: NodeId) {
+        let was_sent = self.leader.leader().is_some();
+        if self.leader.observe_leader(term, leader) {
+            for batch in std::mem::take(&mut self.sent_batches).into_values() {
+                self.abandon_batch(context, batch, was_sent);
+            }
+        }
+        if self.leader.leader() == Some(from) {
+            self.last_heard = Some(context.now);
+        }
+    }
+
+    pub(super) fn take_batch(&mut self, name: BatchName) -> Option<Batch> {
+        self.sent_batches.remove(&name)
+    }
+
+    fn abandon_batch(&mut self, context: &mut Context, mut batch: Batch, was_sent: bool) {
+        context.count_event("proxy_abandoned_batches");
+        batch.writers.iter_mut().for_each(|request| request.may_have_committed |= was_sent);
+        self.abandoned.push(batch);
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        // A complete validation round sends the batch at once. This covers reads and rounds with a slow shard.
+        let delay = match &self.open_batch {
+            Some(batch) if batch.writers.is_empty() && self.sent_batches.is_empty() => Default::default(),
+            _ => context.settings.gather_timeout(),
+        };
+        if self.open_batch.as_ref().is_some_and(|batch| context.is_due(batch.time + delay)) {
+            self.send_batch(context);
+        }
+        while let Some(oldest) = self.sent_batches.first_entry()
+            && context.is_due(oldest.get().time + context.settings.certify_timeout())
+        {
+            let batch = oldest.remove();
+            self.abandon_batch(context, batch, self.leader.leader().is_some());
+        }
+        let search_at = match (self.last_heard, self.sent_batches.first_key_value()) {
+            (None, _) => context.now,
+            (Some(last_heard), Some((_, oldest))) => {
+                last_heard.max(oldest.time) + context.settings.stream_timeout()
+            }
+            (Some(last_heard), None) => last_heard + context.settings.health_timeout() / 2,
+        };
+        if context.is_due(search_at) {
+            self.leader.search_leader(context);
+        }
+    }
+}
