@@ -1,0 +1,109 @@
+//! Integers and text as spreadsheets write them. A spelling with two readings is an error, never a guess.
+
+use std::borrow::Cow;
+
+const GROUP_SEPARATORS: [char; 9] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
+
+/// Parses a non-negative integer with optional digit grouping (`1 234`) or zero fraction (`12.00`).
+///
+/// `1,234` is accepted only if `delimiter` is a comma, because no locale has the comma as both field
+/// delimiter and decimal mark. The error completes the sentence "the value ...".
+pub(crate) fn parse_integer(text: &str, delimiter: u8) -> Result<u64, &'static str> {
+    const NOT_AN_INTEGER: &str = "is not a non-negative whole number";
+    if let Ok(value) = text.parse() {
+        return Ok(value);
+    }
+    if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
+        return Err("is in scientific notation, which drops digits; format the column as a plain number");
+    }
+    let text = text.strip_prefix(['+', '\'']).unwrap_or(text);
+    let mut groups: Vec<&str> = text.split(GROUP_SEPARATORS).collect();
+    let mut separators: Vec<&str> = text.matches(GROUP_SEPARATORS).collect();
+    if groups.iter().any(|group| group.is_empty() || !group.bytes().all(|byte| byte.is_ascii_digit())) {
+        return Err(NOT_AN_INTEGER);
+    }
+    if is_grouping(&groups, &separators) {
+        if separators == ["."] || (separators == [","] && delimiter != b',') {
+            return Err("is ambiguous: the separator may mark thousands or decimals; write digits only");
+        }
+    } else {
+        let has_zero_fraction = matches!(separators.pop(), Some("." | ","))
+            && groups.pop().is_some_and(|fraction| fraction.bytes().all(|byte| byte == b'0'));
+        if !has_zero_fraction || !is_grouping(&groups, &separators) {
+            return Err(NOT_AN_INTEGER);
+        }
+    }
+    groups.concat().parse().map_err(|_| "does not fit in 64 bits")
+}
+
+/// Accepts groups of three digits and the Indian form `12,34,567`.
+fn is_grouping(groups: &[&str], separators: &[&str]) -> bool {
+    let [first, middle @ .., last] = groups else { return true };
+    separators.iter().all(|separator| *separator == separators[0])
+        && first.len() <= 3
+        && !first.starts_with('0')
+        && last.len() == 3
+        && [2, 3].iter().any(|&length| middle.iter().all(|group| group.len() == length))
+}
+
+/// Leading apostrophes are skipped so that `=A1` and `'=A1` have different escaped forms.
+fn needs_escape(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        || text.starts_with(char::is_control)
+        || text.trim().len() != text.len()
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate or that [`unescape_text`] would trim.
+pub(crate) fn escape_text(text: &str) -> Cow<'_, str> {
+    if needs_escape(text) { format!("'{text}").into() } else { text.into() }
+}
+
+/// Reverses [`escape_text`]; trims a cell that was not escaped.
+pub(crate) fn unescape_text(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| needs_escape(text)).unwrap_or_else(|| cell.trim())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_unambiguous_integer_spellings() {
+        for text in
+            ["1234567", "1,234,567", "1.234.567,00", "1 234 567", "1'234'567", "12,34,567", "1234567.000"]
+        {
+            assert_eq!(parse_integer(text, b';'), Ok(1_234_567), "{text}");
+        }
+        assert_eq!(parse_integer("1,234", b','), Ok(1234));
+        assert_eq!(parse_integer("12,0", b';'), Ok(12));
+    }
+
+    #[test]
+    fn rejects_ambiguous_and_inexact_integers() {
+        for (text, expected) in [
+            ("1.000", "ambiguous"),
+            ("1,234", "ambiguous"),
+            ("1.5", "whole"),
+            ("0.500", "whole"),
+            ("-3", "whole"),
+            ("1 2", "whole"),
+            ("1,234.567", "whole"),
+            ("1,23E+11", "scientific"),
+            ("18446744073709551616", "64 bits"),
+        ] {
+            assert!(parse_integer(text, b';').unwrap_err().contains(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn escaped_text_is_no_formula_and_round_trips() {
+        let alphabet = ["", "'", "=", "-", "@", "+", " ", "\t", "\r", "a"];
+        for index in 0..10_000 {
+            let text: String = [1, 10, 100, 1000].iter().map(|unit| alphabet[index / unit % 10]).collect();
+            let escaped = escape_text(&text);
+            assert!(!escaped.starts_with(['=', '-', '@', '+', ' ', '\t', '\r']), "{escaped:?}");
+            assert_eq!(unescape_text(&escaped), text);
+        }
+    }
+}

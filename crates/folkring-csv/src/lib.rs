@@ -1,0 +1,30 @@
+//! Imports offers from CSV files as spreadsheets save them, and exports offers and fills, in bounded memory.
+//!
+//! File I/O here blocks. Call the asynchronous functions from `block_on`, not from a runtime's worker.
+
+mod cell;
+mod export;
+mod header;
+mod import;
+mod reader;
+mod spool;
+mod time;
+
+pub use export::{OfferExport, export_fills, export_offers};
+pub use import::{ImportReport, OfferFile};
+pub use time::{format_time, parse_time};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Names the row, the column and the cause.
+    #[error("{0}")]
+    InvalidFile(String),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Csv(#[from] csv::Error),
+    #[error(transparent)]
+    Cluster(#[from] folkring_client::Error),
+}

@@ -1,0 +1,156 @@
+//! Parses and validates the rows of an offer file one at a time.
+
+use std::io::Read;
+use std::ops::RangeInclusive;
+
+use csv::ByteRecord;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use folkring_book::limits::{MAX_CLIENT_REFERENCE_BYTES, MAX_QUANTITY};
+use folkring_book::{Good, MemberId, OfferTerms, Want};
+use serde::{Deserialize, Serialize};
+
+use crate::cell::{parse_integer, unescape_text};
+use crate::header::{Column, HEADER_SEARCH_BYTES, Header, REQUIRED_COLUMN_COUNT, configure_reader};
+use crate::{Error, Result, parse_time};
+
+/// Appended to the input. The parser accepts an unclosed quote, which would silently absorb every later
+/// row; it also absorbs this marker, which reveals it.
+const END_MARKER: &[u8] = b"\xffend";
+const MAX_QUOTED_CHARACTERS: usize = 70;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub number: u64,
+    /// 0 if the file has no such column.
+    pub offer_id: u64,
+    pub terms: OfferTerms,
+}
+
+/// Calls `add_row` for each non-empty data row. Returns the names of the columns that were ignored.
+pub(crate) fn read_rows(input: impl Read, mut add_row: impl FnMut(Row) -> Result<()>) -> Result<Vec<String>> {
+    let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let mut prefix = Vec::new();
+    text.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
+    let header = Header::find(&prefix)?;
+    let suffix = [&[header.terminator], END_MARKER].concat();
+    let mut reader = configure_reader(header.delimiter, header.terminator)
+        .from_reader(prefix.chain(text).chain(&suffix[..]));
+    let mut record = ByteRecord::new();
+    for _ in 0..header.record_count {
+        reader.read_byte_record(&mut record)?;
+    }
+    let mut number = 1;
+    while reader.read_byte_record(&mut record)? {
+        if record.as_slice() == END_MARKER {
+            return Ok(header.ignored_columns);
+        }
+        // The parser skips empty lines, so the row's first line is computed from its end.
+        let embedded_line_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
+        let is_unclosed = record.as_slice().ends_with(END_MARKER);
+        number = match header.terminator {
+            b'\n' => reader.position().line() - embedded_line_count - u64::from(!is_unclosed),
+            _ => reader.position().record(),
+        };
+        if !is_unclosed
+            && !record.as_slice().trim_ascii().is_empty()
+            && record.as_slice() != header.names.as_slice()
+        {
+            add_row(RowParser { header: &header, record: &record, number }.parse_row()?)?;
+        }
+    }
+    Err(Error::InvalidFile(format!("row {number}: a quotation mark is never closed")))
+}
+
+struct RowParser<'a> {
+    header: &'a Header,
+    record: &'a ByteRecord,
+    number: u64,
+}
+
+impl RowParser<'_> {
+    fn parse_row(&self) -> Result<Row> {
+        let column_count = self.header.names.len();
+        if self.record.iter().skip(column_count).any(|cell| !cell.trim_ascii().is_empty()) {
+            return Err(Error::InvalidFile(format!(
+                "row {}: {} cells, but the header has {column_count} columns; quote any value that contains {:?}",
+                self.number,
+                self.record.len(),
+                char::from(self.header.delimiter)
+            )));
+        }
+        let reference = unescape_text(self.get_cell(Column::OfferRef)?);
+        if reference.len() > MAX_CLIENT_REFERENCE_BYTES {
+            return Err(self.reject_value(
+                Column::OfferRef,
+                reference,
+                &format!("is longer than {MAX_CLIENT_REFERENCE_BYTES} bytes"),
+            ));
+        }
+        let expiry = Some(self.get_cell(Column::ExpiresAt)?.trim()).filter(|text| !text.is_empty());
+        let terms = OfferTerms {
+            client_reference: reference.into(),
+            member_id: MemberId(self.parse_number(Column::MemberId, 0..=u64::MAX)?),
+            give_good: self.parse_good(Column::GiveGood)?,
+            quantity: self.parse_number(Column::Quantity, 1..=MAX_QUANTITY)?,
+            wants: [Want {
+                good: self.parse_good(Column::WantGood)?,
+                limit_give: self.parse_number(Column::LimitGive, 1..=MAX_QUANTITY)?,
+                limit_receive: self.parse_number(Column::LimitReceive, 1..=MAX_QUANTITY)?,
+            }]
+            .into(),
+            lot_size: self.parse_number(Column::LotSize, 0..=MAX_QUANTITY)?,
+            minimum_fill: self.parse_number(Column::MinimumFill, 0..=MAX_QUANTITY)?,
+            expires_at: expiry
+                .map(|text| {
+                    parse_time(text).map_err(|cause| self.reject_value(Column::ExpiresAt, text, cause))
+                })
+                .transpose()?,
+        };
+        Ok(Row { number: self.number, offer_id: self.parse_number(Column::OfferId, 0..=u64::MAX)?, terms })
+    }
+
+    fn get_cell(&self, column: Column) -> Result<&str> {
+        let Some(index) = self.header.field_indexes[column as usize] else { return Ok("") };
+        let mut bytes = self.record.get(index).unwrap_or_default();
+        if index + 1 == self.record.len() {
+            bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+        }
+        let text = str::from_utf8(bytes).map_err(|_| {
+            self.reject_value(
+                column,
+                &String::from_utf8_lossy(bytes),
+                "is not UTF-8; save the file as \"CSV UTF-8\"",
+            )
+        })?;
+        if (column as usize) < REQUIRED_COLUMN_COUNT && text.trim_start().is_empty() {
+            return Err(column.build_error(self.number, "the value is missing"));
+        }
+        Ok(text)
+    }
+
+    /// An empty optional cell is 0.
+    fn parse_number(&self, column: Column, range: RangeInclusive<u64>) -> Result<u64> {
+        let text = self.get_cell(column)?.trim();
+        if text.is_empty() {
+            return Ok(0);
+        }
+        match parse_integer(text, self.header.delimiter) {
+            Ok(value) if range.contains(&value) => Ok(value),
+            Ok(_) => Err(self.reject_value(
+                column,
+                text,
+                &format!("is outside the range {} to {}", range.start(), range.end()),
+            )),
+            Err(cause) => Err(self.reject_value(column, text, cause)),
+        }
+    }
+
+    fn parse_good(&self, column: Column) -> Result<Good> {
+        Ok(Good(self.parse_number(column, 0..=u32::MAX.into())? as u32))
+    }
+
+    fn reject_value(&self, column: Column, value: &str, cause: &str) -> Error {
+        let value: String = value.chars().take(MAX_QUOTED_CHARACTERS).collect();
+        column.build_error(self.number, format!("{value:?} {cause}"))
+    }
+}

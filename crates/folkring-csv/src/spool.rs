@@ -1,0 +1,76 @@
+//! Groups more records than fit in memory by a text key.
+//!
+//! The rows of one offer may be anywhere in a file. Records are therefore hashed by key into partitions,
+//! whose full buffers go to one unnamed temporary file. Reading holds one partition, 1/512 of the input.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+const PARTITION_COUNT: usize = 512;
+const BUFFER_BYTES: usize = 16 << 10;
+
+#[derive(Default, Clone)]
+struct Partition {
+    buffer: Vec<u8>,
+    /// Offset and length of each buffer written to the file.
+    extents: Vec<(u64, u64)>,
+}
+
+pub(crate) struct Spool<T> {
+    partitions: Vec<Partition>,
+    file: Option<File>,
+    record_type: PhantomData<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Spool<T> {
+    pub fn new() -> Self {
+        Self { partitions: vec![Partition::default(); PARTITION_COUNT], file: None, record_type: PhantomData }
+    }
+
+    pub fn push(&mut self, key: &str, record: &T) -> io::Result<()> {
+        let partition = &mut self.partitions[xxh3_64(key.as_bytes()) as usize % PARTITION_COUNT];
+        postcard::to_io(record, &mut partition.buffer).map_err(io::Error::other)?;
+        if partition.buffer.len() >= BUFFER_BYTES {
+            let file = match &mut self.file {
+                Some(file) => file,
+                None => self.file.insert(tempfile::tempfile()?),
+            };
+            partition.extents.push((file.seek(SeekFrom::End(0))?, partition.buffer.len() as u64));
+            file.write_all(&partition.buffer)?;
+            partition.buffer.clear();
+        }
+        Ok(())
+    }
+
+    /// An input that stayed in memory is one partition, so the caller can restore its order.
+    pub fn partition_count(&self) -> usize {
+        if self.file.is_some() { PARTITION_COUNT } else { 1 }
+    }
+
+    /// Returns every record of the partition's keys; those of one key are in insertion order.
+    pub fn read_partition(&mut self, index: usize) -> io::Result<Vec<T>> {
+        let mut bytes = Vec::new();
+        if let Some(file) = &mut self.file {
+            for &(offset, length) in &self.partitions[index].extents {
+                file.seek(SeekFrom::Start(offset))?;
+                file.take(length).read_to_end(&mut bytes)?;
+            }
+            bytes.extend_from_slice(&self.partitions[index].buffer);
+        } else {
+            self.partitions.iter().for_each(|partition| bytes.extend_from_slice(&partition.buffer));
+        }
+        let mut records = Vec::new();
+        let mut unread = bytes.as_slice();
+        while !unread.is_empty() {
+            let (record, rest) = postcard::take_from_bytes(unread).map_err(io::Error::other)?;
+            records.push(record);
+            unread = rest;
+        }
+        Ok(records)
+    }
+}

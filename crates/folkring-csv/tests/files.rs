@@ -1,0 +1,139 @@
+//! Reads files as people save them, and reads back what the export writes.
+
+use folkring_book::{Good, MemberId, Offer, OfferId, OfferTerms, Want};
+use folkring_csv::{OfferExport, OfferFile};
+
+const HEADER: &str = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive";
+const ROWS: &str = "é,1,2,3000,4,5,6\nb,7,8,9,10,11,12\né,1,2,3000,13,14,15\n";
+
+fn read_offers(bytes: impl AsRef<[u8]>) -> Result<Vec<OfferTerms>, String> {
+    let mut file = OfferFile::read(bytes.as_ref()).map_err(|error| error.to_string())?;
+    Ok(file.read_batches().flat_map(Result::unwrap).collect())
+}
+
+fn build_want(good: u32) -> Want {
+    Want { good: Good(good), limit_give: u64::from(good) + 1, limit_receive: u64::from(good) + 2 }
+}
+
+#[test]
+fn spreadsheet_variants_give_the_clean_result() {
+    let clean = format!("{HEADER}\n{ROWS}");
+    let expected = read_offers(&clean).unwrap();
+    assert_eq!(
+        (expected.len(), expected[0].quantity, &expected[0].wants[..]),
+        (2, 3000, &[build_want(4), build_want(13)][..])
+    );
+    for variant in [
+        clean.replace(',', ";").replace("3000", "3 000,00"),
+        clean.replace(',', "\t"),
+        clean.replace(',', " , "),
+        clean.replace('\n', "\r\n"),
+        clean.replace('\n', "\r"),
+        clean.replace('\n', ",,\n,,,\n\n"),
+        clean.replace('\n', ",note\n"),
+        clean.replace("3000", "\"3,000\""),
+        clean.trim_end().to_owned(),
+        clean.lines().map(|line| line.rsplit(',').collect::<Vec<_>>().join(",") + "\n").collect(),
+        format!("\u{feff}{clean}"),
+        format!("Offers; by quantity, March\n\n{clean}"),
+        format!("{}\n{ROWS}", HEADER.to_uppercase().replace('_', " ")),
+    ] {
+        assert_eq!(read_offers(&variant).as_ref(), Ok(&expected), "{variant:?}");
+    }
+    let utf16: Vec<u8> = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read_offers(utf16), Ok(expected));
+}
+
+#[test]
+fn errors_name_the_row_the_column_and_the_cause() {
+    for (row, expected) in [
+        ("c,1,2,0,4,5,6", "row 6, column quantity: \"0\" is outside the range 1 to"),
+        ("c,1,4294967296,3,4,5,6", "row 6, column give_good"),
+        ("c,1,2,1.000,4,5,6", "row 6, column quantity: \"1.000\" is ambiguous"),
+        ("c,1,2,3,4,5", "row 6, column limit_receive: the value is missing"),
+        ("c,1,2,3,000,4,5,6", "row 6: 8 cells"),
+        ("b,8,8,9,1,1,1", "row 6, column member_id: 8 conflicts with 7 in row 3"),
+        ("\"c,1,2,3,4,5,6\nd,1,2,3,4,5,6", "row 6: a quotation mark is never closed"),
+    ] {
+        for terminator in ["\n", "\r\n"] {
+            let message =
+                read_offers(format!("{HEADER}\n{ROWS}\n{row}\n").replace('\n', terminator)).unwrap_err();
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+    for (bytes, expected) in [
+        (Vec::new(), "no header row"),
+        (HEADER.replace("quantity", "amount").into(), "the header lacks quantity"),
+        (format!("{HEADER},Expiry").into(), "rename it to expires_at"),
+        (format!("{HEADER},quantity").into(), "twice"),
+        (format!("{HEADER}\n{}", "a,1,1,1,1,1,1\n".repeat(1025)).into(), "row 1026"),
+        ([HEADER.as_bytes(), b"\n\xe9,1,1,1,1,1,1"].concat(), "is not UTF-8"),
+    ] {
+        let message = read_offers(bytes).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn groups_distant_rows_of_a_file_that_exceeds_the_buffers() {
+    let offer_count = 70_000;
+    let rows = (0..2).flat_map(|good| {
+        (0..offer_count)
+            .map(move |index| format!("{index:064},{index},9,9,{good},{},{}\n", good + 1, good + 2))
+    });
+    let text = format!("{HEADER}\n{}", rows.collect::<String>());
+    let batches: Vec<_> =
+        OfferFile::read(text.as_bytes()).unwrap().read_batches().map(Result::unwrap).collect();
+    assert!(batches.len() > 1);
+    assert_eq!(batches.iter().flatten().count(), offer_count);
+    assert!(batches.iter().flatten().all(|terms| terms.wants[..] == [build_want(0), build_want(1)]));
+}
+
+#[test]
+fn export_contains_no_formula_and_round_trips() {
+    let references =
+        ["=1+1", "'=1+1", "-5", "@a", "a;=b", " padded ", "\"quoted\",\r\n", "007", "same", "same"];
+    let (mut export, mut expected) = (OfferExport::default(), Vec::new());
+    for (index, reference) in (1..).zip(references) {
+        let terms = OfferTerms {
+            member_id: MemberId(u64::MAX),
+            give_good: Good(3),
+            quantity: 7,
+            wants: [build_want(2), build_want(1)][..].into(),
+            lot_size: index % 3,
+            minimum_fill: index % 2,
+            expires_at: (index > 4).then_some(1_900_000_000_123),
+            client_reference: reference.into(),
+        };
+        expected.push(terms.clone());
+        let OfferTerms {
+            member_id,
+            give_good,
+            wants,
+            lot_size,
+            minimum_fill,
+            expires_at,
+            client_reference,
+            ..
+        } = terms;
+        let offer = Offer { offer_id: OfferId(index), quantity: 10, filled_quantity: 3, ..Offer::default() };
+        export
+            .add_offer(Offer {
+                member_id,
+                give_good,
+                wants,
+                lot_size,
+                minimum_fill,
+                expires_at,
+                client_reference,
+                ..offer
+            })
+            .unwrap();
+    }
+    let mut bytes = Vec::new();
+    export.write_csv(&mut bytes).unwrap();
+    for record in csv::Reader::from_reader(&bytes[..]).records() {
+        assert!(record.unwrap().iter().all(|cell| !cell.starts_with(['=', '+', '-', '@'])));
+    }
+    assert_eq!(read_offers(bytes), Ok(expected));
+}
