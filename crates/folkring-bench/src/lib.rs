@@ -1,14 +1,24 @@
 //! Synthetic traders and solver fleets that measure a clearing house and verify its answers.
-
-#![allow(dead_code, unused_imports)]
+//!
+//! [`run_benchmark`] applies a [`Workload`] to any [`System`] and returns a [`Report`]. `docs/benchmarking.md`
+//! describes the method.
 
 mod clock;
+mod generator;
 mod measurements;
 mod options;
+mod reference;
+pub mod report;
+mod run;
 mod schedule;
+pub mod servers;
 pub mod system;
 pub mod workload;
 
 pub use options::RunOptions;
+pub use reference::{ReferenceBook, ReferenceSystem, run_reference};
+pub use report::Report;
+pub use run::run_benchmark;
+pub use servers::Servers;
 pub use system::System;
 pub use workload::Workload;

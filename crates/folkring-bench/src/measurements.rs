@@ -5,6 +5,8 @@ use std::ops::{AddAssign, Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::schedule::WINDOW_US;
+
 /// Latencies in microseconds, with a relative error below 1%.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "SparseHistogram", into = "SparseHistogram")]
@@ -127,7 +129,6 @@ pub(crate) enum Counter {
     UndeterminedProposals,
     FeedRecords,
     FeedReconnects,
-    FeedGaps,
     /// Time that worker threads spent outside their sleep.
     WorkerBusyUs,
 }
@@ -213,6 +214,8 @@ pub(crate) struct Measurements {
     pub efficiency: EfficiencyCounts,
     /// One bit per millisecond after warmup, set if a loop was acknowledged in it.
     pub clearing_bitmap: Vec<u64>,
+    /// Cleared loops by the 250 ms window of their acknowledgement.
+    pub cleared_windows: Vec<u64>,
     /// Attempts that did not commit, by reason.
     pub reason_counts: BTreeMap<String, u64>,
     /// The longest time from a recovery deadline until an earlier proposal was resolved.
@@ -228,6 +231,7 @@ impl Measurements {
 
     pub fn record_clearing(&mut self, offset_us: u64, latency_us: u64) {
         self.get_second_mut(offset_us).cleared.record_latency(Some(latency_us));
+        *get_or_extend(&mut self.cleared_windows, (offset_us / WINDOW_US) as usize) += 1;
         let offset_ms = (offset_us / 1000) as usize;
         *get_or_extend(&mut self.clearing_bitmap, offset_ms / 64) |= 1 << (offset_ms % 64);
     }
@@ -243,6 +247,7 @@ impl AddAssign for Measurements {
         self.counters.iter_mut().zip(other.counters).for_each(|(total, part)| *total += part);
         merge_elements(&mut self.seconds, other.seconds, AddAssign::add_assign);
         merge_elements(&mut self.clearing_bitmap, other.clearing_bitmap, |total, part| *total |= part);
+        merge_elements(&mut self.cleared_windows, other.cleared_windows, AddAssign::add_assign);
         self.efficiency += other.efficiency;
         for (reason, count) in other.reason_counts {
             *self.reason_counts.entry(reason).or_default() += count;

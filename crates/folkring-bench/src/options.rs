@@ -67,6 +67,9 @@ pub struct RunOptions {
     /// The Unix time at which warmup ends, for faults that are injected externally
     #[arg(long, value_name = "SECONDS", help_heading = "Several generators")]
     pub measure_at_unix_s: Option<f64>,
+    /// Another program injects the workload's faults at their times; only measure the recovery
+    #[arg(long, help_heading = "Several generators")]
+    pub external_faults: bool,
 }
 
 impl Default for RunOptions {

@@ -299,6 +299,11 @@ impl Workload {
         Ok(scaled)
     }
 
+    /// The base rate of trader operations and proposals together.
+    pub fn get_requests_per_s(&self) -> f64 {
+        self.traders.operations_per_s + self.proposals.proposals_per_s
+    }
+
     pub fn count_fleets(&self) -> usize {
         self.fleet_classes.iter().map(|class| class.fleet_count).sum()
     }

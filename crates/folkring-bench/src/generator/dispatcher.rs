@@ -1,0 +1,359 @@
+//! Sends requests at their scheduled times, applies the workload's retry policy and records every attempt.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use folkring_checker::HistoryWriter;
+use folkring_checker::event::{Attempt, Operation, Outcome, RequestKey};
+use rand::RngExt;
+use slab::Slab;
+
+use super::Context;
+use super::request::{PendingRequest, Purpose, RequestHandle};
+use super::router::Router;
+use super::timers::TimerQueue;
+use crate::clock::ms_to_us;
+use crate::system::{Request, Response, Sender};
+use crate::workload::{Random, seed_random};
+
+/// A response is still accepted this long after its attempt was sent.
+const LATE_RESPONSE_LIMIT_US: u64 = 10_000_000;
+const LOAD_TIMEOUT_US: u64 = 5_000_000;
+/// The longest delay between attempts that the workload's policy does not govern.
+const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
+
+/// Receives the events in the life of requests.
+pub(crate) trait Observer {
+    fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64);
+    /// An attempt was refused, timed out or has an unknown outcome.
+    fn handle_failed_attempt(&mut self, reason: &'static str, now_us: u64);
+    /// The request exhausted its attempts.
+    fn handle_failure(&mut self, request: &PendingRequest, now_us: u64);
+    /// The request was committed or rejected, possibly after [`Self::handle_failure`].
+    fn handle_verdict(&mut self, request: &PendingRequest, response: &Response, now_us: u64);
+}
+
+#[derive(Clone, Copy, Debug)]
+struct OpenAttempt {
+    handle: RequestHandle,
+    sent_at_us: u64,
+    route_index: u16,
+}
+
+pub(crate) struct Dispatcher {
+    context: Arc<Context>,
+    router: Router,
+    history: Option<HistoryWriter>,
+    /// Each request with the serial number of its handle.
+    requests: Slab<(u32, PendingRequest)>,
+    next_serial_number: u32,
+    timers: TimerQueue<RequestHandle>,
+    due_requests: Vec<RequestHandle>,
+    /// Attempts by `tag - first_tag`, which is also the order of their timeouts.
+    attempts: VecDeque<Option<OpenAttempt>>,
+    first_tag: u64,
+    timed_out_attempts: BTreeMap<u64, OpenAttempt>,
+    timeout_us: u64,
+    max_batch_size: usize,
+    /// No duplicate is sent after this time.
+    end_us: u64,
+    random: Random,
+    /// Seeded by the operating system, so that two runs on one cluster never share an id.
+    id_random: Random,
+}
+
+impl Dispatcher {
+    pub fn new(
+        context: Arc<Context>,
+        worker_index: usize,
+        router: Router,
+        history: Option<HistoryWriter>,
+    ) -> Self {
+        Self {
+            random: seed_random(context.workload.seed, worker_index, "retries"),
+            context,
+            router,
+            history,
+            requests: Slab::new(),
+            next_serial_number: 0,
+            timers: TimerQueue::new(),
+            due_requests: Vec::new(),
+            attempts: VecDeque::new(),
+            first_tag: 1,
+            timed_out_attempts: BTreeMap::new(),
+            timeout_us: LOAD_TIMEOUT_US,
+            max_batch_size: 1024,
+            end_us: 0,
+            id_random: rand::make_rng(),
+        }
+    }
+
+    /// Switches from the settings for loading the book to those of the workload.
+    pub fn start_workload(&mut self, end_us: u64) {
+        self.timeout_us = ms_to_us(self.context.workload.retries.timeout_ms);
+        self.max_batch_size = self.context.options.max_batch_size;
+        self.end_us = end_us;
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Stores a request that will be released at about `time_us`.
+    pub fn create_request(&mut self, operation: Operation, purpose: Purpose, time_us: u64) -> RequestHandle {
+        let id = uuid::Builder::from_unix_timestamp_millis(time_us / 1000, &self.id_random.random());
+        self.insert_request(PendingRequest {
+            id: id.into_uuid().as_u128(),
+            operation,
+            sender: match purpose {
+                Purpose::Proposal(traits) => Sender::FleetClass(traits.class_index),
+                _ => Sender::Trader,
+            },
+            purpose,
+            scheduled_us: time_us,
+            first_sent_us: 0,
+            attempt_count: 0,
+            previous_route: None,
+            is_in_doubt: false,
+            has_failed: false,
+            duplicate: None,
+        })
+    }
+
+    fn insert_request(&mut self, request: PendingRequest) -> RequestHandle {
+        self.next_serial_number = self.next_serial_number.wrapping_add(1);
+        let serial_number = self.next_serial_number;
+        RequestHandle { index: self.requests.insert((serial_number, request)) as u32, serial_number }
+    }
+
+    fn is_pending(&self, handle: RequestHandle) -> bool {
+        self.requests.get(handle.index as usize).is_some_and(|entry| entry.0 == handle.serial_number)
+    }
+
+    fn get_request(&mut self, handle: RequestHandle) -> &mut PendingRequest {
+        &mut self.requests[handle.index as usize].1
+    }
+
+    fn copy_request(&mut self, original: RequestHandle) -> RequestHandle {
+        let request = PendingRequest {
+            purpose: Purpose::Duplicate,
+            attempt_count: 0,
+            duplicate: None,
+            ..self.get_request(original).clone()
+        };
+        self.insert_request(request)
+    }
+
+    /// Adds a duplicate with probability `duplicate_share`, and returns its body for the caller to change.
+    pub fn draw_duplicate(&mut self, original: RequestHandle) -> Option<&mut Operation> {
+        let retries = &self.context.workload.retries;
+        if !self.random.random_bool(retries.duplicate_share) {
+            return None;
+        }
+        let delay_us = ms_to_us(retries.duplicate_delay_ms.draw_value(&mut self.random));
+        if self.get_request(original).scheduled_us + delay_us >= self.end_us {
+            return None;
+        }
+        let duplicate = self.copy_request(original);
+        self.get_request(original).duplicate = Some((duplicate, delay_us));
+        Some(&mut self.get_request(duplicate).operation)
+    }
+
+    /// Makes a request due. Its latency is measured from `scheduled_us`, which must not be in the future.
+    pub fn release_request(&mut self, handle: RequestHandle, scheduled_us: u64) {
+        self.get_request(handle).scheduled_us = scheduled_us;
+        self.due_requests.push(handle);
+    }
+
+    /// Handles timeouts, then sends every due request to one server.
+    pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) {
+        self.expire_attempts(now_us, observer);
+        while let Some((_, handle)) = self.timers.pop_due(now_us) {
+            self.due_requests.push(handle);
+        }
+        if self.due_requests.is_empty() {
+            return;
+        }
+        let (route_index, has_alternative) = self.router.select_route(now_us);
+        let must_switch = has_alternative && self.context.workload.retries.switch_endpoint;
+        let mut handles = std::mem::take(&mut self.due_requests);
+        handles.retain(|&handle| self.is_pending(handle));
+        let is_deferred = |handle: &mut RequestHandle| {
+            must_switch && self.requests[handle.index as usize].1.previous_route == Some(route_index as u16)
+        };
+        let deferred: Vec<_> = handles.extract_if(.., is_deferred).collect();
+        self.send_requests(&handles, route_index, now_us, observer);
+        if let Some(probed_index) = self.router.find_route_to_probe(now_us)
+            && let Some(&post) = handles
+                .iter()
+                .find(|handle| matches!(self.requests[handle.index as usize].1.operation, Operation::Post(_)))
+        {
+            let probe = self.copy_request(post);
+            self.send_requests(&[probe], probed_index, now_us, observer);
+        }
+        handles.clear();
+        handles.extend(deferred);
+        self.due_requests = handles;
+    }
+
+    fn send_requests(
+        &mut self,
+        handles: &[RequestHandle],
+        route_index: usize,
+        now_us: u64,
+        observer: &mut impl Observer,
+    ) {
+        let first_tag = self.first_tag + self.attempts.len() as u64;
+        for &handle in handles {
+            self.attempts.push_back(Some(OpenAttempt {
+                handle,
+                sent_at_us: now_us,
+                route_index: route_index as u16,
+            }));
+            let request = &mut self.requests[handle.index as usize].1;
+            if request.attempt_count == 0 {
+                request.first_sent_us = now_us;
+            }
+            request.attempt_count += 1;
+            request.previous_route = Some(route_index as u16);
+            observer.handle_attempt(request, now_us);
+            if matches!(request.operation, Operation::Post(_)) {
+                self.router.record_post(route_index, now_us);
+            }
+            if let Some((duplicate, delay_us)) = request.duplicate.take() {
+                self.get_request(duplicate).previous_route = Some(route_index as u16);
+                self.timers.push(now_us + delay_us, duplicate);
+            }
+        }
+        let requests = handles.iter().zip(first_tag..).map(|(handle, tag)| {
+            let request = &self.requests[handle.index as usize].1;
+            Request { tag, id: request.id, sender: request.sender, operation: &request.operation }
+        });
+        for batch in requests.collect::<Vec<_>>().chunks(self.max_batch_size) {
+            self.router.submit_batch(route_index, batch);
+        }
+    }
+
+    fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
+        let timeout_us = self.timeout_us;
+        let has_ended = |attempt: &mut Option<OpenAttempt>| {
+            attempt.is_none_or(|attempt| attempt.sent_at_us + timeout_us <= now_us)
+        };
+        while let Some(attempt) = self.attempts.pop_front_if(has_ended) {
+            if let Some(attempt) = attempt {
+                self.timed_out_attempts.insert(self.first_tag, attempt);
+                self.end_attempt(
+                    attempt,
+                    Response::new(self.first_tag, Outcome::Unknown, "TIMEOUT"),
+                    now_us,
+                    observer,
+                );
+            }
+            self.first_tag += 1;
+        }
+        while let Some(oldest) = self.timed_out_attempts.first_entry()
+            && oldest.get().sent_at_us + LATE_RESPONSE_LIMIT_US <= now_us
+        {
+            oldest.remove();
+        }
+    }
+
+    pub fn handle_response(&mut self, response: Response, now_us: u64, observer: &mut impl Observer) {
+        let attempt = match response.tag.checked_sub(self.first_tag) {
+            Some(index) => self.attempts.get_mut(index as usize).and_then(Option::take),
+            None if is_final(&response) => self.timed_out_attempts.remove(&response.tag),
+            None => None,
+        };
+        if let Some(attempt) = attempt {
+            self.end_attempt(attempt, response, now_us, observer);
+        }
+    }
+
+    fn end_attempt(
+        &mut self,
+        attempt: OpenAttempt,
+        response: Response,
+        now_us: u64,
+        observer: &mut impl Observer,
+    ) {
+        if matches!(response.outcome, Outcome::Committed(_)) {
+            self.router.record_commit(attempt.route_index.into());
+        }
+        // Another attempt of the request may have delivered its final result.
+        if !self.is_pending(attempt.handle) {
+            return;
+        }
+        let is_retried = if is_final(&response) {
+            observer.handle_verdict(self.get_request(attempt.handle), &response, now_us);
+            false
+        } else {
+            observer.handle_failed_attempt(response.reason, now_us);
+            self.schedule_retry(attempt.handle, &response, now_us, observer)
+        };
+        let index = attempt.handle.index as usize;
+        let request = if is_retried { self.requests[index].1.clone() } else { self.requests.remove(index).1 };
+        self.record_attempt(request, attempt.sent_at_us, response.outcome, now_us);
+    }
+
+    fn schedule_retry(
+        &mut self,
+        handle: RequestHandle,
+        response: &Response,
+        now_us: u64,
+        observer: &mut impl Observer,
+    ) -> bool {
+        let retries = &self.context.workload.retries;
+        let request = &mut self.requests[handle.index as usize].1;
+        request.is_in_doubt |= response.outcome == Outcome::Unknown;
+        let is_expired = response.reason == "ID_EXPIRED";
+        let mut backoff_us = ms_to_us(retries.backoff_ms) << (request.attempt_count - 1).min(16);
+        match request.purpose {
+            Purpose::Duplicate => return false,
+            Purpose::Load | Purpose::CancelProbe { .. } => {
+                backoff_us = backoff_us.clamp(10_000, MAX_UNMEASURED_BACKOFF_US)
+            }
+            _ if request.attempt_count < retries.max_attempts && !is_expired => {}
+            _ => {
+                if !std::mem::replace(&mut request.has_failed, true) {
+                    observer.handle_failure(request, now_us);
+                }
+                if !request.is_in_doubt || is_expired {
+                    return false;
+                }
+                backoff_us = 2 * MAX_UNMEASURED_BACKOFF_US;
+            }
+        }
+        let jitter = 1.0 + retries.backoff_jitter * self.random.random_range(-1.0..=1.0);
+        self.timers.push(now_us + (backoff_us as f64 * jitter) as u64, handle);
+        true
+    }
+
+    fn record_attempt(&mut self, request: PendingRequest, sent_at_us: u64, outcome: Outcome, now_us: u64) {
+        if let Some(history) = &mut self.history {
+            let request_key = RequestKey::from_unique_id(request.id);
+            let operation = request.operation;
+            history.record_attempt(&Attempt {
+                request_key,
+                sent_at_us,
+                received_at_us: now_us,
+                outcome,
+                operation,
+            });
+        }
+    }
+
+    /// Ends the run. Records the open attempts as unknown and returns the requests without a final result.
+    pub fn abandon_requests(&mut self, now_us: u64) -> impl Iterator<Item = PendingRequest> {
+        for attempt in std::mem::take(&mut self.attempts).into_iter().flatten() {
+            if self.is_pending(attempt.handle) {
+                let request = self.get_request(attempt.handle).clone();
+                self.record_attempt(request, attempt.sent_at_us, Outcome::Unknown, now_us);
+            }
+        }
+        self.requests.drain().map(|entry| entry.1)
+    }
+}
+
+fn is_final(response: &Response) -> bool {
+    matches!(response.outcome, Outcome::Committed(_) | Outcome::Rejected)
+}

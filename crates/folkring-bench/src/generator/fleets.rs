@@ -1,0 +1,308 @@
+//! The proposals of the solver fleets.
+//!
+//! A group of proposals is built when its fleet reads the replica, and submitted one snapshot age later,
+//! however stale it has become. Delaying a Poisson process by independent ages leaves it a Poisson process.
+//! Bursts apply to submit times, so reads arrive at the peak rate and are thinned by the rate at submit.
+
+use std::sync::Arc;
+
+use folkring_checker::event::{Operation, VersionCheck};
+use rand::{RngExt, SeedableRng};
+
+use super::Context;
+use super::dispatcher::Dispatcher;
+use super::loops::{Cycle, Legs, LoopBuilder, LoopSpecification};
+use super::replica::Replica;
+use super::request::{ProposalTraits, Purpose, RequestHandle};
+use super::timers::TimerQueue;
+use crate::clock::ms_to_us;
+use crate::schedule::Schedule;
+use crate::workload::{Random, ZipfIndex, draw_index, draw_interval_us, seed_random};
+
+const MAX_BUFFER_TIME_US: u64 = 250_000;
+const OLD_SNAPSHOT_AGE_US: u64 = 2_000_000;
+
+/// A Poisson process of replica reads.
+struct ReadProcess {
+    next_us: f64,
+    end_us: f64,
+    rate_per_s: f64,
+    /// For fleets that stop reading the feed: when they stop, and the time over which their proposals are
+    /// built beforehand, since the shared replica keeps no old versions.
+    freeze: Option<(f64, f64)>,
+    random: Random,
+}
+
+impl ReadProcess {
+    fn get_build_time_us(&self) -> f64 {
+        match self.freeze {
+            Some((start_us, lead_us)) => {
+                start_us - lead_us * (self.end_us - self.next_us) / (self.end_us - start_us)
+            }
+            None => self.next_us,
+        }
+    }
+}
+
+/// The proposals that one fleet has yet to release.
+#[derive(Default)]
+struct FleetBuffer {
+    batch_size: usize,
+    handles: Vec<RequestHandle>,
+    deadline_us: u64,
+}
+
+/// The times and senders of a group. They depend only on the seed.
+struct Group {
+    read_us: u64,
+    submit_us: u64,
+    class_index: usize,
+    /// Whether the group exists because of a burst of its class, and so contains no other class.
+    is_single_class: bool,
+    size: u32,
+    random: Random,
+}
+
+pub(crate) struct Fleets {
+    context: Arc<Context>,
+    schedule: Arc<Schedule>,
+    processes: Vec<ReadProcess>,
+    peak_multiplier: f64,
+    /// The probability that a read starts a group rather than a single proposal.
+    herd_probability: f64,
+    hot_ranks: ZipfIndex,
+    content_random: Random,
+    buffers: Vec<FleetBuffer>,
+    /// The indexes in `buffers` of each class, which are used in rotation.
+    class_buffers: Vec<std::iter::Cycle<std::ops::Range<u32>>>,
+    /// A buffer index, and either a proposal that enters the buffer or `None` for its deadline.
+    timers: TimerQueue<(u32, Option<RequestHandle>)>,
+    pub unbuilt_count: u64,
+}
+
+impl Fleets {
+    pub fn new(context: Arc<Context>, schedule: Arc<Schedule>, worker_index: usize) -> Self {
+        let workload = &context.workload;
+        let herd_reads = workload.herding.proposal_share / workload.herding.group_size.compute_mean();
+        let reads_per_proposal = herd_reads + 1.0 - workload.herding.proposal_share;
+        let peak_multiplier = schedule.find_peak_multiplier(|burst| burst.proposal_multiplier);
+        let rate_per_s = workload.proposals.proposals_per_s * reads_per_proposal * peak_multiplier
+            / context.worker_count as f64;
+
+        // Reads begin before the run, so that the submit rate is complete from its first instant.
+        let max_age_ms = workload
+            .fleet_classes
+            .iter()
+            .map(|class| class.snapshot_age_ms.get_maximum())
+            .fold(0.0, f64::max);
+        let mut seeds = seed_random(workload.seed, worker_index, "proposal arrivals");
+        let mut create_process = |start_us: u64, end_us: u64, rate_per_s, freeze| {
+            let mut random = Random::from_rng(&mut seeds);
+            let next_us = start_us as f64 + draw_interval_us(&mut random, rate_per_s);
+            ReadProcess { next_us, end_us: end_us as f64, rate_per_s, freeze, random }
+        };
+        let mut processes = vec![create_process(
+            schedule.start_us - ms_to_us(max_age_ms),
+            schedule.measured_us.end,
+            rate_per_s,
+            None,
+        )];
+        for event in schedule.events.iter().filter(|event| event.kind.affects_fleets()) {
+            let (start_us, end_us) = (event.time_us.start, event.time_us.end.min(schedule.measured_us.end));
+            let freeze = (start_us as f64, (end_us - start_us) as f64 * event.fraction);
+            processes.push(create_process(start_us, end_us, rate_per_s * event.fraction, Some(freeze)));
+        }
+
+        let (mut buffers, mut class_buffers) = (Vec::new(), Vec::new());
+        for class in &workload.fleet_classes {
+            let indexes = buffers.len()..buffers.len() + class.fleet_count.div_ceil(context.worker_count);
+            buffers.resize_with(indexes.end, || FleetBuffer {
+                batch_size: class.batch_size,
+                ..FleetBuffer::default()
+            });
+            class_buffers.push((indexes.start as u32..indexes.end as u32).cycle());
+        }
+        Self {
+            processes,
+            peak_multiplier,
+            herd_probability: (herd_reads / reads_per_proposal).min(1.0),
+            hot_ranks: ZipfIndex::new(context.market.hot_rank_count(), workload.hot_set.zipf_exponent),
+            content_random: seed_random(workload.seed, worker_index, "proposal contents"),
+            buffers,
+            class_buffers,
+            timers: TimerQueue::new(),
+            unbuilt_count: 0,
+            context,
+            schedule,
+        }
+    }
+
+    /// Builds the proposals of every read until `now_us`, and releases those that are due.
+    pub fn advance_time(&mut self, now_us: u64, replica: &Replica, dispatcher: &mut Dispatcher) {
+        let mut processes = std::mem::take(&mut self.processes);
+        processes.retain_mut(|process| {
+            while process.next_us < process.end_us && process.get_build_time_us() <= now_us as f64 {
+                if let Some(group) = self.draw_group(process) {
+                    self.build_group(group, replica, dispatcher);
+                }
+                process.next_us += draw_interval_us(&mut process.random, process.rate_per_s);
+            }
+            process.next_us < process.end_us
+        });
+        self.processes = processes;
+
+        while let Some((due_us, (buffer_index, handle))) = self.timers.pop_due(now_us) {
+            let buffer = &mut self.buffers[buffer_index as usize];
+            buffer.handles.extend(handle);
+            if buffer.handles.len() >= buffer.batch_size || (handle.is_none() && due_us == buffer.deadline_us)
+            {
+                buffer.handles.drain(..).for_each(|handle| dispatcher.release_request(handle, due_us));
+            } else if handle.is_some() && buffer.handles.len() == 1 {
+                buffer.deadline_us = due_us + MAX_BUFFER_TIME_US;
+                self.timers.push(buffer.deadline_us, (buffer_index, None));
+            }
+        }
+    }
+
+    fn draw_class(&self, random: &mut Random) -> usize {
+        draw_index(random, self.context.workload.fleet_classes.iter().map(|class| class.proposal_share))
+    }
+
+    fn draw_group(&self, process: &mut ReadProcess) -> Option<Group> {
+        let (workload, schedule, random) = (&self.context.workload, &self.schedule, &mut process.random);
+        let read_us = process.next_us as u64;
+        let class_index = self.draw_class(random);
+        let submit_us =
+            read_us + ms_to_us(workload.fleet_classes[class_index].snapshot_age_ms.draw_value(random));
+        let level = random.random::<f64>() * self.peak_multiplier;
+        if !(schedule.start_us..schedule.measured_us.end).contains(&submit_us)
+            || level >= schedule.get_proposal_multiplier(submit_us, Some(class_index))
+        {
+            return None;
+        }
+        let mut freezes = schedule
+            .events
+            .iter()
+            .filter(|event| event.kind.affects_fleets() && event.time_us.contains(&read_us));
+        if process.freeze.is_none() && freezes.any(|event| random.random_bool(event.fraction)) {
+            return None;
+        }
+        Some(Group {
+            read_us: process.freeze.map_or(read_us, |freeze| freeze.0 as u64),
+            submit_us,
+            class_index,
+            is_single_class: level >= schedule.get_proposal_multiplier(submit_us, None),
+            size: if random.random_bool(self.herd_probability) {
+                workload.herding.group_size.draw_value(random)
+            } else {
+                1
+            },
+            random: Random::from_rng(random),
+        })
+    }
+
+    fn draw_specification(&mut self) -> LoopSpecification {
+        let (workload, random) = (&self.context.workload, &mut self.content_random);
+        let is_hot = random.random_bool(workload.hot_set.proposal_share);
+        LoopSpecification {
+            leg_count: 3 + draw_index(random, workload.proposals.leg_count_weights),
+            hot_leg_count: if is_hot {
+                1 + draw_index(random, workload.hot_set.hot_leg_count_weights)
+            } else {
+                0
+            },
+            has_recent_leg: random.random_bool(workload.proposals.recent_offer_share),
+            shared_leg: None,
+        }
+    }
+
+    fn build_loop(&mut self, specification: LoopSpecification, replica: &Replica) -> Option<(Cycle, Legs)> {
+        let (market, random) = (&self.context.market, &mut self.content_random);
+        let cycle =
+            LoopBuilder { market, replica, hot_ranks: &self.hot_ranks, random }.build_cycle(specification)?;
+        let lots = if random.random_bool(self.context.workload.proposals.max_fill_share) {
+            cycle.get_max_lots()
+        } else {
+            1
+        };
+        let legs = cycle.to_legs(lots, market.get_want_index());
+        Some((cycle, legs))
+    }
+
+    fn build_group(&mut self, mut group: Group, replica: &Replica, dispatcher: &mut Dispatcher) {
+        let specification = self.draw_specification();
+        let Some(first) = self.build_loop(specification, replica) else {
+            self.unbuilt_count +=
+                u64::from(group.size) * u64::from(self.schedule.measured_us.contains(&group.submit_us));
+            return;
+        };
+        let workload = &self.context.workload;
+        let (identical_share, invalid_share) =
+            (workload.herding.identical_share, workload.proposals.invalid_share);
+        let spread_us = ms_to_us(workload.herding.spread_ms);
+        for copy_index in 0..group.size {
+            let (mut submit_us, mut class_index) = (group.submit_us, group.class_index);
+            if copy_index > 0 {
+                submit_us += group.random.random_range(0..=spread_us);
+                class_index =
+                    if group.is_single_class { class_index } else { self.draw_class(&mut group.random) };
+            }
+            let is_invalid = group.random.random_bool(invalid_share);
+            let is_redrawn = copy_index > 0 && !group.random.random_bool(identical_share);
+            let redrawn = (is_invalid || is_redrawn).then(|| {
+                let leg_count = self.draw_specification().leg_count.max(if is_invalid { 4 } else { 3 });
+                self.build_loop(
+                    LoopSpecification { leg_count, shared_leg: Some(first.0.shared_leg), ..specification },
+                    replica,
+                )
+            });
+            let (cycle, mut legs, is_valid) = match &redrawn {
+                Some(Some((cycle, _))) if is_invalid => (
+                    cycle,
+                    cycle.to_invalid_legs(self.context.market.get_want_index(), &mut self.content_random),
+                    false,
+                ),
+                Some(Some((cycle, legs))) => (cycle, Legs::from_slice(legs), true),
+                _ => (&first.0, Legs::from_slice(&first.1), true),
+            };
+            let rotation = self.content_random.random_range(0..legs.len());
+            legs.rotate_left(rotation);
+            let traits = ProposalTraits {
+                class_index: class_index as u8,
+                is_valid,
+                has_recent_leg: cycle.has_recent_leg,
+                has_old_snapshot: submit_us > group.read_us + OLD_SNAPSHOT_AGE_US,
+                best_hot_rank: cycle.best_hot_rank,
+            };
+            self.schedule_proposal(legs, traits, submit_us, replica, dispatcher);
+        }
+    }
+
+    fn schedule_proposal(
+        &mut self,
+        legs: Legs,
+        traits: ProposalTraits,
+        submit_us: u64,
+        replica: &Replica,
+        dispatcher: &mut Dispatcher,
+    ) {
+        let version_check =
+            if self.context.options.same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
+        let handle = dispatcher.create_request(
+            Operation::Propose { legs, version_check },
+            Purpose::Proposal(traits),
+            submit_us,
+        );
+        if let Some(duplicate) = dispatcher.draw_duplicate(handle)
+            && self.content_random.random_bool(self.context.workload.retries.changed_payload_share)
+        {
+            let specification = self.draw_specification();
+            if let Some((_, legs)) = self.build_loop(specification, replica) {
+                *duplicate = Operation::Propose { legs, version_check };
+            }
+        }
+        let buffer_index =
+            self.class_buffers[usize::from(traits.class_index)].next().expect("a class has a fleet");
+        self.timers.push(submit_us, (buffer_index, Some(handle)));
+    }
+}

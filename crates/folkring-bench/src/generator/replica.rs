@@ -1,0 +1,260 @@
+//! One worker's replica of the book, maintained from the feed and indexed for constant-time sampling.
+//!
+//! Every worker holds all hot offers. The other offers are divided among the workers of all generators by
+//! a hash of the offer id, which is independent of shard placement. Workers therefore share no state, and
+//! each offer is drawn at the same rate whatever the number of workers.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::market::{Change, GoodsPair, Market, Shape};
+use super::sharded_map::{ExpiringMap, ShardedMap};
+use crate::workload::Random;
+
+/// Longer than the five attempts of a request, so that a late verdict can still be classified.
+const SUPERSESSION_RETENTION_US: u64 = 8_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub offer_id: u64,
+    pub version: u64,
+    pub member_id: u32,
+    pub pair: GoodsPair,
+    pub total_lots: u32,
+    pub remaining_lots: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Location {
+    /// A [`GoodsPair`], [`HOT_LIST`] or [`RETIRED_LIST`].
+    list: u32,
+    index: u32,
+}
+
+const HOT_LIST: u32 = u32::MAX;
+/// Former hot offers of other workers' partitions. They are tracked but never drawn. No pair has this index.
+const RETIRED_LIST: u32 = 2;
+
+/// The change that replaced an offer version.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Supersession {
+    /// 0 if the change is too old to be remembered.
+    pub revision: u64,
+    pub received_at_us: u64,
+}
+
+/// Entries of one snapshot chunk or feed frame.
+#[derive(Debug)]
+pub(crate) struct ChangeBatch {
+    pub received_at_us: u64,
+    pub last_revision: u64,
+    pub is_snapshot: bool,
+    pub changes: Vec<Change>,
+}
+
+/// The worker keeps the non-hot offers whose hash modulo `count` equals `index`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Partition {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Partition {
+    fn contains_offer(self, offer_id: u64) -> bool {
+        self.count == 1 || hash_offer_version(offer_id, 0) % self.count == self.index
+    }
+}
+
+pub(crate) fn hash_offer_version(offer_id: u64, version: u64) -> u64 {
+    xxh3_64_with_seed(&(u128::from(offer_id) << 64 | u128::from(version)).to_le_bytes(), 1)
+}
+
+pub(crate) struct Replica {
+    pub revision: u64,
+    /// The arrival time of the latest applied batch.
+    pub received_at_us: u64,
+    /// Hot ranks whose offer has closed since the owner of this list last emptied it.
+    pub vacated_ranks: Vec<u32>,
+    partition: Partition,
+    locations: ShardedMap<Location>,
+    lists: Vec<Vec<Entry>>,
+    hot_offers: Vec<Option<Entry>>,
+    /// Arrival time and offer id of recent posts, by [`Shape::to_index`].
+    recent_posts: [VecDeque<(u64, u64)>; Shape::COUNT],
+    recent_window_us: u64,
+    supersessions: ExpiringMap<Supersession>,
+    estimated_offer_count: u64,
+}
+
+impl Replica {
+    pub fn new(market: &Market, partition: Partition, recent_window_us: u64) -> Self {
+        Self {
+            revision: 0,
+            received_at_us: 0,
+            vacated_ranks: Vec::new(),
+            partition,
+            locations: ShardedMap::default(),
+            lists: vec![Vec::new(); market.count_pairs()],
+            hot_offers: vec![None; market.hot_rank_count() as usize],
+            recent_posts: Default::default(),
+            recent_window_us,
+            supersessions: ExpiringMap::new(SUPERSESSION_RETENTION_US),
+            estimated_offer_count: 0,
+        }
+    }
+
+    pub fn apply_batch(&mut self, batch: &ChangeBatch) {
+        self.received_at_us = batch.received_at_us;
+        self.revision = batch.last_revision;
+        for change in &batch.changes {
+            match self.locations.get(change.offer_id) {
+                Some(location) => self.update_offer(location, change),
+                None => self.add_offer(change, !batch.is_snapshot),
+            }
+        }
+        self.expire_recent_posts(batch.received_at_us.saturating_sub(self.recent_window_us));
+    }
+
+    pub fn expire_recent_posts(&mut self, before_us: u64) {
+        for posts in &mut self.recent_posts {
+            while posts.pop_front_if(|post| post.0 < before_us).is_some() {}
+        }
+    }
+
+    fn add_offer(&mut self, change: &Change, is_post: bool) {
+        let Change { offer_id, version, filled_lots, is_open: true, listing: Some(listing) } = *change else {
+            return;
+        };
+        let (member_id, pair, total_lots) = (listing.member_id, listing.pair, listing.total_lots);
+        let remaining_lots = total_lots.saturating_sub(filled_lots);
+        let entry = Entry { offer_id, version, member_id, pair, total_lots, remaining_lots };
+        match listing.hot_rank {
+            _ if remaining_lots == 0 => {}
+            Some(rank) => self.insert_hot_entry(rank, entry),
+            None if self.partition.contains_offer(offer_id) => {
+                self.insert_entry(pair.0, entry);
+                if is_post {
+                    self.recent_posts[pair.get_shape().to_index()].push_back((self.received_at_us, offer_id));
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn update_offer(&mut self, location: Location, change: &Change) {
+        let entry = match location.list {
+            HOT_LIST => {
+                self.hot_offers[location.index as usize].as_mut().expect("an indexed rank is occupied")
+            }
+            list => &mut self.lists[list as usize][location.index as usize],
+        };
+        let supersession = Supersession { revision: change.version, received_at_us: self.received_at_us };
+        self.supersessions.insert(
+            self.received_at_us,
+            hash_offer_version(entry.offer_id, entry.version),
+            supersession,
+        );
+        entry.version = change.version;
+        entry.total_lots = change.listing.map_or(entry.total_lots, |listing| listing.total_lots);
+        entry.remaining_lots = entry.total_lots.saturating_sub(change.filled_lots);
+        if !change.is_open || entry.remaining_lots == 0 {
+            self.remove_entry(location);
+        } else if let Some(rank) = change.listing.and_then(|listing| listing.hot_rank)
+            && (location.list, location.index) != (HOT_LIST, rank)
+        {
+            let entry = self.remove_entry(location);
+            self.insert_hot_entry(rank, entry);
+        }
+    }
+
+    /// The number of offers in the book that one entry of `list` represents.
+    fn get_weight(&self, list: u32) -> u64 {
+        match list {
+            HOT_LIST => 1,
+            RETIRED_LIST => 0,
+            _ => self.partition.count,
+        }
+    }
+
+    fn insert_entry(&mut self, list: u32, entry: Entry) {
+        self.estimated_offer_count += self.get_weight(list);
+        let entries = &mut self.lists[list as usize];
+        self.locations.insert(entry.offer_id, Location { list, index: entries.len() as u32 });
+        entries.push(entry);
+    }
+
+    fn insert_hot_entry(&mut self, rank: u32, entry: Entry) {
+        self.locations.insert(entry.offer_id, Location { list: HOT_LIST, index: rank });
+        match self.hot_offers[rank as usize].replace(entry) {
+            None => self.estimated_offer_count += 1,
+            Some(former) if self.partition.contains_offer(former.offer_id) => {
+                self.insert_entry(former.pair.0, former)
+            }
+            Some(former) => self.insert_entry(RETIRED_LIST, former),
+        }
+    }
+
+    fn remove_entry(&mut self, location: Location) -> Entry {
+        self.estimated_offer_count -= self.get_weight(location.list);
+        let index = location.index as usize;
+        let entry = if location.list == HOT_LIST {
+            self.vacated_ranks.push(location.index);
+            self.hot_offers[index].take().expect("an indexed rank is occupied")
+        } else {
+            let entries = &mut self.lists[location.list as usize];
+            let entry = entries.swap_remove(index);
+            if let Some(moved) = entries.get(index) {
+                self.locations.insert(moved.offer_id, location);
+            }
+            entry
+        };
+        self.locations.remove(entry.offer_id);
+        entry
+    }
+
+    pub fn get_entry(&self, offer_id: u64) -> Option<Entry> {
+        let location = self.locations.get(offer_id)?;
+        match location.list {
+            HOT_LIST => self.get_hot_offer(location.index),
+            list => Some(self.lists[list as usize][location.index as usize]),
+        }
+    }
+
+    pub fn get_hot_offer(&self, rank: u32) -> Option<Entry> {
+        *self.hot_offers.get(rank as usize)?
+    }
+
+    /// The non-hot offers of `pair` in this partition.
+    pub fn get_offers(&self, pair: GoodsPair) -> &[Entry] {
+        if pair.0 == RETIRED_LIST { &[] } else { &self.lists[pair.0 as usize] }
+    }
+
+    pub fn draw_offer(&self, pair: GoodsPair, random: &mut Random) -> Option<Entry> {
+        self.get_offers(pair).choose(random).copied()
+    }
+
+    /// Draws a recent non-hot post. Returns `None` if there is none or the drawn one has closed.
+    pub fn draw_recent_offer(&self, shape: Shape, random: &mut Random) -> Option<Entry> {
+        let posts = &self.recent_posts[shape.to_index()];
+        let (_, offer_id) = *posts.get(random.random_range(0..posts.len().max(1)))?;
+        let location = self.locations.get(offer_id)?;
+        self.lists.get(location.list as usize).map(|entries| entries[location.index as usize])
+    }
+
+    /// The number of open synthetic offers in the whole book, extrapolated from this partition.
+    pub fn estimated_offer_count(&self) -> u64 {
+        self.estimated_offer_count
+    }
+
+    /// Returns the change that replaced a version which this replica once held, if any.
+    pub fn find_supersession(&self, offer_id: u64, version: u64) -> Option<Supersession> {
+        self.supersessions.get(hash_offer_version(offer_id, version)).or_else(|| {
+            let is_superseded = self.get_entry(offer_id).is_none_or(|entry| entry.version != version);
+            is_superseded
+                .then(|| Supersession { revision: 0, received_at_us: self.supersessions.get_horizon_us() })
+        })
+    }
+}

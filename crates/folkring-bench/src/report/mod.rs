@@ -1,0 +1,315 @@
+//! The result of a run. It serializes to the JSON of `folkring bench --json` and displays as its summary.
+
+mod criteria;
+mod recovery;
+mod text;
+mod usage;
+
+use std::collections::BTreeMap;
+
+pub use criteria::Criterion;
+pub use recovery::{ClearingGap, FaultResult, OverloadResult};
+use serde::Serialize;
+pub(crate) use usage::UsageMonitor;
+pub use usage::{RoleUsage, ServerUsage};
+
+use crate::generator::Context;
+use crate::measurements::{Counter, EfficiencyCounts, Latencies, Measurements, Series};
+use crate::schedule::WINDOW_US;
+use crate::workload::{Expected, Workload};
+
+/// The relative difference from an `[expected]` rate above which the generator should be investigated.
+const EXPECTED_TOLERANCE: f64 = 0.25;
+
+/// JSON has no infinity, so a time that never ended is reported as the largest finite number.
+fn to_finite(value: f64) -> f64 {
+    value.min(f64::MAX)
+}
+
+/// Means over the measured time, bursts and faults included.
+#[derive(Clone, Debug, Serialize)]
+pub struct Rates {
+    pub cleared_per_s: f64,
+    pub proposals_per_s: f64,
+    pub trader_operations_per_s: f64,
+    /// Transmissions, with retries and duplicates.
+    pub attempts_per_s: f64,
+    pub feed_records_per_s: f64,
+    pub top_rank_proposals_per_s: f64,
+    /// Arrivals that were not sent because the book held no loop.
+    pub unbuilt_proposals_per_s: f64,
+    pub hot_proposal_share: f64,
+    pub recent_proposal_share: f64,
+}
+
+impl Rates {
+    pub(crate) fn new(workload: &Workload, measurements: &Measurements) -> Self {
+        let to_rate = |count: u64| count as f64 / workload.duration_s;
+        let window_count = (workload.duration_s * 1e6 / WINDOW_US as f64).ceil() as usize;
+        let proposal_count: u64 = measurements.seconds.iter().map(|second| second.proposal_count).sum();
+        let to_share = |counter: Counter| measurements[counter] as f64 / proposal_count.max(1) as f64;
+        Self {
+            cleared_per_s: to_rate(measurements.cleared_windows.iter().take(window_count).sum()),
+            proposals_per_s: to_rate(proposal_count),
+            trader_operations_per_s: to_rate(
+                measurements.seconds.iter().map(|second| second.trader_operation_count).sum(),
+            ),
+            attempts_per_s: to_rate(measurements[Counter::Attempts]),
+            feed_records_per_s: to_rate(measurements[Counter::FeedRecords]),
+            top_rank_proposals_per_s: to_rate(measurements[Counter::TopRankProposals]),
+            unbuilt_proposals_per_s: to_rate(measurements[Counter::UnbuiltProposals]),
+            hot_proposal_share: to_share(Counter::HotProposals),
+            recent_proposal_share: to_share(Counter::RecentProposals),
+        }
+    }
+
+    pub fn get_requests_per_s(&self) -> f64 {
+        self.proposals_per_s + self.trader_operations_per_s
+    }
+
+    /// Describes each rate of a reference run at `scale` that is far from the workload's `[expected]` table.
+    pub fn compare_with_expected(&self, expected: &Expected, scale: f64) -> Vec<String> {
+        let rows = [
+            ("cleared_per_s", expected.cleared_per_s, self.cleared_per_s),
+            ("feed_records_per_s", expected.feed_records_per_s, self.feed_records_per_s),
+            ("top_rank_proposals_per_s", expected.top_rank_proposals_per_s, self.top_rank_proposals_per_s),
+        ];
+        let describe_row = |(key, expected, actual): (&str, Option<f64>, f64)| {
+            let expected = expected? * scale;
+            ((actual - expected).abs() > EXPECTED_TOLERANCE * expected).then(|| {
+                format!("the reference run has {key} = {actual:.0}, expected {expected:.0} at scale {scale}")
+            })
+        };
+        rows.into_iter().filter_map(describe_row).collect()
+    }
+}
+
+/// Quantiles in milliseconds.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LatencySummary {
+    pub count: u64,
+    pub p50: f64,
+    pub p90: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+impl LatencySummary {
+    fn new(latencies: &Latencies) -> Option<Self> {
+        let [p50, p90, p99, p999, max] =
+            [0.5, 0.9, 0.99, 0.999, 1.0].map(|quantile| latencies.get_quantile_ms(quantile).map(to_finite));
+        Some(Self {
+            count: latencies.count_samples(),
+            p50: p50?,
+            p90: p90?,
+            p99: p99?,
+            p999: p999?,
+            max: max?,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct EfficiencySlice {
+    pub cleared: u64,
+    pub missed: u64,
+    pub efficiency: f64,
+}
+
+fn list_efficiency_slices(
+    workload: &Workload,
+    counts: &EfficiencyCounts,
+) -> BTreeMap<String, EfficiencySlice> {
+    let fixed = [
+        ("overall", counts.overall),
+        ("top_100_ranks", counts.top_ranks),
+        ("older_than_2_s", counts.old_snapshots),
+    ];
+    let by_leg_count = counts
+        .by_leg_count
+        .iter()
+        .enumerate()
+        .map(|(leg_count, &counts)| (format!("{leg_count}_legs"), counts));
+    let by_class = workload
+        .fleet_classes
+        .iter()
+        .zip(&counts.by_class)
+        .map(|(class, &counts)| (format!("class_{}", class.name), counts));
+    let slices =
+        fixed.map(|(name, counts)| (name.to_owned(), counts)).into_iter().chain(by_leg_count).chain(by_class);
+    slices
+        .filter_map(|(name, counts)| {
+            Some((
+                name,
+                EfficiencySlice {
+                    cleared: counts.cleared,
+                    missed: counts.missed,
+                    efficiency: counts.get_efficiency()?,
+                },
+            ))
+        })
+        .collect()
+}
+
+/// One entry per second after warmup. No phase is excluded.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Timeline {
+    pub proposals: Vec<u64>,
+    pub trader_operations: Vec<u64>,
+    pub cleared: Vec<u64>,
+    pub missed: Vec<u64>,
+    pub failed_attempts: Vec<u64>,
+    pub cleared_p50_ms: Vec<Option<f64>>,
+    pub cleared_p99_ms: Vec<Option<f64>>,
+}
+
+impl Timeline {
+    fn new(workload: &Workload, measurements: &Measurements) -> Self {
+        let mut timeline = Self::default();
+        let mut windows = measurements.efficiency.windows.chunks((1_000_000 / WINDOW_US) as usize);
+        for second in measurements.seconds.iter().take(workload.duration_s.ceil() as usize) {
+            timeline.proposals.push(second.proposal_count);
+            timeline.trader_operations.push(second.trader_operation_count);
+            timeline.cleared.push(second.cleared.count_samples());
+            timeline.missed.push(windows.next().into_iter().flatten().map(|counts| counts.missed).sum());
+            timeline.failed_attempts.push(second.failed_attempt_count);
+            timeline.cleared_p50_ms.push(second.cleared.get_quantile_ms(0.5));
+            timeline.cleared_p99_ms.push(second.cleared.get_quantile_ms(0.99));
+        }
+        timeline
+    }
+}
+
+/// Counts of synthetic offers, and the times to post and download them.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct BookSummary {
+    pub existing_offer_count: u64,
+    pub loaded_offer_count: u64,
+    pub load_s: f64,
+    pub final_offer_count: u64,
+    /// The download of the final book, after the load has stopped.
+    pub snapshot_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct GeneratorSummary {
+    pub machine_count: usize,
+    pub worker_count: usize,
+    pub feed_count: usize,
+    pub feed_reconnect_count: u64,
+    /// Elapsed time of the worker threads outside their sleep. It excludes the threads that do network I/O.
+    pub worker_us_per_request: f64,
+    /// Proposals that count as missed because another generator holds the submit time that could excuse them.
+    pub undetermined_proposal_count: u64,
+}
+
+/// What a run collects for its report.
+#[derive(Default)]
+pub(crate) struct Evidence {
+    pub measurements: Measurements,
+    pub check: folkring_checker::Report,
+    pub ideal_cleared_per_s: Option<f64>,
+    pub usage: Option<UsageMonitor>,
+    /// The machines of each injected fault.
+    pub fault_machines: Vec<anyhow::Result<Vec<u32>>>,
+    pub book: BookSummary,
+    pub feed_count: usize,
+    pub measured_from_unix_s: f64,
+    pub warmup_s: f64,
+    pub ignored_keys: Vec<String>,
+    pub notes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    /// The `[pass]` keys whose limit was missed, and every other reason for which the run did not pass.
+    pub failures: Vec<String>,
+    pub workload: String,
+    pub scale: f64,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub measured_from_unix_s: f64,
+    #[serde(flatten)]
+    pub rates: Rates,
+    pub ideal_cleared_per_s: Option<f64>,
+    /// Keys of the workload that had no effect on this run.
+    pub ignored_keys: Vec<String>,
+    /// A value for each `[pass]` key of the workload.
+    pub measured: BTreeMap<&'static str, Option<f64>>,
+    pub criteria: Vec<Criterion>,
+    /// By kind of request, without the phases that the ordinary criteria exclude.
+    pub latency_ms: BTreeMap<&'static str, LatencySummary>,
+    pub efficiency: BTreeMap<String, EfficiencySlice>,
+    /// Attempts that did not commit, by reason.
+    pub reason_counts: BTreeMap<String, u64>,
+    pub faults: Vec<FaultResult>,
+    pub overloads: Vec<OverloadResult>,
+    pub clearing_gaps: Vec<ClearingGap>,
+    pub check: folkring_checker::Report,
+    pub book: BookSummary,
+    pub generator: GeneratorSummary,
+    pub servers: Option<ServerUsage>,
+    pub notes: Vec<String>,
+    pub timeline: Timeline,
+}
+
+impl Report {
+    pub(crate) fn new(context: &Context, evidence: Evidence) -> Self {
+        let (Context { workload, options, .. }, measurements) = (context, &evidence.measurements);
+        let rates = Rates::new(workload, measurements);
+        let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
+        let evaluate_fault = |(index, fault)| {
+            recovery::evaluate_fault(workload, measurements, fault, evidence.fault_machines.get(index))
+        };
+        let mut report = Self {
+            passed: false,
+            failures: Vec::new(),
+            workload: workload.name.clone(),
+            scale: options.scale,
+            warmup_s: evidence.warmup_s,
+            duration_s: workload.duration_s,
+            measured_from_unix_s: evidence.measured_from_unix_s,
+            ideal_cleared_per_s: evidence.ideal_cleared_per_s,
+            ignored_keys: evidence.ignored_keys,
+            measured: BTreeMap::new(),
+            criteria: Vec::new(),
+            latency_ms: latencies
+                .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
+                .collect(),
+            efficiency: list_efficiency_slices(workload, &measurements.efficiency),
+            reason_counts: measurements.reason_counts.clone(),
+            faults: workload.faults.iter().enumerate().map(evaluate_fault).collect(),
+            overloads: recovery::evaluate_overloads(workload, measurements),
+            clearing_gaps: recovery::find_clearing_gaps(
+                &measurements.clearing_bitmap,
+                workload.duration_s,
+                rates.cleared_per_s,
+            ),
+            check: evidence.check,
+            book: evidence.book,
+            generator: GeneratorSummary {
+                machine_count: options.generator_count,
+                worker_count: context.worker_count,
+                feed_count: evidence.feed_count,
+                feed_reconnect_count: measurements[Counter::FeedReconnects],
+                worker_us_per_request: measurements[Counter::WorkerBusyUs] as f64
+                    / (rates.get_requests_per_s() * workload.duration_s).max(1.0),
+                undetermined_proposal_count: measurements[Counter::UndeterminedProposals],
+            },
+            servers: evidence.usage.and_then(|monitor| monitor.into_usage(rates.get_requests_per_s())),
+            notes: evidence.notes,
+            timeline: Timeline::new(workload, measurements),
+            rates,
+        };
+        report.criteria = criteria::evaluate_criteria(&workload.pass, measurements, &report);
+        for criterion in &report.criteria {
+            report.measured.insert(criterion.key, criterion.measured);
+            report.ignored_keys.extend(criterion.passed.is_none().then(|| format!("pass.{}", criterion.key)));
+        }
+        report.failures = criteria::list_failures(&report);
+        report.passed = report.failures.is_empty();
+        report
+    }
+}

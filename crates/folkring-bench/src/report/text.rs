@@ -1,0 +1,198 @@
+//! The summary that `folkring bench` prints. The HTML report shows the same tables.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Rates, Report};
+use crate::workload::format_keyword;
+
+/// A table whose first row is its header.
+pub(super) struct Table(pub Vec<Vec<String>>);
+
+impl Table {
+    fn new<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Self {
+        Self(std::iter::once(header.map(str::to_owned)).chain(rows).map(Vec::from).collect())
+    }
+}
+
+impl Display for Table {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let get_width =
+            |column: usize| self.0.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+        let widths: Vec<usize> = (0..self.0[0].len()).map(get_width).collect();
+        for row in &self.0 {
+            write!(formatter, "{:<1$}", row[0], widths[0])?;
+            row.iter()
+                .zip(&widths)
+                .skip(1)
+                .try_for_each(|(cell, width)| write!(formatter, "  {cell:>width$}"))?;
+            writeln!(formatter)?;
+        }
+        Ok(())
+    }
+}
+
+/// Formats with at least three significant digits.
+pub(super) fn format_number(value: impl Into<Option<f64>>) -> String {
+    match value.into() {
+        None => "-".into(),
+        Some(value) if value >= f64::MAX => "infinite".into(),
+        Some(value) if value >= 100.0 || value.fract() == 0.0 => format!("{value:.0}"),
+        Some(value) if value >= 10.0 => format!("{value:.1}"),
+        Some(value) if value >= 1.0 => format!("{value:.2}"),
+        Some(value) => format!("{value:.4}"),
+    }
+}
+
+impl Display for Rates {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "per second: {:.0} cleared of {:.0} proposals, {:.0} trader operations, {:.0} feed records\n\
+             proposals: {:.1}% with a hot leg, {:.1}% with a recent leg, {:.0} per second on the top rank",
+            self.cleared_per_s,
+            self.proposals_per_s,
+            self.trader_operations_per_s,
+            self.feed_records_per_s,
+            self.hot_proposal_share * 100.0,
+            self.recent_proposal_share * 100.0,
+            self.top_rank_proposals_per_s,
+        )
+    }
+}
+
+impl Report {
+    pub(super) fn format_title(&self) -> String {
+        let verdict = if self.passed { "passed" } else { "FAILED" };
+        format!("{} at scale {} for {} s: {verdict}", self.workload, self.scale, self.duration_s)
+    }
+
+    /// The non-empty tables of the summary.
+    pub(super) fn list_tables(&self) -> Vec<Table> {
+        let criteria = self.criteria.iter().map(|criterion| {
+            let verdict = criterion.passed.map_or("ignored", |passed| if passed { "ok" } else { "FAILED" });
+            [
+                criterion.key.into(),
+                format_number(criterion.measured),
+                format_number(criterion.limit),
+                verdict.into(),
+            ]
+        });
+        let latencies = self.latency_ms.iter().map(|(name, summary)| {
+            let [p50, p90, p99, p999, max] =
+                [summary.p50, summary.p90, summary.p99, summary.p999, summary.max].map(format_number);
+            [name.to_string(), summary.count.to_string(), p50, p90, p99, p999, max]
+        });
+        let faults = self.faults.iter().map(|fault| {
+            let name = format!(
+                "{} of {} {:?}",
+                format_keyword(fault.kind),
+                format_keyword(fault.target),
+                fault.machine_ids
+            );
+            [
+                name,
+                format_number(fault.start_s),
+                format_number(fault.recovery_ms),
+                format_number(fault.max_recovery_ms),
+            ]
+        });
+        let overloads = self.overloads.iter().map(|burst| {
+            [
+                burst.fleet_class.clone(),
+                format_number(burst.start_s),
+                format_number(burst.goodput_ratio),
+                format_number(burst.recovery_ms),
+            ]
+        });
+        let gaps =
+            self.clearing_gaps.iter().map(|gap| [format!("{:.3}", gap.start_s), gap.duration_ms.to_string()]);
+        let roles = self.servers.iter().flat_map(|servers| &servers.roles).map(|(name, role)| {
+            let [cores, max_cores] = [role.cores, role.max_node_cores].map(|cores| format!("{cores:.2}"));
+            [
+                name.clone(),
+                role.node_count.to_string(),
+                cores,
+                max_cores,
+                format!("{:.0}", role.max_node_memory_mib),
+            ]
+        });
+        let tables = [
+            Table::new(["criterion", "measured", "limit", "result"], criteria),
+            Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies),
+            Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults),
+            Table::new(["overload of class", "start (s)", "goodput ratio", "recovery (ms)"], overloads),
+            Table::new(["clearing gap at (s)", "length (ms)"], gaps),
+            Table::new(["role", "nodes", "cores", "busiest node", "largest node (MiB)"], roles),
+        ];
+        tables.into_iter().filter(|table| table.0.len() > 1).collect()
+    }
+
+    /// The lines of the summary that follow its tables.
+    pub(super) fn list_details(&self) -> Vec<String> {
+        let (book, generator) = (&self.book, &self.generator);
+        let mut lines = Vec::from_iter(self.servers.as_ref().map(|servers| {
+            format!(
+                "servers: {} machines, {:.2} cores (busiest machine {:.2}), {:.1} CPU s per million requests",
+                servers.machine_count,
+                servers.cores,
+                servers.max_machine_cores,
+                servers.cpu_s_per_million_requests
+            )
+        }));
+        lines.push(format!(
+            "generators: {} machines, {} workers at {:.2} us per request, {} feed streams with {} reconnects",
+            generator.machine_count,
+            generator.worker_count,
+            generator.worker_us_per_request,
+            generator.feed_count,
+            generator.feed_reconnect_count
+        ));
+        lines.push(format!(
+            "book: {} offers found, {} loaded in {:.1} s; {} at the end, downloaded in {:.1} s",
+            book.existing_offer_count,
+            book.loaded_offer_count,
+            book.load_s,
+            book.final_offer_count,
+            book.snapshot_s
+        ));
+        lines.extend(self.efficiency.get("overall").map(|overall| {
+            format!(
+                "clearable loops: {} cleared, {} missed ({} undetermined)",
+                overall.cleared, overall.missed, generator.undetermined_proposal_count
+            )
+        }));
+        let reasons: Vec<_> =
+            self.reason_counts.iter().map(|(reason, count)| format!("{reason} {count}")).collect();
+        lines.push(format!("reasons: {}", reasons.join(", ")));
+        lines.push(format!("history check {}", self.check));
+        lines.extend(
+            (!self.ignored_keys.is_empty())
+                .then(|| format!("ignored keys: {}", self.ignored_keys.join(", "))),
+        );
+        lines.extend(self.notes.iter().map(|note| format!("note: {note}")));
+        lines.extend((!self.passed).then(|| format!("failed: {}", self.failures.join("; "))));
+        lines
+    }
+
+    /// Formats one row per measured second.
+    pub fn format_timeline(&self) -> String {
+        let timeline = &self.timeline;
+        let rows = (0..timeline.cleared.len()).map(|index| {
+            let [proposals, cleared, missed, failed] =
+                [&timeline.proposals, &timeline.cleared, &timeline.missed, &timeline.failed_attempts]
+                    .map(|counts| counts[index].to_string());
+            let [p50, p99] = [&timeline.cleared_p50_ms, &timeline.cleared_p99_ms]
+                .map(|values| format_number(values[index]));
+            [index.to_string(), proposals, cleared, missed, failed, p50, p99]
+        });
+        Table::new(["s", "proposals", "cleared", "missed", "failed", "p50", "p99"], rows).to_string()
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}\n{}\n", self.format_title(), self.rates)?;
+        self.list_tables().iter().try_for_each(|table| writeln!(formatter, "{table}"))?;
+        self.list_details().iter().try_for_each(|line| writeln!(formatter, "{line}"))
+    }
+}

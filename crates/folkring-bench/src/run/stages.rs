@@ -1,0 +1,314 @@
+//! The stages of one generator, from the first snapshot to the last.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+use folkring_checker::HistoryWriter;
+use folkring_checker::event::{Header, Partition};
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
+
+use super::coordination::Generators;
+use super::count_cores;
+use super::faults::inject_fault;
+use super::snapshots::record_snapshot;
+use super::subscriber::{Feeds, Subscriber};
+use super::workers::{Input, WorkerThreads};
+use crate::clock::seconds_to_us;
+use crate::generator::Context;
+use crate::measurements::Measurements;
+use crate::report::{Evidence, UsageMonitor};
+use crate::schedule::{Schedule, ScheduledEvent};
+use crate::servers::Servers;
+use crate::system::{Reader, System};
+use crate::workload::EventKind;
+
+/// Bounds the error of the clock synchronization between generators plus their drift during a run.
+const MAX_CLOCK_OFFSET_US: u64 = 100_000;
+/// The time in which subscribers connect and workers build the proposals that are older than the run.
+const START_DELAY_US: u64 = 1_000_000;
+const FEED_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const FEED_DRAIN_TIMEOUT_US: u64 = 10_000_000;
+/// One thread receives feed streams for each of these products of stream count and request rate.
+const STREAM_REQUESTS_PER_THREAD_S: f64 = 15e6;
+
+pub(super) struct Stages<'a> {
+    context: Arc<Context>,
+    generators: &'a Generators,
+    history: HistoryWriter,
+    partition: Partition,
+    feeds: Arc<Feeds>,
+    /// The indexes of this generator's feed streams among those of all generators.
+    fleet_indexes: Range<usize>,
+    feed_count: usize,
+    subscribers: Vec<JoinHandle<Measurements>>,
+    workers: WorkerThreads,
+    /// Writes, the decoded feed and the other feeds run on separate threads, so that none delays another.
+    _link_runtime: Runtime,
+    replica_runtime: Runtime,
+    feed_runtime: Runtime,
+}
+
+fn create_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .enable_all()
+        .build()?)
+}
+
+impl<'a> Stages<'a> {
+    pub fn start(
+        context: Arc<Context>,
+        generators: &'a Generators,
+        system: Arc<dyn System>,
+        history_path: &Path,
+    ) -> Result<Self> {
+        let Context { options, workload, .. } = &*context;
+        let (index, count) = (options.generator_index, options.generator_count);
+        let partition = Partition { index: index as u32, count: count as u32 };
+        let max_clock_offset_us = (count > 1).then_some(MAX_CLOCK_OFFSET_US);
+        let history = HistoryWriter::create(
+            history_path,
+            &Header { partition, max_clock_offset_us, has_all_writes: options.exclusive },
+        )
+        .with_context(|| format!("cannot create the history {}", history_path.display()))?;
+
+        let feed_count = options.feed_count.unwrap_or(workload.count_fleets()).max(count);
+        let fleet_indexes = feed_count * index / count..feed_count * (index + 1) / count;
+        let feed_thread_count = (fleet_indexes.len() as f64 * workload.get_requests_per_s()
+            / STREAM_REQUESTS_PER_THREAD_S)
+            .ceil();
+        let link_runtime = create_runtime("bench-link", context.worker_count / count)?;
+        let workers = {
+            let _runtime = link_runtime.enter();
+            WorkerThreads::spawn(&context, &*system, &history)?
+        };
+        let feeds = Feeds {
+            context: Arc::clone(&context),
+            system,
+            forwarded_revision: 0.into(),
+            end: Default::default(),
+            last_error: Default::default(),
+        };
+        Ok(Self {
+            context,
+            generators,
+            history,
+            partition,
+            feeds: Arc::new(feeds),
+            fleet_indexes,
+            feed_count,
+            subscribers: Vec::new(),
+            workers,
+            _link_runtime: link_runtime,
+            replica_runtime: create_runtime("bench-replica", 1)?,
+            feed_runtime: create_runtime(
+                "bench-feed",
+                (feed_thread_count as usize).clamp(1, count_cores().div_ceil(3)),
+            )?,
+        })
+    }
+
+    pub fn run(mut self, servers: Option<&dyn Servers>, evidence: &mut Evidence) -> Result<Measurements> {
+        evidence.feed_count = self.feed_count;
+        self.load_book(evidence)?;
+        let schedule = self.agree_on_schedule(evidence)?;
+        self.start_subscribers(&schedule);
+        self.run_workload(&schedule, servers, evidence)?;
+
+        self.generators.agree_on_maximum(0)?;
+        self.context.options.print_progress("reading the final book");
+        let started_at = Instant::now();
+        let (revision, offer_count) = self.read_book(false)?;
+        (evidence.book.final_offer_count, evidence.book.snapshot_s) =
+            (offer_count, started_at.elapsed().as_secs_f64());
+        self.wait_for_feed(revision)?;
+        self.feeds.end.get_or_init(|| (revision, self.context.clock.get_time_us() + FEED_DRAIN_TIMEOUT_US));
+        let mut measurements = Measurements::default();
+        for subscriber in self.subscribers {
+            measurements += self.feed_runtime.block_on(subscriber)?;
+        }
+        measurements += self.workers.finish()?;
+        self.history.flush().context("cannot write the history")?;
+        Ok(measurements)
+    }
+
+    fn create_reader(&self, fleet_index: usize, needs_offers: bool) -> Reader {
+        let endpoint_index = fleet_index * self.feeds.system.get_endpoint_count() / self.feed_count;
+        Reader { fleet_index, endpoint_index, needs_offers }
+    }
+
+    /// Records a snapshot and returns its revision and its number of synthetic offers.
+    fn read_book(&mut self, is_initial: bool) -> Result<(u64, u64)> {
+        let reader = self.create_reader(self.fleet_indexes.start, true);
+        let (mut counted_attempt, mut offer_count) = (0, 0);
+        let history = (&mut self.history, self.partition);
+        let download = record_snapshot(
+            &*self.feeds.system,
+            reader,
+            &self.context.clock,
+            history,
+            |attempt_index, chunk| {
+                if std::mem::replace(&mut counted_attempt, attempt_index) != attempt_index {
+                    offer_count = 0;
+                }
+                let batch = self.context.parse_batch(&chunk.offers, chunk.revision, true);
+                offer_count += batch.changes.iter().filter(|change| change.listing.is_some()).count() as u64;
+                if is_initial {
+                    self.workers.inputs.send_input(&Input::Changes(Arc::new(batch)));
+                }
+            },
+        );
+        Ok((self.replica_runtime.block_on(download)?, offer_count))
+    }
+
+    fn load_book(&mut self, evidence: &mut Evidence) -> Result<()> {
+        let (revision, existing_count) = self.read_book(true)?;
+        self.feeds.forwarded_revision.store(revision, Ordering::Release);
+        let (reader, workers) =
+            (self.create_reader(self.fleet_indexes.start, true), self.workers.inputs.clone());
+        let subscriber =
+            Subscriber::new(Arc::clone(&self.feeds), reader, Some(workers), Vec::new(), self.history.clone());
+        self.subscribers.push(self.replica_runtime.spawn(subscriber.run()));
+
+        let Context { options, workload, progress, .. } = &*self.context;
+        let existing_count = self.generators.agree_on_maximum(existing_count)?;
+        let started_at = Instant::now();
+        let show_progress = || {
+            let loaded_count =
+                progress.loaded_offer_count.load(Ordering::Relaxed) * options.generator_count as u64;
+            options.print_progress(format_args!(
+                "loading the book: {} of {} offers",
+                existing_count + loaded_count,
+                workload.book.offer_count
+            ));
+        };
+        show_progress();
+        self.workers.run_stage(&Input::Load { existing_count }, show_progress)?;
+        self.wait_for_feed(self.generators.agree_on_maximum(progress.get_acknowledged_revision())?)?;
+        let loaded_count = progress.loaded_offer_count.load(Ordering::Relaxed);
+        evidence.book.loaded_offer_count =
+            self.generators.agree_on_value(loaded_count, |counts| counts.into_iter().sum())?;
+        (evidence.book.existing_offer_count, evidence.book.load_s) =
+            (existing_count, started_at.elapsed().as_secs_f64());
+        Ok(())
+    }
+
+    fn wait_for_feed(&self, target_revision: u64) -> Result<()> {
+        let mut last_advance = (0, Instant::now());
+        loop {
+            let revision = self.feeds.forwarded_revision.load(Ordering::Acquire);
+            if revision >= target_revision {
+                return Ok(());
+            } else if revision > last_advance.0 {
+                last_advance = (revision, Instant::now());
+            }
+            ensure!(
+                last_advance.1.elapsed() < FEED_STALL_TIMEOUT,
+                "the feed stopped at revision {revision} of {target_revision}; last error: {:?}",
+                self.feeds.last_error.lock()
+            );
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn agree_on_schedule(&self, evidence: &mut Evidence) -> Result<Arc<Schedule>> {
+        let Context { options, workload, clock, .. } = &*self.context;
+        let earliest_us = self.generators.agree_on_value(0, |_| clock.get_time_us() + START_DELAY_US)?;
+        let mut schedule = Schedule::new(workload, earliest_us);
+        // External faults keep their wall-clock times, so a late start shortens the warmup.
+        if let Some(origin_us) = options.measure_at_unix_s.map(seconds_to_us) {
+            let late_s = earliest_us.saturating_sub(origin_us) as f64 / 1e6;
+            ensure!(
+                late_s == 0.0,
+                "the book was loaded {late_s:.1} s after --measure-at-unix-s; another run will reuse it"
+            );
+            schedule = Schedule::new(workload, origin_us - seconds_to_us(workload.warmup_s));
+            schedule.start_us = schedule.start_us.max(earliest_us);
+        }
+        evidence.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
+        evidence.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
+        options.print_progress(format_args!("warmup ends at Unix time {:.3}", evidence.measured_from_unix_s));
+        Ok(Arc::new(schedule))
+    }
+
+    fn start_subscribers(&mut self, schedule: &Schedule) {
+        for fleet_index in self.fleet_indexes.clone() {
+            let events = list_fleet_events(schedule, fleet_index, self.feed_count);
+            // The decoded stream must not stall, so it stands for a fleet only if that fleet has no event.
+            if fleet_index > self.fleet_indexes.start || !events.is_empty() {
+                let reader = self.create_reader(fleet_index, false);
+                let subscriber =
+                    Subscriber::new(Arc::clone(&self.feeds), reader, None, events, self.history.clone());
+                self.subscribers.push(self.feed_runtime.spawn(subscriber.run()));
+            }
+        }
+    }
+
+    fn run_workload(
+        &self,
+        schedule: &Arc<Schedule>,
+        servers: Option<&dyn Servers>,
+        evidence: &mut Evidence,
+    ) -> Result<()> {
+        let (context, runtime) = (&*self.context, self.feed_runtime.handle());
+        std::thread::scope(|scope| {
+            let monitor = servers.map(|servers| {
+                scope.spawn(move || {
+                    let _runtime = runtime.enter();
+                    UsageMonitor::observe_run(servers, &context.clock, schedule)
+                })
+            });
+            let injector = servers.filter(|_| !context.options.external_faults);
+            let faults: Vec<_> = (0..context.workload.faults.len())
+                .filter_map(|index| {
+                    let servers = injector?;
+                    Some(scope.spawn(move || {
+                        let _runtime = runtime.enter();
+                        inject_fault(context, schedule, servers, index)
+                    }))
+                })
+                .collect();
+            self.workers.run_stage(&Input::Start(Arc::clone(schedule)), || {
+                let elapsed_s =
+                    (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
+                let (duration_s, revision) =
+                    (context.workload.duration_s, context.progress.get_acknowledged_revision());
+                context
+                    .options
+                    .print_progress(format_args!("{elapsed_s:.0} of {duration_s} s, revision {revision}"));
+            })?;
+            for fault in faults {
+                evidence.fault_machines.push(fault.join().map_err(|_| anyhow!("a fault thread panicked"))?);
+            }
+            evidence.usage = monitor
+                .map(|monitor| monitor.join())
+                .transpose()
+                .map_err(|_| anyhow!("the usage thread panicked"))?;
+            Ok(())
+        })
+    }
+}
+
+/// Selects every `1 / fraction`-th fleet for each fleet event, and spreads resynchronizations over its duration.
+fn list_fleet_events(schedule: &Schedule, fleet_index: usize, feed_count: usize) -> Vec<ScheduledEvent> {
+    let count_selected = |fleet_count: usize, fraction: f64| (fleet_count as f64 * fraction - 1e-9).ceil();
+    let events = schedule.events.iter().filter(|event| {
+        event.kind.affects_fleets()
+            && count_selected(fleet_index + 1, event.fraction) > count_selected(fleet_index, event.fraction)
+    });
+    let adjust_times = |mut event: ScheduledEvent| {
+        let time_us = &mut event.time_us;
+        time_us.end = time_us.end.min(schedule.measured_us.end);
+        if event.kind == EventKind::FleetResync {
+            time_us.start += (time_us.end - time_us.start) * fleet_index as u64 / feed_count as u64;
+        }
+        event
+    };
+    events.cloned().map(adjust_times).collect()
+}

@@ -1,0 +1,275 @@
+//! One fleet's feed stream: resumption on another server, the `fleet_stall` and `fleet_resync` events, and
+//! the record of what arrived. One subscriber per generator also decodes the frames for the workers.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use folkring_checker::HistoryWriter;
+use folkring_checker::event::{FeedEvent, Transaction};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+
+use super::lag::LagMeter;
+use super::snapshots::download_snapshot;
+use super::workers::{Input, InputSender};
+use crate::clock::{ms_to_us, seconds_to_us};
+use crate::generator::Context;
+use crate::measurements::{Counter, Measurements, Series};
+use crate::schedule::ScheduledEvent;
+use crate::system::{FeedFrame, Reader, System};
+use crate::workload::EventKind;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A stream that delivers nothing for this long although it is behind moves to the next server.
+const SILENCE_TIMEOUT_US: u64 = 300_000;
+/// After this many consecutive errors the position is presumed expired, and the fleet downloads a snapshot.
+const MAX_RESUME_ATTEMPTS: u32 = 4;
+
+/// What the subscribers of one generator share.
+pub(super) struct Feeds {
+    pub context: Arc<Context>,
+    pub system: Arc<dyn System>,
+    /// The last revision that was forwarded to the workers.
+    pub forwarded_revision: AtomicU64,
+    /// Subscribers stop at this revision, or at this time if they do not reach it.
+    pub end: OnceLock<(u64, u64)>,
+    pub last_error: Mutex<String>,
+}
+
+/// A fleet that is catching up after a stall or a snapshot request.
+struct Recovery {
+    started_at_us: u64,
+    /// A revision and the time by which it was acknowledged. Reaching it within the lag limit ends the recovery.
+    target: (u64, u64),
+}
+
+pub(super) struct Subscriber {
+    feeds: Arc<Feeds>,
+    reader: Reader,
+    /// Present for the subscriber that decodes frames.
+    workers: Option<InputSender>,
+    history: HistoryWriter,
+    revision: u64,
+    /// Revisions after this one have arrived but are not yet recorded as a range.
+    recorded_revision: u64,
+    /// This fleet's events, the latest first.
+    events: Vec<ScheduledEvent>,
+    recovery: Option<Recovery>,
+    behind_since_us: Option<u64>,
+    failure_count: u32,
+    lag: LagMeter,
+    measurements: Measurements,
+}
+
+impl Subscriber {
+    pub fn new(
+        feeds: Arc<Feeds>,
+        reader: Reader,
+        workers: Option<InputSender>,
+        mut events: Vec<ScheduledEvent>,
+        history: HistoryWriter,
+    ) -> Self {
+        let revision = feeds.forwarded_revision.load(Ordering::Acquire);
+        events.sort_by_key(|event| std::cmp::Reverse(event.time_us.start));
+        Self {
+            feeds,
+            reader,
+            workers,
+            history,
+            revision,
+            recorded_revision: revision,
+            events,
+            recovery: None,
+            behind_since_us: None,
+            failure_count: 0,
+            lag: LagMeter::default(),
+            measurements: Measurements::default(),
+        }
+    }
+
+    pub async fn run(mut self) -> Measurements {
+        self.set_position(self.revision);
+        let mut frames = self.feeds.system.follow_feed(self.reader, self.revision);
+        let mut checks = tokio::time::interval(CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        while !self.has_ended() {
+            tokio::select! {
+                biased;
+                _ = checks.tick() => {
+                    self.lag.measure_samples(&self.feeds.context, false);
+                    if self.run_due_event(&mut frames).await {
+                        self.behind_since_us = None;
+                    } else if self.is_silent() {
+                        frames = self.switch_server().await;
+                    }
+                }
+                frame = frames.next() => match frame {
+                    Some(Ok(frame)) => self.handle_frame(frame),
+                    failure => {
+                        if let Some(Err(error)) = failure {
+                            *self.feeds.last_error.lock() = format!("{error:#}");
+                        }
+                        frames = self.switch_server().await;
+                    }
+                },
+            }
+        }
+        self.record_range();
+        self.lag.measure_samples(&self.feeds.context, true);
+        self.measurements[Series::FeedLag] = self.lag.latencies;
+        if let Some(recovery) = self.recovery {
+            let has_caught_up = self.feeds.end.get().is_some_and(|end| self.revision >= end.0);
+            let duration_s = (self.feeds.context.clock.get_time_us() - recovery.started_at_us) as f64 / 1e6;
+            self.measurements.record_resync(if has_caught_up { duration_s } else { f64::INFINITY });
+        }
+        self.measurements
+    }
+
+    fn get_time_us(&self) -> u64 {
+        self.feeds.context.clock.get_time_us()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.feeds
+            .end
+            .get()
+            .is_some_and(|&(revision, time_us)| self.revision >= revision || self.get_time_us() >= time_us)
+    }
+
+    fn is_silent(&mut self) -> bool {
+        let now_us = self.get_time_us();
+        self.feeds.context.progress.get_acknowledged_revision() > self.revision
+            && now_us - *self.behind_since_us.get_or_insert(now_us)
+                >= SILENCE_TIMEOUT_US << self.failure_count.saturating_sub(1).min(4)
+    }
+
+    async fn switch_server(&mut self) -> BoxStream<'static, anyhow::Result<FeedFrame>> {
+        tokio::time::sleep(Duration::from_millis(25) * self.failure_count.min(8)).await;
+        self.failure_count += 1;
+        self.measurements[Counter::FeedReconnects] += 1;
+        self.reader.endpoint_index =
+            (self.reader.endpoint_index + 1) % self.feeds.system.get_endpoint_count();
+        if self.recovery.is_some() && self.failure_count >= MAX_RESUME_ATTEMPTS {
+            self.resynchronize().await;
+        }
+        self.behind_since_us = None;
+        self.feeds.system.follow_feed(self.reader, self.revision)
+    }
+
+    /// A failed download leaves the position unchanged and counts as a resynchronization that never ends.
+    async fn resynchronize(&mut self) {
+        let minimum_revision = self.feeds.context.progress.get_acknowledged_revision().max(self.revision);
+        match download_snapshot(&*self.feeds.system, self.reader, Some(minimum_revision), |_, _| {}).await {
+            Ok(revision) => self.set_position(revision),
+            Err(_) => self.measurements.record_resync(f64::INFINITY),
+        }
+    }
+
+    async fn run_due_event(&mut self, frames: &mut BoxStream<'static, anyhow::Result<FeedFrame>>) -> bool {
+        let now_us = self.get_time_us();
+        let Some(event) = self.events.pop_if(|event| event.time_us.start <= now_us) else { return false };
+        let context = Arc::clone(&self.feeds.context);
+        let started_at_us = if event.kind == EventKind::FleetStall {
+            tokio::time::sleep(context.clock.get_duration_until(event.time_us.end)).await;
+            self.get_time_us()
+        } else {
+            *frames = futures::stream::empty().boxed();
+            self.resynchronize().await;
+            *frames = self.feeds.system.follow_feed(self.reader, self.revision);
+            now_us
+        };
+        let limit_us = context.workload.pass.max_resync_s.map_or(u64::MAX, seconds_to_us);
+        self.lag.exclusions_us.push(now_us - self.get_lag_limit_us()..started_at_us.saturating_add(limit_us));
+        let target = (context.progress.get_acknowledged_revision(), self.get_time_us());
+        self.recovery = Some(Recovery { started_at_us, target });
+        true
+    }
+
+    fn get_lag_limit_us(&self) -> u64 {
+        ms_to_us(self.feeds.context.workload.pass.feed_lag_p99_ms.unwrap_or(100.0).min(60_000.0))
+    }
+
+    fn check_recovery(&mut self, now_us: u64) {
+        let limit_us = self.get_lag_limit_us();
+        let Some(recovery) = self.recovery.take_if(|recovery| self.revision >= recovery.target.0) else {
+            return;
+        };
+        if now_us > recovery.target.1 + limit_us {
+            self.recovery = Some(Recovery {
+                target: (self.feeds.context.progress.get_acknowledged_revision(), now_us),
+                ..recovery
+            });
+            return;
+        }
+        self.measurements.record_resync((now_us - recovery.started_at_us) as f64 / 1e6);
+        self.lag.exclusions_us.iter_mut().for_each(|range| range.end = range.end.min(now_us));
+    }
+
+    fn handle_frame(&mut self, frame: FeedFrame) {
+        let now_us = self.get_time_us();
+        // Consecutive frames are recorded as one range. A discontinuity starts another for the checker to find.
+        if frame.after_revision != self.revision {
+            self.record_range();
+            self.recorded_revision = frame.after_revision;
+        }
+        if std::mem::replace(&mut self.revision, frame.last_revision) < frame.last_revision {
+            (self.behind_since_us, self.failure_count) = (None, 0);
+            self.lag.record_arrival(frame.last_revision, now_us);
+        }
+        self.check_recovery(now_us);
+        if let Some(workers) = &self.workers {
+            let batch = self.feeds.context.parse_batch(&frame.offers, frame.last_revision, false);
+            workers.send_input(&Input::Changes(Arc::new(batch)));
+            self.feeds.forwarded_revision.store(frame.last_revision, Ordering::Release);
+            self.record_transactions(frame, now_us);
+        }
+    }
+
+    fn get_subscriber_id(&self) -> u32 {
+        self.reader.fleet_index as u32 * 2 + u32::from(self.reader.needs_offers)
+    }
+
+    fn set_position(&mut self, after_revision: u64) {
+        self.record_range();
+        (self.revision, self.recorded_revision) = (after_revision, after_revision);
+        self.history.record_feed_event(&FeedEvent::Subscribe {
+            subscriber_id: self.get_subscriber_id(),
+            after_revision,
+        });
+    }
+
+    fn record_range(&mut self) {
+        let first_revision = std::mem::replace(&mut self.recorded_revision, self.revision) + 1;
+        if first_revision <= self.revision {
+            let (subscriber_id, received_at_us) = (self.get_subscriber_id(), self.get_time_us());
+            self.history.record_feed_event(&FeedEvent::Range {
+                subscriber_id,
+                received_at_us,
+                first_revision,
+                last_revision: self.revision,
+            });
+        }
+    }
+
+    /// Records the frame's entries in their order, and an empty transaction for each revision between them.
+    fn record_transactions(&mut self, frame: FeedFrame, received_at_us: u64) {
+        let subscriber_id = self.get_subscriber_id();
+        let mut entries = frame.offers.into_iter().peekable();
+        let mut revision = frame.after_revision;
+        while revision < frame.last_revision || entries.peek().is_some() {
+            let next_version = entries.peek().map_or(u64::MAX, |offer| offer.version);
+            revision =
+                if revision < frame.last_revision { next_version.min(revision + 1) } else { next_version };
+            let offers = std::iter::from_fn(|| entries.next_if(|offer| offer.version == revision)).collect();
+            self.history.record_feed_event(&FeedEvent::Transaction(Transaction {
+                subscriber_id,
+                received_at_us,
+                revision,
+                offers,
+            }));
+        }
+        self.recorded_revision = frame.last_revision;
+    }
+}
