@@ -10,6 +10,8 @@ mod read_plan;
 mod reads;
 mod request;
 mod stale_filter;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use std::time::Duration;
 

@@ -13,6 +13,8 @@ mod replicas;
 mod request;
 mod responder;
 mod submitter;
+#[cfg(test)]
+mod tests;
 mod validator;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,152 @@
+use folkring_book::*;
+
+use super::*;
+use crate::batch::{Change, CommittedBatch, Detail, Position, Transaction};
+use crate::codec::encode_value;
+use crate::proxy::Submission;
+use crate::topology::plan_cluster;
+use crate::{Action, Instant, Role, Settings};
+
+pub(crate) fn build_context(role: Role, settings: Settings) -> Context {
+    let map = plan_cluster(vec![Default::default(); 3], &Default::default()).unwrap();
+    let node_id = map.list_nodes(role).next().unwrap();
+    Context::new(node_id, 1, map.into(), settings.into())
+}
+
+pub(crate) fn prepare_write(subject: &str, id: &str, operation: Operation) -> PreparedWrite {
+    PreparedWrite::new(
+        WriteRequest { subject: subject.into(), request_id: id.into(), operation },
+        &mut Vec::new(),
+    )
+    .unwrap()
+}
+
+/// A loop over offers 1 to 3 of slot 0, each at `version`.
+pub(crate) fn prepare_proposal(
+    subject: &str,
+    id: &str,
+    version: u64,
+    version_check: VersionCheck,
+) -> PreparedWrite {
+    let build_leg = |index| Leg {
+        offer_id: OfferId::new(Revision(index), Slot(0)),
+        version: Revision(version),
+        quantity: 1,
+        want_index: 0,
+    };
+    prepare_write(
+        subject,
+        id,
+        Operation::Propose(Proposal {
+            legs: (1..=3).map(build_leg).collect(),
+            version_check,
+            dry_run: false,
+        }),
+    )
+}
+
+/// Commits `write` as a partial fill of offer 1.
+fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version: u64, revision: u64) {
+    let (previous_version, revision) = (Revision(previous_version), Revision(revision));
+    let offer_id = OfferId::new(Revision(1), Slot(0));
+    let change =
+        Change { offer_id, previous_version, quantity: 9, filled_quantity: 2, status: OfferStatus::Open };
+    let transaction = Transaction {
+        revision,
+        request: Some(write.digest),
+        changes: [change][..].into(),
+        detail: Detail::Loop { body: &[] },
+    };
+    let position = Position { revision, ..Position::default() };
+    filter.apply_batch(&CommittedBatch {
+        previous: position,
+        position,
+        log_time: 0,
+        control: None,
+        transactions: encode_value(&transaction).into(),
+    });
+}
+
+#[test]
+fn filter_rejects_a_loser_but_not_the_retry_of_the_winner_or_a_same_terms_leg() {
+    let mut filter = StaleFilter::new(1024, Revision(10));
+    let winner = prepare_proposal("fleet", "winner", 5, VersionCheck::Exact);
+    apply_loop(&mut filter, &winner, 5, 11);
+    assert_eq!(filter.find_rejection(&winner), None);
+    assert_eq!(filter.find_rejection(&prepare_proposal("fleet", "loser", 5, VersionCheck::SameTerms)), None);
+    let rejection =
+        filter.find_rejection(&prepare_proposal("fleet", "loser", 5, VersionCheck::Exact)).unwrap();
+    assert_eq!((rejection.leg_index, rejection.current), (Some(0), Some((Revision(11), 7))));
+    // The write that superseded version 4 precedes the filter, and may have carried this id.
+    assert_eq!(filter.find_rejection(&prepare_proposal("fleet", "earlier", 4, VersionCheck::Exact)), None);
+}
+
+#[test]
+fn filter_passes_a_retry_after_it_has_forgotten_the_id() {
+    let mut filter = StaleFilter::new(10, Revision(4));
+    let writes: Vec<_> = (5..40)
+        .map(|version| prepare_proposal("fleet", &version.to_string(), version, VersionCheck::Exact))
+        .collect();
+    for (index, version) in (5..40).enumerate() {
+        apply_loop(&mut filter, &writes[index], version, version + 1);
+        assert!(writes[..=index].iter().all(|write| filter.find_rejection(write).is_none()));
+    }
+}
+
+fn poll_submits(gateway: &mut Gateway, context: &mut Context, now_ms: u64) -> Vec<(NodeId, Submission)> {
+    context.now = Instant(now_ms * 1000);
+    gateway.poll(context);
+    let mut submits = Vec::new();
+    for action in context.drain_actions() {
+        if let Action::Send { to, message: Message::Submit { submissions, .. } } = action {
+            submits.extend(decode_values(&submissions).map(|submission| (to, submission)));
+        }
+    }
+    submits
+}
+
+#[test]
+fn refusal_of_a_resend_is_reported_as_unknown() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let gateway = &mut Gateway::new(context);
+    gateway.submit_write(context, 7, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
+    let first = poll_submits(gateway, context, 0).remove(0);
+    let second = poll_submits(gateway, context, 300).remove(0);
+    assert!(first.0 != second.0 && first.1 == second.1);
+    let refusal = Response::Write(WriteResult::Refused(Refusal::Overloaded));
+    gateway.handle_responses(context, second.0, &encode_value(&(second.1.0, refusal)));
+    assert!(matches!(
+        gateway.drain_outputs().as_slice(),
+        [GatewayOutput::Write { ticket: 7, result: WriteResult::Unknown(_) }]
+    ));
+}
+
+#[test]
+fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
+    let settings = Settings {
+        min_in_flight_requests: 2,
+        max_in_flight_requests: 2,
+        max_queued_requests: 10,
+        ..Settings::default()
+    };
+    let context = &mut build_context(Role::Gateway, settings);
+    let gateway = &mut Gateway::new(context);
+    for ticket in 0..100 {
+        gateway.submit_write(
+            context,
+            ticket,
+            prepare_proposal("flood", &ticket.to_string(), 5, VersionCheck::Exact),
+        );
+    }
+    let other = prepare_proposal("other", "id", 5, VersionCheck::Exact);
+    let cancel = prepare_write("trader", "id", Operation::CancelAll { member_id: MemberId(1) });
+    gateway.submit_write(context, 100, other.clone());
+    gateway.submit_write(context, 101, cancel.clone());
+    let submits = poll_submits(gateway, context, 0);
+    assert_eq!(gateway.drain_outputs().count(), 88);
+    assert_eq!(submits[2].1.1, Task::Write(cancel));
+    for (proxy, (task_id, _)) in submits {
+        gateway.handle_responses(context, proxy, &encode_value(&(task_id, Response::ResultNotFound)));
+    }
+    assert_eq!(poll_submits(gateway, context, 1)[1].1.1, Task::Write(other));
+}

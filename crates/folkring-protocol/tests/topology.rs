@@ -1,0 +1,70 @@
+//! Properties of the derived topology at every size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkring_protocol::map::{LogSource, MachineAddress};
+use folkring_protocol::topology::{TopologyError, TopologyOptions, plan_cluster};
+use folkring_protocol::{ClusterMap, NodeId, Role};
+
+fn plan_machines(machine_count: usize, domain_count: usize) -> Result<ClusterMap, TopologyError> {
+    let build_address = |index| MachineAddress {
+        failure_domain: format!("rack{}", index % domain_count),
+        ..Default::default()
+    };
+    plan_cluster((0..machine_count).map(build_address).collect(), &TopologyOptions::default())
+}
+
+fn get_domain(map: &ClusterMap, node_id: NodeId) -> &str {
+    &map.machines[&map.nodes[&node_id].machine_id].address.failure_domain
+}
+
+#[test]
+fn losing_one_failure_domain_leaves_every_group_a_majority() {
+    for machine_count in (3..=64).chain([100, 1000]) {
+        for domain_count in [3, 4, 7] {
+            let map = plan_machines(machine_count, domain_count).unwrap();
+            for shard in &map.shards {
+                assert_eq!(
+                    shard
+                        .replicas
+                        .iter()
+                        .map(|&replica| get_domain(&map, replica))
+                        .collect::<BTreeSet<_>>()
+                        .len(),
+                    3
+                );
+            }
+            let domains: Vec<_> =
+                map.list_nodes(Role::Sequencer).map(|node_id| get_domain(&map, node_id)).collect();
+            for domain in &domains {
+                assert!(domains.iter().filter(|other| *other == domain).count() * 2 < domains.len());
+            }
+        }
+    }
+}
+
+#[test]
+fn fan_out_does_not_grow_with_the_cluster() {
+    for machine_count in [3, 19, 20, 33, 50, 100, 299, 300, 600, 1000] {
+        let map = plan_machines(machine_count, 3).unwrap();
+        let (mut subscribers, mut submitters) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+        for spec in map.nodes.values().filter(|spec| !matches!(spec.role, Role::Shard(_))) {
+            match spec.log_sources.first() {
+                Some(LogSource::Relay(relay)) => *subscribers.entry(Some(*relay)).or_default() += 1,
+                Some(LogSource::Leader) => *subscribers.entry(None).or_default() += 1,
+                None => {}
+            }
+            spec.request_targets.first().inspect(|&&target| *submitters.entry(target).or_default() += 1);
+        }
+        assert!(subscribers[&None] <= 9, "{machine_count} machines");
+        assert!(
+            subscribers.values().chain(submitters.values()).all(|&count| count <= 18),
+            "{machine_count} machines"
+        );
+    }
+}
+
+#[test]
+fn rejects_fewer_than_three_machines() {
+    assert_eq!(plan_machines(2, 3), Err(TopologyError::MachineCount(2)));
+}
