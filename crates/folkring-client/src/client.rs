@@ -10,6 +10,9 @@ use crate::retry::RetryPolicy;
 use crate::writer::{Submission, build_failure_result, spawn_writer};
 use crate::{Error, Operation, Result};
 
+/// Receives each write with its result and the time of its first attempt. It must not block.
+pub type WriteObserver = Arc<dyn Fn(&Operation, &v1::WriteResult, std::time::Instant) + Send + Sync>;
+
 #[derive(Clone)]
 pub struct ClientOptions {
     /// One gateway's URL suffices; the client discovers the others.
@@ -22,6 +25,8 @@ pub struct ClientOptions {
     /// [`Client::submit`] waits while this many writes have no result.
     pub max_pending_write_count: usize,
     pub retry: RetryPolicy,
+    /// For metrics, or to record a history.
+    pub write_observer: Option<WriteObserver>,
 }
 
 impl ClientOptions {
@@ -33,6 +38,7 @@ impl ClientOptions {
             max_gateway_count: 3,
             max_pending_write_count: 8192,
             retry: RetryPolicy::default(),
+            write_observer: None,
         }
     }
 }
@@ -50,7 +56,7 @@ impl Client {
     pub async fn connect(options: ClientOptions) -> Result<Self> {
         let pool = GatewayPool::connect(&options).await?;
         let write_permits = Arc::new(Semaphore::new(options.max_pending_write_count.max(1)));
-        Ok(Self { submissions: spawn_writer(pool.clone()), pool, write_permits })
+        Ok(Self { submissions: spawn_writer(pool.clone(), options.write_observer), pool, write_permits })
     }
 
     /// Sends a write and retries it under the same id until it has a verdict or the request timeout passes.

@@ -17,7 +17,7 @@ mod snapshot;
 mod writer;
 
 pub use book_follower::{BookUpdate, LiveBook};
-pub use client::{Client, ClientOptions, generate_request_id};
+pub use client::{Client, ClientOptions, WriteObserver, generate_request_id};
 pub use connection::{Connector, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;

@@ -32,7 +32,7 @@ pub(crate) struct GatewayPool {
     gateways: Mutex<Vec<Arc<Gateway>>>,
     max_gateway_count: usize,
     selection_count: AtomicUsize,
-    created_at: Instant,
+    pub created_at: Instant,
 }
 
 impl GatewayPool {

@@ -64,6 +64,10 @@ impl RetryState {
         Self { started_us: now_us, failure_count: 0, has_unknown_attempt: false }
     }
 
+    pub fn started_us(&self) -> u64 {
+        self.started_us
+    }
+
     pub fn failure_count(&self) -> u32 {
         self.failure_count
     }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use crate::client::get_request_id;
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision, RetryState};
-use crate::{Error, Operation};
+use crate::{Error, Operation, WriteObserver};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const BATCH_WRITE_COUNT: usize = MAX_BATCH_WRITE_COUNT / 4;
@@ -54,6 +54,7 @@ enum StreamEvent {
 
 struct Writer {
     pool: Arc<GatewayPool>,
+    observer: Option<WriteObserver>,
     pending: FxHashMap<u64, PendingWrite>,
     next_sequence: u64,
     unsent: Vec<u64>,
@@ -63,11 +64,15 @@ struct Writer {
 }
 
 /// The task ends when every sender is dropped and every write has its result.
-pub(crate) fn spawn_writer(pool: Arc<GatewayPool>) -> mpsc::UnboundedSender<Submission> {
+pub(crate) fn spawn_writer(
+    pool: Arc<GatewayPool>,
+    observer: Option<WriteObserver>,
+) -> mpsc::UnboundedSender<Submission> {
     let (submission_sender, submissions) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::unbounded_channel();
     let writer = Writer {
         pool,
+        observer,
         pending: FxHashMap::default(),
         next_sequence: 0,
         unsent: Vec::new(),
@@ -86,6 +91,17 @@ pub(crate) fn build_failure_result(outcome: Outcome, error: Error) -> v1::WriteR
         message: error.message,
         ..Default::default()
     }
+}
+
+/// Restores the message that the write stream omits.
+fn describe_rejection(result: &v1::WriteResult) -> String {
+    let fields = [
+        ("leg_index", result.leg_index.map(u64::from)),
+        ("current_version", result.current_version),
+        ("remaining_quantity", result.remaining_quantity),
+    ];
+    let details = fields.into_iter().filter_map(|(name, value)| Some(format!(", {name} {}", value?)));
+    std::iter::once(result.reason().as_str_name().to_lowercase().replace('_', " ")).chain(details).collect()
 }
 
 fn classify_failure(result: &v1::WriteResult) -> Option<AttemptFailure> {
@@ -193,6 +209,13 @@ impl Writer {
             }
         }
         if let Some(write) = self.pending.remove(&sequence) {
+            if result.outcome() == Outcome::Rejected && result.message.is_empty() {
+                result.message = describe_rejection(&result);
+            }
+            if let Some(observe_write) = &self.observer {
+                let sent_at = self.pool.created_at + Duration::from_micros(write.retry.started_us());
+                observe_write(&write.submission.operation, &result, sent_at.into_std());
+            }
             let _ = write.submission.reply.send(result);
         }
     }

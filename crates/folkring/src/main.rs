@@ -4,6 +4,8 @@
 #![allow(dead_code)]
 
 mod commands;
+mod connection;
+mod display;
 mod globals;
 
 use std::process::ExitCode;

@@ -1,0 +1,28 @@
+//! `folkring fleets`.
+
+use anyhow::Result;
+
+use crate::connection::run_with_client;
+use crate::display::{format_reason_counts, format_table};
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run(_arguments: Arguments, globals: &Globals) -> Result<()> {
+    let list = run_with_client(globals, async |client| Ok(client.get_fleet_statistics().await?))?;
+    let rows = list.fleets.iter().map(|fleet| {
+        format!(
+            "{}\t{}\t{}\t{:.1}%\t{}\t{}",
+            fleet.subject.escape_debug(),
+            fleet.proposal_count,
+            fleet.cleared_count,
+            fleet.win_rate * 100.0,
+            fleet.feed_lag_revisions,
+            format_reason_counts(&fleet.reason_counts)
+        )
+    });
+    globals.print_result(&list, || {
+        format_table("FLEET\tPROPOSED\tCLEARED\tWIN RATE\tFEED LAG\tNOT CLEARED", rows)
+    })
+}

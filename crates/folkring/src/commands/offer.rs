@@ -1,0 +1,250 @@
+//! `folkring offer`.
+
+use anyhow::{Result, bail, ensure};
+use folkring_api::{MAX_PAGE_SIZE, Timestamp};
+use folkring_client::{Client, Operation, generate_request_id, v1};
+
+use crate::connection::run_with_client;
+use crate::display::{format_offers, format_table, format_timestamp, print_write_result};
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Write(WriteCommand),
+    /// Show offers by id, closed ones included
+    Get {
+        #[arg(required = true, value_delimiter = ',')]
+        offer_ids: Vec<u64>,
+        /// Read at this revision instead of the current one
+        #[arg(long)]
+        revision: Option<u64>,
+    },
+    /// List a member's offers
+    List {
+        #[arg(long)]
+        member_id: u64,
+    },
+    /// List a member's fills, oldest first
+    Fills {
+        #[arg(long)]
+        member_id: u64,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum WriteCommand {
+    /// Create an offer
+    #[command(mut_arg("quantity", |argument| argument.required(true)))]
+    #[command(mut_arg("wants", |argument| argument.required(true)))]
+    Post {
+        #[command(flatten)]
+        scope: Scope,
+        /// The good to give
+        #[arg(long)]
+        give_good: u32,
+        #[command(flatten)]
+        terms: Terms,
+        /// Text of up to 64 bytes that clearing ignores
+        #[arg(long)]
+        client_reference: Option<String>,
+    },
+    /// Change an offer; omitted terms stay unchanged, and --want replaces all alternatives
+    Edit {
+        offer_id: u64,
+        #[command(flatten)]
+        scope: Scope,
+        #[command(flatten)]
+        terms: Terms,
+        /// Remove the expiry
+        #[arg(long, conflicts_with = "expires_at")]
+        clear_expires_at: bool,
+        /// Reject the edit unless the offer has this version
+        #[arg(long)]
+        expected_version: Option<u64>,
+    },
+    /// Record a fill that the owner made outside a loop
+    Fill {
+        offer_id: u64,
+        #[command(flatten)]
+        scope: Scope,
+        /// The quantity that was given
+        #[arg(long)]
+        quantity: u64,
+    },
+    /// Cancel an offer
+    Cancel {
+        offer_id: u64,
+        #[command(flatten)]
+        scope: Scope,
+    },
+    /// Cancel all of a member's offers
+    CancelAll {
+        #[command(flatten)]
+        scope: Scope,
+    },
+}
+
+#[derive(clap::Args)]
+struct Scope {
+    /// The member who owns the offer
+    #[arg(long)]
+    member_id: u64,
+    /// A command repeated with the same id takes effect at most once [default: a new UUIDv7]
+    #[arg(long)]
+    request_id: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct Terms {
+    /// The lifetime total to give
+    #[arg(long)]
+    quantity: Option<u64>,
+    /// Accept at least RECEIVE of GOOD for each GIVE given; repeat the option for alternatives
+    #[arg(long = "want", value_name = "GOOD:GIVE:RECEIVE", value_parser = parse_want)]
+    wants: Vec<v1::Want>,
+    /// Every fill is a multiple of this
+    #[arg(long)]
+    lot_size: Option<u64>,
+    /// Every fill is at least this, unless it takes the whole remainder
+    #[arg(long)]
+    minimum_fill: Option<u64>,
+    /// A time such as 2030-01-31T18:00:00Z; without an offset it is UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    expires_at: Option<Timestamp>,
+}
+
+fn parse_want(text: &str) -> Result<v1::Want> {
+    let [good, limit_give, limit_receive] = text.split(':').collect::<Vec<_>>()[..] else {
+        bail!("expected three numbers, such as 7:2:3")
+    };
+    Ok(v1::Want {
+        good: good.parse()?,
+        limit_give: limit_give.parse()?,
+        limit_receive: limit_receive.parse()?,
+    })
+}
+
+fn parse_timestamp(text: &str) -> Result<Timestamp, String> {
+    folkring_csv::parse_time(text).map(Timestamp::from_unix_ms).map_err(|cause| format!("the value {cause}"))
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    run_with_client(globals, async |client| match arguments.command {
+        Command::Write(command) => {
+            let request_id = command.get_scope().request_id.clone().unwrap_or_else(generate_request_id);
+            ensure!(!request_id.is_empty(), "--request-id is empty; give 1 to 64 bytes or omit the option");
+            let id_option = format!("--request-id {request_id}");
+            print_write_result(globals, &client.write(command.into_operation(request_id)).await, &id_option)
+        }
+        Command::Get { offer_ids, revision } => {
+            let list =
+                client.get_offers(v1::GetOffersRequest { offer_ids: offer_ids.clone(), revision }).await?;
+            ensure!(
+                !list.offers.is_empty(),
+                "no offer has an id in {offer_ids:?} at revision {}",
+                list.revision
+            );
+            globals.print_result(&list, || format_offers(&list.offers))
+        }
+        Command::List { member_id } => print_member_offers(&client, member_id, globals).await,
+        Command::Fills { member_id } => print_member_fills(&client, member_id, globals).await,
+    })
+}
+
+impl WriteCommand {
+    fn get_scope(&self) -> &Scope {
+        let (Self::Post { scope, .. }
+        | Self::Edit { scope, .. }
+        | Self::Fill { scope, .. }
+        | Self::Cancel { scope, .. }
+        | Self::CancelAll { scope }) = self;
+        scope
+    }
+
+    fn into_operation(self, request_id: String) -> Operation {
+        let member_id = self.get_scope().member_id;
+        match self {
+            Self::Post { give_good, terms, client_reference, .. } => Operation::Post(v1::PostOfferRequest {
+                request_id,
+                member_id,
+                give_good,
+                quantity: terms.quantity.unwrap_or_default(),
+                wants: terms.wants,
+                lot_size: terms.lot_size.unwrap_or_default(),
+                minimum_fill: terms.minimum_fill.unwrap_or_default(),
+                expires_at: terms.expires_at,
+                client_reference: client_reference.unwrap_or_default(),
+            }),
+            Self::Edit { offer_id, terms, clear_expires_at, expected_version, .. } => {
+                let Terms { quantity, wants, lot_size, minimum_fill, expires_at } = terms;
+                Operation::Edit(v1::EditOfferRequest {
+                    request_id,
+                    member_id,
+                    offer_id,
+                    quantity,
+                    wants,
+                    lot_size,
+                    minimum_fill,
+                    expires_at,
+                    clear_expires_at,
+                    expected_version,
+                })
+            }
+            Self::Fill { offer_id, quantity, .. } => {
+                Operation::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
+            }
+            Self::Cancel { offer_id, .. } => {
+                Operation::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id })
+            }
+            Self::CancelAll { .. } => {
+                Operation::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
+            }
+        }
+    }
+}
+
+fn build_page_request(member_id: u64, page_token: String) -> v1::ListMemberRequest {
+    v1::ListMemberRequest { member_id, page_size: MAX_PAGE_SIZE as u32, page_token }
+}
+
+async fn print_member_offers(client: &Client, member_id: u64, globals: &Globals) -> Result<()> {
+    let mut list = client.list_member_offers(build_page_request(member_id, String::new())).await?;
+    while !list.next_page_token.is_empty() {
+        let page = client.list_member_offers(build_page_request(member_id, list.next_page_token)).await?;
+        list.offers.extend(page.offers);
+        list.next_page_token = page.next_page_token;
+    }
+    globals.print_result(&list, || format_offers(&list.offers))
+}
+
+async fn print_member_fills(client: &Client, member_id: u64, globals: &Globals) -> Result<()> {
+    let mut list = client.list_member_fills(build_page_request(member_id, String::new())).await?;
+    while !list.next_page_token.is_empty() {
+        let page = client.list_member_fills(build_page_request(member_id, list.next_page_token)).await?;
+        list.fills.extend(page.fills);
+        list.next_page_token = page.next_page_token;
+    }
+    let rows = list.fills.iter().map(|fill| {
+        let received = match fill.receive_quantity {
+            0 => "(owner's fill)".to_owned(),
+            quantity => format!("{quantity} of good {}", fill.receive_good),
+        };
+        format!(
+            "{}\t{}\t{}\t{} of good {}\t{received}\t{}",
+            fill.revision,
+            format_timestamp(fill.committed_at),
+            fill.offer_id,
+            fill.give_quantity,
+            fill.give_good,
+            fill.proposal_id.escape_debug()
+        )
+    });
+    globals.print_result(&list, || format_table("REVISION\tTIME\tOFFER\tGAVE\tRECEIVED\tPROPOSAL", rows))
+}

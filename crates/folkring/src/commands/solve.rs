@@ -1,0 +1,63 @@
+//! `folkring solve`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use folkring_solver::{SolverReport, StopCondition, run_solver};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connection::run_with_client;
+use crate::display::{create_progress_bar, format_reason_counts};
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Stop when no loop remains, instead of following the book until Ctrl-C
+    #[arg(long)]
+    until_idle: bool,
+    /// Stop after this many seconds
+    #[arg(long, value_name = "N")]
+    duration_s: Option<u64>,
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    let stop = if arguments.until_idle { StopCondition::Idle } else { StopCondition::Never };
+    let report = run_with_client(globals, async |client| {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (sender, progress) = tokio::sync::watch::channel(SolverReport::default());
+        let bar = create_progress_bar(0, "{spinner} {elapsed} {wide_msg}");
+        let show_progress = async {
+            loop {
+                bar.set_message(format_report(&progress.borrow()));
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let duration = arguments.duration_s.map_or(Duration::MAX, Duration::from_secs);
+        tokio::select! {
+            report = run_solver(client, stop, sender) => return Ok(report?),
+            _ = tokio::time::timeout(duration, show_progress) => {}
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        Ok(progress.borrow().clone())
+    })?;
+    globals.print_result(&report, || format_report(&report))
+}
+
+fn format_report(report: &SolverReport) -> String {
+    let mut text = format!(
+        "Cleared {} of {} proposed loops; {} offers are open.",
+        report.cleared_count, report.proposal_count, report.open_offer_count
+    );
+    if !report.reason_counts.is_empty() {
+        text += &format!(" Not cleared: {}.", format_reason_counts(&report.reason_counts));
+    }
+    if report.truncated_search_count > 0 {
+        text += &format!(
+            " The search from {} offers reached its step limit, so loops may remain.",
+            report.truncated_search_count
+        );
+    }
+    text
+}

@@ -1,0 +1,44 @@
+//! Connects a command to the cluster that the global options name.
+
+use anyhow::{Result, anyhow};
+use folkring_client::v1::Reason;
+use folkring_client::{Client, ClientOptions};
+
+use crate::globals::Globals;
+
+/// Runs `command` with a connected client, and adds advice to an error from the cluster.
+pub fn run_with_client<T>(globals: &Globals, command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    let access = globals.resolve_access()?;
+    let options = ClientOptions::new(access.endpoints, access.token, access.ca_certificate_pem);
+    crate::block_on(async { command(Client::connect(options).await?).await }).map_err(|error| {
+        let cause = match error.downcast_ref() {
+            Some(folkring_csv::Error::Cluster(cause)) => Some(cause),
+            _ => error.downcast_ref::<folkring_client::Error>(),
+        };
+        match cause.and_then(|cause| get_advice(cause.reason)) {
+            Some(advice) => anyhow!("{error:#}\n{advice}"),
+            None => error,
+        }
+    })
+}
+
+/// What the user can do about a failure.
+pub fn get_advice(reason: Reason) -> Option<&'static str> {
+    Some(match reason {
+        Reason::Unavailable | Reason::Timeout => {
+            "Check the cluster with `folkring cluster status`; `folkring cluster start` starts a local one."
+        }
+        Reason::Unauthenticated | Reason::PermissionDenied => {
+            "Create a token with the required role with `folkring token create` and pass it with --token-file."
+        }
+        Reason::StaleVersion | Reason::QuantityExceeded | Reason::FutureVersion => {
+            "`folkring offer get OFFER_ID` shows the current version and remainder."
+        }
+        Reason::OfferNotFound | Reason::NotOwner => {
+            "`folkring offer list --member-id N` lists a member's offers."
+        }
+        Reason::IdConflict => "Use a new id for a different request, or omit the id.",
+        Reason::RevisionExpired => "Name a more recent revision.",
+        _ => return None,
+    })
+}
