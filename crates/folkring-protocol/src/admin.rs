@@ -22,7 +22,7 @@ pub enum AdminCommand {
     AddMachines {
         addresses: Vec<MachineAddress>,
     },
-    /// Moves every node to other machines. The machine is drained when the map gives it no node.
+    /// Moves every other role to other machines. The machine is drained when it has only a gateway.
     DrainMachine {
         machine_id: MachineId,
     },

@@ -42,6 +42,14 @@ pub struct MachineSpec {
     pub zone: u8,
 }
 
+/// What the operator has asked of a machine that must give up its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    /// It keeps only a gateway.
+    Drain,
+    Remove,
+}
+
 /// A relay's level in the distribution tree, from the leader downward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RelayTier {
@@ -129,6 +137,13 @@ pub struct ClusterMap {
     /// Slots that are being copied, with their destination. The owner serves them until the move ends.
     pub slot_moves: BTreeMap<Slot, ShardId>,
     pub revocations: Revocations,
+    /// Nodes that are catching up, each with the node that it will replace. No link leads to a joining node,
+    /// and a joining replica is not yet in its [`ShardSpec`].
+    pub joining_nodes: BTreeMap<NodeId, Option<NodeId>>,
+    /// A removed machine stays here, so that its id is not reused.
+    pub retired_machines: BTreeMap<MachineId, Retirement>,
+    /// Machines were added, and the controller has not yet raised the role counts.
+    pub is_growth_pending: bool,
 }
 
 impl ClusterMap {
@@ -142,6 +157,20 @@ impl ClusterMap {
 
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(&node_id, _)| node_id)
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    pub fn list_machines_in_service(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.machines.keys().copied().filter(|machine_id| !self.retired_machines.contains_key(machine_id))
+    }
+
+    /// Whether the node is in the map and is not being replaced.
+    pub fn is_node_in_service(&self, node_id: NodeId) -> bool {
+        self.nodes.contains_key(&node_id)
+            && !self.joining_nodes.values().any(|&replaced| replaced == Some(node_id))
     }
 
     pub fn get_zone(&self, node_id: NodeId) -> Option<u8> {

@@ -88,6 +88,36 @@ define_settings! {
     // Sequencer.
     /// Minimum time between two log entries.
     sequencer_interval_us: u64 = 500 => sequencer_interval(from_micros);
+    /// A follower that has not heard the leader for this long may campaign.
+    election_timeout_ms: u64 = 400 => election_timeout(from_millis);
+    /// How long the leader delays committed verdicts for their shards, to save the proxy a second round.
+    verdict_hold_timeout_ms: u64 = 25 => verdict_hold_timeout(from_millis);
+    /// A shard whose majority takes longer than this to sync a committed revision refuses new writes.
+    fence_timeout_ms: u64 = 2_000 => fence_timeout(from_millis);
+    /// Recently written offers that the certifier remembers.
+    window_entries: usize = 1 << 18;
+    /// Beyond this much uncommitted or unsynced log, new writes are refused.
+    max_uncommitted_bytes: usize = 64 << 20;
+    sequencer_segment_bytes: usize = 8 << 20;
+    /// Log that one disk read returns to a subscriber or a follower.
+    fetch_bytes: usize = 1 << 20;
+    /// Log that is kept for a lagging replica. A replica that needs more copies a peer's checkpoint.
+    replica_log_bytes: u64 = 1 << 30;
+    /// Log that is kept for `revision_retention`.
+    max_log_bytes: u64 = 8 << 30;
+    /// With less free disk space than this, a sequencer's log stops growing.
+    sequencer_reserved_bytes: u64 = 256 << 20;
+    /// How long a UUIDv7 request id is remembered.
+    id_retention_ms: u64 = 24 * 60 * 60 * 1_000;
+    hash_comparison_interval_ms: u64 = 10_000 => hash_comparison_interval(from_millis);
+
+    // Controller.
+    /// A node that stays silent for this long after `health_timeout` is replaced on another machine.
+    replacement_delay_ms: u64 = 25_000 => replacement_delay(from_millis);
+    /// Loads are measured over this time before slots move away from a hot or full shard.
+    rebalance_interval_ms: u64 = 60_000 => rebalance_interval(from_millis);
+    /// A shard with fewer writes than this is never hot.
+    hot_shard_writes_per_s: u64 = 10_000;
 
     // Shard.
     /// How long a replica holds a request for a revision that it has not applied yet.
@@ -105,6 +135,8 @@ impl Settings {
             proxy_interval_us: interval_us,
             relay_interval_us: interval_us,
             sequencer_interval_us: interval_us,
+            verdict_hold_timeout_ms: interval_us / 100,
+            window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 20 },
             gather_timeout_us: interval_us,
             hedge_delay_us: 4 * interval_us,
             min_in_flight_requests: 256,

@@ -1,29 +1,218 @@
+//! The sequencer: a Raft group that certifies candidates, orders the winners and publishes the log.
+//!
+//! `consensus` replicates the entries that `log` stores. On one member, `leader` runs the [`certifier`], releases
+//! verdicts and asks the `controller` for changes of the cluster map. Every Raft entry becomes exactly one
+//! `CommittedBatch`. Every member can serve old batches from its disk.
+
+pub mod certifier;
+mod consensus;
+mod controller;
+mod entry;
+mod health;
+mod leader;
+mod log;
+mod membership;
+
+use bytes::Bytes;
+use folkring_storage::Result;
+
+use self::consensus::Consensus;
+pub use self::consensus::SequencerMessage;
+use self::entry::{EntryHeader, LogEntry};
+use self::leader::Leader;
+use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
+use self::membership::RaftId;
+use crate::admin::AdminCommand;
+use crate::batch::Control;
 use crate::status::RoleStatus;
-use crate::{Context, Message, NodeId, RoleMachine};
-pub struct Sequencer;
-impl RoleMachine for Sequencer {
-    fn handle_message(&mut self, _: &mut Context, _: NodeId, _: Message) {
-        todo!()
-    }
-    fn poll(&mut self, _: &mut Context) {
-        todo!()
-    }
-    fn get_status(&self, _: &Context) -> RoleStatus {
-        todo!()
-    }
-    fn get_health_recipient(&self, _: &Context) -> Option<NodeId> {
-        todo!()
-    }
+use crate::stream::{FetchReply, Publisher};
+use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, Pacer, RoleMachine};
+
+const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
+
+/// Every disk job of a sequencer returns a `Result` of this type.
+enum Completion {
+    Written(Vec<WrittenRecord>),
+    Loaded { follower: RaftId, entries: Vec<LogEntry> },
+    Fetched { to: NodeId, tag: u64, reply: FetchReply },
+    Retention(RetentionCompletion),
 }
+
+pub struct Sequencer {
+    consensus: Consensus,
+    leader: Option<Leader>,
+    /// Messages for the leader that arrived between its election and its first commit.
+    deferred_messages: Vec<(NodeId, Message)>,
+    /// A follower fills the buffer too, so that subscribers resume from memory after a failover.
+    publisher: Publisher,
+    heartbeat_pacer: Pacer,
+    /// The last term in which this sequencer proposed the first map of a new cluster.
+    initial_map_term: u64,
+}
+
 impl Sequencer {
-    pub fn open(_: &mut Context, _: &crate::NodeConfig) -> folkring_storage::Result<Self> {
-        todo!()
+    pub fn open(context: &mut Context, config: &NodeConfig) -> Result<Self> {
+        let consensus = Consensus::new(EntryLog::open(context, config)?);
+        context.update_map(&consensus.applied().map);
+        Ok(Self {
+            consensus,
+            leader: None,
+            deferred_messages: Vec::new(),
+            publisher: Publisher::default(),
+            heartbeat_pacer: Pacer::default(),
+            initial_map_term: 0,
+        })
+    }
+
+    /// Takes over what Raft has committed, and starts or ends the leader's work to match Raft's state.
+    fn follow_consensus(&mut self, context: &mut Context) {
+        for batch in self.consensus.drain_committed_batches() {
+            self.publisher.append_batch(context, batch);
+        }
+        let (term, state) = (self.consensus.term(), self.consensus.applied());
+        context.update_map(&state.map);
+        if self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader()).is_some() {
+            tracing::info!(term, "this sequencer is no longer the leader");
+            self.publisher.clear_subscriptions();
+        }
+        if !self.consensus.is_leader() {
+            return self.deferred_messages.clear();
+        }
+        if self.leader.is_some() || state.term != term {
+            return;
+        }
+        if state.map.version > 0 {
+            self.leader = Some(Leader::new(context, &self.consensus));
+            for (from, message) in std::mem::take(&mut self.deferred_messages) {
+                self.handle_message(context, from, message);
+            }
+        } else if self.initial_map_term != term && self.consensus.can_propose() {
+            self.initial_map_term = term;
+            let (control, membership) =
+                (Some(Control::Map(context.map().clone())), Some(state.membership.clone()));
+            self.consensus.propose_entry(
+                context,
+                EntryHeader { control, membership, ..EntryHeader::default() },
+                Bytes::new(),
+            );
+        }
+    }
+
+    fn announce_leader(&self, context: &mut Context, to: NodeId) {
+        if let Some(leader) = self.consensus.get_leader() {
+            context.send_message(to, Message::Leader { term: self.consensus.term(), leader });
+        }
+    }
+
+    fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match (&mut self.leader, message) {
+            (Some(_), Message::FromSubscriber(message)) => {
+                self.publisher.handle_message(context, from, message)
+            }
+            (Some(leader), message) => leader.handle_message(context, &mut self.consensus, from, message),
+            (None, _) if !self.consensus.is_leader() => self.announce_leader(context, from),
+            (None, _) if self.deferred_messages.len() >= MAX_DEFERRED_MESSAGE_COUNT => {}
+            (None, message) => self.deferred_messages.push((from, message)),
+        }
+    }
+
+    fn describe_wait(&self) -> Option<String> {
+        let (consensus, state) = (&self.consensus, self.consensus.applied());
+        if consensus.get_leader().is_none() {
+            return Some(health::describe_missing_leader(consensus));
+        }
+        let is_settled =
+            !state.membership.is_joint() && consensus.log().durable_commit_index() >= state.membership_index;
+        let detail = if consensus.is_recovering() {
+            "catching up with the leader's log"
+        } else if !state.membership.is_voter(consensus.raft_id()) {
+            "waiting to become a voter"
+        } else if !is_settled {
+            "the set of voters is changing"
+        } else {
+            return None;
+        };
+        Some(detail.to_owned())
     }
 }
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum SequencerMessage {}
-impl SequencerMessage {
-    pub fn channel(&self) -> crate::Channel {
-        crate::Channel::Clearing
+
+impl RoleMachine for Sequencer {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Sequencer(message) => {
+                self.consensus.handle_message(context, from, message);
+                self.follow_consensus(context);
+            }
+            Message::FindLeader => self.announce_leader(context, from),
+            Message::FetchLog { tag, request } => {
+                self.consensus.log_mut().start_fetch(context, from, tag, request)
+            }
+            Message::GetStatus { tag } => {
+                let status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
+                context.send_message(from, Message::Status { tag, status: Box::new(status) });
+            }
+            Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks }
+                if self.consensus.get_leader().is_none() =>
+            {
+                let result = self.consensus.accept_surviving_disks(context).map(|()| context.map().version);
+                context.send_message(from, Message::AdminReply { tag, result });
+            }
+            Message::Certify { .. }
+            | Message::Durable(_)
+            | Message::Health { .. }
+            | Message::Admin { .. }
+            | Message::FromSubscriber(_) => self.handle_leader_message(context, from, message),
+            _ => {}
+        }
+    }
+
+    fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
+        match *completion.downcast::<Result<Completion>>().expect("a sequencer's job returns a Completion") {
+            Ok(Completion::Written(records)) => self.consensus.finish_write(context, &records),
+            Ok(Completion::Loaded { follower, entries }) => {
+                self.consensus.send_loaded_entries(context, follower, entries)
+            }
+            Ok(Completion::Fetched { to, tag, reply }) => {
+                self.consensus.log_mut().finish_fetch();
+                context.send_message(to, Message::FetchedLog { tag, reply });
+            }
+            Ok(Completion::Retention(completion)) => {
+                self.consensus.log_mut().finish_retention_job(context, completion)
+            }
+            Err(error) => context.stop_node(format!("the sequencer's log failed: {error}")),
+        }
+        self.follow_consensus(context);
+    }
+
+    fn handle_link_down(&mut self, _context: &mut Context, peer: NodeId) {
+        self.consensus.handle_link_down(peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        self.consensus.poll(context);
+        self.follow_consensus(context);
+        if let Some(leader) = &mut self.leader {
+            if self.heartbeat_pacer.poll_periodic(context, context.settings.stream_heartbeat()) {
+                self.publisher.request_heartbeat();
+            }
+            self.publisher.poll(context);
+            leader.poll(context, &mut self.consensus);
+        }
+        self.consensus.log_mut().start_write(context);
+        self.consensus.log_mut().poll_retention(context);
+    }
+
+    fn get_status(&self, _context: &Context) -> RoleStatus {
+        let wait = self.describe_wait();
+        RoleStatus {
+            is_healthy: wait.is_none(),
+            is_leader: self.leader.is_some(),
+            revision: self.consensus.applied().position.revision,
+            detail: wait.unwrap_or_default(),
+        }
+    }
+
+    fn get_health_recipient(&self, _context: &Context) -> Option<NodeId> {
+        self.consensus.get_leader()
     }
 }

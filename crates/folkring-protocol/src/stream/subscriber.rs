@@ -194,7 +194,11 @@ impl Subscriber {
     /// Queues the batches that continue the stream, and returns the resulting index.
     fn accept_batches(&mut self, context: &mut Context, batches: Vec<CommittedBatch>) -> u64 {
         let Some(position) = &mut self.position else { return 0 };
-        for batch in batches {
+        for mut batch in batches {
+            // A retained slice can cover entries on both sides of the position. Only its last one has data.
+            if (batch.previous.index + 1..batch.position.index).contains(&position.index) {
+                batch.previous = *position;
+            }
             let same_index =
                 [batch.previous, batch.position].into_iter().find(|other| other.index == position.index);
             if let Some(other) = same_index.filter(|other| other != position) {

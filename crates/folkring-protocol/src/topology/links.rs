@@ -25,6 +25,10 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
     }
 }
 
+fn is_serving(map: &ClusterMap, node_id: NodeId) -> bool {
+    !map.joining_nodes.contains_key(&node_id)
+}
+
 /// Spreads children evenly over parents.
 #[derive(Default)]
 struct ParentSelector {
@@ -47,7 +51,10 @@ impl ParentSelector {
                 };
                 (distance, child_counts.get(&candidate).copied())
             };
-            let unused = candidates.iter().copied().filter(|candidate| !parents.contains(candidate));
+            let unused = candidates
+                .iter()
+                .copied()
+                .filter(|candidate| !parents.contains(candidate) && is_serving(map, *candidate));
             let Some(parent) = unused.min_by_key(compute_cost) else { break };
             *child_counts.entry(parent).or_default() += 1;
             parents.push(parent);
@@ -69,8 +76,10 @@ pub fn assign_links(map: &mut ClusterMap) {
     let (mut log_selector, mut request_selector) = (ParentSelector::default(), ParentSelector::default());
 
     for (&role, node_ids) in &nodes_by_role {
-        let tier =
-            list_parent_tiers(role).iter().copied().find(|&tier| !list_nodes(Role::Relay(tier)).is_empty());
+        let tier = list_parent_tiers(role)
+            .iter()
+            .copied()
+            .find(|&tier| list_nodes(Role::Relay(tier)).iter().any(|&relay| is_serving(map, relay)));
         let candidates = tier.map_or(&[][..], |tier| list_nodes(Role::Relay(tier)));
         for &node_id in node_ids {
             let parents = log_selector.select_parents(map, node_id, candidates);

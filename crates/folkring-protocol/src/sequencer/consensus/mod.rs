@@ -1,0 +1,275 @@
+//! Raft, from raft-rs. No other module names a type of that library.
+//!
+//! This module drives `raft::Raft` rather than `RawNode`, because the old-disk rule must inspect the commit
+//! index and each new message after every step. [`Consensus::run_step`] is the only place where they leave the
+//! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
+
+mod peers;
+mod recovery;
+mod replication;
+mod storage;
+mod timers;
+mod wire;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, MessageType};
+use raft::{Raft, StateRole};
+
+use self::peers::Peer;
+use self::recovery::Recovery;
+use self::storage::{RaftStorage, build_tracker};
+use self::timers::{ELECTION_TICKS, Timers};
+pub use self::wire::SequencerMessage;
+use self::wire::{Body, RaftMessage, Sender};
+use super::entry::{AppliedState, EntryHeader};
+use super::log::{EntryLog, Vote, WrittenRecord};
+use super::membership::{Membership, RaftId};
+use crate::batch::CommittedBatch;
+use crate::codec::{decode_value, encode_value};
+use crate::{Context, Message, NodeId};
+
+/// Together these bound the bytes in flight to one follower.
+const MAX_INFLIGHT_APPEND_COUNT: usize = 128;
+const MAX_APPEND_BYTES: u64 = 64 << 10;
+
+struct HeldMessage {
+    required_write_count: u64,
+    to: NodeId,
+    message: SequencerMessage,
+}
+
+pub(super) struct Consensus {
+    raft: Raft<RaftStorage>,
+    /// The membership that the library's configuration reflects.
+    membership: Arc<Membership>,
+    peers: BTreeMap<NodeId, Peer>,
+    recovery: Recovery,
+    timers: Timers,
+    held_messages: VecDeque<HeldMessage>,
+    committed_batches: Vec<CommittedBatch>,
+}
+
+impl Consensus {
+    pub fn new(log: EntryLog) -> Self {
+        let config = raft::Config {
+            id: log.vote().raft_id.0,
+            applied: log.applied().index(),
+            election_tick: ELECTION_TICKS,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let storage = RaftStorage { log, loaded_entries: Vec::new() };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut consensus = Self {
+            raft: Raft::new(&config, storage, &logger).expect("the Raft configuration is valid"),
+            membership: Arc::default(),
+            peers: BTreeMap::new(),
+            recovery: Recovery::default(),
+            timers: Timers::default(),
+            held_messages: VecDeque::new(),
+            committed_batches: Vec::new(),
+        };
+        consensus.install_membership();
+        consensus.expire_lease();
+        consensus
+    }
+
+    pub fn log(&self) -> &EntryLog {
+        &self.raft.store().log
+    }
+
+    pub fn log_mut(&mut self) -> &mut EntryLog {
+        &mut self.raft.mut_store().log
+    }
+
+    /// The state at the commit index.
+    pub fn applied(&self) -> &AppliedState {
+        self.log().applied()
+    }
+
+    pub fn raft_id(&self) -> RaftId {
+        RaftId(self.raft.id)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != raft::INVALID_ID).then(|| RaftId(self.raft.leader_id).node_id())
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_leader() && self.raft.lead_transferee.is_none()
+    }
+
+    /// Returns the index of the new entry. A header may carry a membership only when this leader has committed
+    /// an entry and no other membership is uncommitted.
+    pub fn propose_entry(
+        &mut self,
+        context: &mut Context,
+        mut header: EntryHeader,
+        transactions: Bytes,
+    ) -> u64 {
+        header.recovering_incarnations = self.list_recovering_incarnations(context);
+        let entry = Entry { context: encode_value(&header).into(), data: transactions, ..Entry::default() };
+        let message = raft::eraftpb::Message {
+            entries: vec![entry].into(),
+            ..build_local_message(MessageType::MsgPropose, self.raft.id)
+        };
+        self.run_step(context, |raft| raft.step(message).expect("the caller has checked can_propose"));
+        self.log().get_last_index()
+    }
+
+    pub fn drain_committed_batches(&mut self) -> impl Iterator<Item = CommittedBatch> {
+        self.committed_batches.drain(..)
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: SequencerMessage) {
+        let SequencerMessage { epoch, sender, recipient_incarnation, body } = message;
+        if epoch != self.applied().position.revision.epoch() || sender.raft_id.node_id() != from {
+            return context.count_event("sequencer_foreign_messages_dropped");
+        }
+        self.observe_peer(context, sender);
+        let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
+        match body {
+            Body::Raft(message) => {
+                if let Some(message) =
+                    message.decode(sender.raft_id).filter(|message| message.to == self.raft.id)
+                {
+                    self.admit_message(context, sender, is_for_this_incarnation, message);
+                }
+            }
+            Body::AcceptDisk(raft_id) if is_for_this_incarnation => self.accept_own_disk(context, raft_id),
+            Body::AcceptDisk(_) | Body::Hello => {}
+        }
+    }
+
+    pub fn finish_write(&mut self, context: &mut Context, records: &[WrittenRecord]) {
+        self.log_mut().finish_write(records);
+        let write_count = self.log().completed_write_count();
+        while let Some(held) =
+            self.held_messages.pop_front_if(|held| held.required_write_count <= write_count)
+        {
+            context.send_message(held.to, Message::Sequencer(held.message));
+        }
+        self.run_step(context, |raft| {
+            for record in records {
+                if record.is_snapshot {
+                    raft.on_persist_snap(record.index);
+                } else {
+                    raft.on_persist_entries(record.index, record.term);
+                }
+            }
+        });
+    }
+
+    fn step_message(&mut self, context: &mut Context, message: raft::eraftpb::Message) {
+        self.run_step(context, |raft| raft.step(message).expect("only a proposal can be refused"));
+    }
+
+    /// Runs one operation of the library, then records its new entries, applies what it committed and routes
+    /// its messages.
+    fn run_step(&mut self, context: &mut Context, operation: impl FnOnce(&mut Raft<RaftStorage>)) {
+        operation(&mut self.raft);
+        self.limit_commit_index();
+        self.record_unstable_state(context);
+        while self.applied().index() < self.raft.raft_log.committed {
+            let (batch, names_incarnation) = self.log_mut().apply_next_entry(context);
+            if names_incarnation {
+                self.recovery.observe_recovery_entry(batch.position.index);
+            }
+            self.committed_batches.push(batch);
+        }
+        // Applying needs no local sync: a quorum holds the entry, and a restart replays the log.
+        self.raft.raft_log.applied = self.raft.raft_log.committed;
+        self.recovery.observe_persisted_index(context, self.raft.raft_log.persisted);
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        messages.drain(..).for_each(|message| self.route_message(context, message));
+        self.raft.msgs = messages;
+        if !Arc::ptr_eq(&self.membership, &self.applied().membership) {
+            self.install_membership();
+            self.run_step(context, |_| {});
+        }
+    }
+
+    fn record_unstable_state(&mut self, context: &mut Context) {
+        let vote = Vote { raft_id: self.raft_id(), term: self.raft.term, voted_for: self.raft.vote };
+        let raft_log = &mut self.raft.r.raft_log;
+        raft_log.store.log.set_vote(vote);
+        if let Some(snapshot) = &raft_log.unstable.snapshot {
+            context.count_event("sequencer_snapshots_installed");
+            raft_log.store.log.install_snapshot(context, decode_value(&snapshot.data));
+            raft_log.stable_snap(snapshot.get_metadata().index);
+        }
+        if let Some(last) = raft_log.unstable.entries.last() {
+            for entry in &raft_log.unstable.entries {
+                raft_log.store.log.append_entry(entry.clone().into(), raft_log.committed);
+            }
+            raft_log.stable_entries(last.index, last.term);
+        }
+    }
+
+    fn install_membership(&mut self) {
+        self.membership = self.applied().membership.clone();
+        let mut tracker =
+            build_tracker(&self.membership, MAX_INFLIGHT_APPEND_COUNT, self.log().get_last_index().max(1));
+        for (&raft_id, progress) in tracker.iter_mut() {
+            if let Some(previous) = self.raft.prs().get(raft_id) {
+                progress.clone_from(previous);
+            }
+        }
+        *self.raft.mut_prs() = tracker;
+        let keeps_role = self.raft.state == StateRole::Follower
+            || (self.is_leader() && self.membership.is_voter(self.raft_id()));
+        if !keeps_role {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        self.raft.post_conf_change();
+    }
+
+    fn route_message(&mut self, context: &mut Context, message: raft::eraftpb::Message) {
+        let to = RaftId(message.to).node_id();
+        // A leader's term is already durable, and a heartbeat response promises nothing. A slow disk
+        // therefore never makes a follower look dead.
+        let needs_sync = !self.is_leader() && message.msg_type != MessageType::MsgHeartbeatResponse;
+        let message = self.build_message(context, to, Body::Raft(Box::new(RaftMessage::encode(message))));
+        let required_write_count = self.log().count_required_writes();
+        if !needs_sync || required_write_count == self.log().completed_write_count() {
+            return context.send_message(to, Message::Sequencer(message));
+        }
+        // Raft tolerates loss, so only the newest message per peer and write is kept. This merges
+        // acknowledgements, and bounds the queue while the disk is stalled.
+        self.held_messages.retain(|held| (held.required_write_count, held.to) != (required_write_count, to));
+        self.held_messages.push_back(HeldMessage { required_write_count, to, message });
+    }
+
+    fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {
+        SequencerMessage {
+            epoch: self.applied().position.revision.epoch(),
+            sender: Sender {
+                raft_id: self.raft_id(),
+                incarnation: context.incarnation,
+                is_recovering: self.is_recovering(),
+                wall_clock: context.wall_clock,
+            },
+            recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
+            body,
+        }
+    }
+}
+
+fn build_local_message(msg_type: MessageType, from: u64) -> raft::eraftpb::Message {
+    raft::eraftpb::Message { msg_type, from, ..Default::default() }
+}

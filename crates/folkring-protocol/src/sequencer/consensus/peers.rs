@@ -1,0 +1,84 @@
+//! What this sequencer knows of the others: their processes, liveness and clocks.
+
+use folkring_book::UnixMillis;
+use raft::Progress;
+
+use super::timers::ELECTION_TICKS;
+use super::wire::Sender;
+use super::{Consensus, MAX_INFLIGHT_APPEND_COUNT};
+use crate::sequencer::membership::{LiveSequencer, RaftId};
+use crate::{Context, Instant};
+
+pub(super) struct Peer {
+    /// From the peer's last message.
+    pub sender: Sender,
+    heard_at: Instant,
+    /// Liveness counts ticks rather than time, so that a pause of this process makes no peer look dead.
+    heard_tick: usize,
+    /// The peer's flag in its last response to this leader.
+    pub is_response_recovering: bool,
+    /// The tick of that response.
+    pub response_tick: usize,
+    pub is_loading_entries: bool,
+}
+
+impl Consensus {
+    pub(super) fn observe_peer(&mut self, context: &mut Context, sender: Sender) {
+        let (heard_at, heard_tick) = (context.now, self.timers.tick_count);
+        let known = self.peers.get_mut(&sender.raft_id.node_id());
+        if let Some(peer) = known.filter(|peer| peer.sender.incarnation == sender.incarnation) {
+            (peer.sender, peer.heard_at, peer.heard_tick) = (sender, heard_at, heard_tick);
+            return;
+        }
+        let peer = Peer {
+            sender,
+            heard_at,
+            heard_tick,
+            is_response_recovering: true,
+            response_tick: heard_tick,
+            is_loading_entries: false,
+        };
+        self.peers.insert(sender.raft_id.node_id(), peer);
+        // The new process may have lost entries that the previous one acknowledged.
+        let next_index = self.log().get_last_index() + 1;
+        if let Some(progress) =
+            self.raft.mut_prs().get_mut(sender.raft_id.0).filter(|progress| progress.matched > 0)
+        {
+            context.count_event("sequencer_follower_progress_resets");
+            *progress = Progress::new(next_index, MAX_INFLIGHT_APPEND_COUNT);
+        }
+    }
+
+    pub(super) fn get_peer(&self, raft_id: RaftId) -> Option<&Peer> {
+        self.peers.get(&raft_id.node_id()).filter(|peer| peer.sender.raft_id == raft_id)
+    }
+
+    pub(super) fn list_live_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().filter(|peer| self.timers.tick_count < peer.heard_tick + 2 * ELECTION_TICKS)
+    }
+
+    pub(super) fn get_live_peer(&self, raft_id: RaftId) -> Option<&Peer> {
+        self.list_live_peers().find(|peer| peer.sender.raft_id == raft_id)
+    }
+
+    pub fn list_live_sequencers(&self) -> Vec<LiveSequencer> {
+        let peers = self.list_live_peers().map(|peer| {
+            let raft_id = peer.sender.raft_id;
+            let has_membership = self.get_match_index(raft_id) >= self.applied().membership_index;
+            LiveSequencer { raft_id, is_caught_up: !peer.is_response_recovering && has_membership }
+        });
+        peers.chain([LiveSequencer { raft_id: self.raft_id(), is_caught_up: true }]).collect()
+    }
+
+    /// The latest time that the clocks of a majority of voters have reached. One fast clock cannot raise it.
+    pub fn compute_majority_time(&self, context: &Context) -> UnixMillis {
+        self.membership.compute_majority_value(|raft_id| match self.get_live_peer(raft_id) {
+            Some(peer) => peer
+                .sender
+                .wall_clock
+                .saturating_add(context.now.duration_since(peer.heard_at).as_millis() as u64),
+            None if raft_id == self.raft_id() => context.wall_clock,
+            None => 0,
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! The guards that make Raft safe when one voter restarts on an old disk.
+//!
+//! The library counts plain majorities. Here, votes are withheld from it until they form a quorum under
+//! [`Membership::is_quorum`](crate::sequencer::membership::Membership::is_quorum), and its commit index is
+//! lowered to what such a quorum holds. Three further guards keep a process from using its predecessor's
+//! term, votes and acknowledgements.
+
+use std::collections::BTreeMap;
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Consensus;
+use super::wire::{Body, Sender};
+use crate::sequencer::membership::RaftId;
+use crate::{Context, NodeId};
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    is_complete: bool,
+    /// Of the first committed entry that names this incarnation.
+    entry_index: Option<u64>,
+    /// The granted votes of the current campaign, each with its sender's recovering flag.
+    withheld_votes: BTreeMap<RaftId, (Message, bool)>,
+}
+
+impl Recovery {
+    pub fn observe_recovery_entry(&mut self, index: u64) {
+        self.entry_index.get_or_insert(index);
+    }
+
+    pub fn observe_persisted_index(&mut self, context: &mut Context, persisted_index: u64) {
+        if !self.is_complete && self.entry_index.is_some_and(|index| index <= persisted_index) {
+            context.count_event("sequencer_recoveries_completed");
+            self.is_complete = true;
+        }
+    }
+
+    pub fn start_campaign(&mut self) {
+        self.withheld_votes.clear();
+    }
+}
+
+impl Consensus {
+    pub fn is_recovering(&self) -> bool {
+        !self.recovery.is_complete
+    }
+
+    pub fn list_recovering_incarnations(&self, context: &Context) -> Vec<u64> {
+        let peers = self.list_live_peers().filter(|peer| peer.sender.is_recovering);
+        peers
+            .map(|peer| peer.sender.incarnation)
+            .chain(self.is_recovering().then_some(context.incarnation))
+            .collect()
+    }
+
+    /// Steps `message` unless a guard drops or withholds it.
+    pub(super) fn admit_message(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        is_for_this_incarnation: bool,
+        mut message: Message,
+    ) {
+        match message.msg_type {
+            MessageType::MsgAppend | MessageType::MsgSnapshot
+                if self.log().queued_bytes() > context.settings.max_uncommitted_bytes =>
+            {
+                return context.count_event("sequencer_appends_dropped");
+            }
+            // A candidate with an old disk may already have led this term, and a voter repeats its vote.
+            MessageType::MsgRequestVote if sender.is_recovering && message.term <= self.raft.term => {
+                return context.count_event("sequencer_reused_terms_refused");
+            }
+            // The commit index assumes the log that the previous incarnation acknowledged.
+            MessageType::MsgHeartbeat if !is_for_this_incarnation => message.commit = 0,
+            MessageType::MsgAppend
+            | MessageType::MsgSnapshot
+            | MessageType::MsgHeartbeat
+            | MessageType::MsgRequestPreVote
+            | MessageType::MsgRequestVote => {}
+            _ if !is_for_this_incarnation => return context.count_event("sequencer_stale_responses_dropped"),
+            _ if self.raft.prs().get(message.from).is_none() => return,
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
+                if !message.reject =>
+            {
+                return self.collect_vote(context, sender, message);
+            }
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse
+                if message.term == self.raft.term =>
+            {
+                self.record_response(sender);
+            }
+            _ => {}
+        }
+        self.step_message(context, message);
+    }
+
+    fn record_response(&mut self, sender: Sender) {
+        let peer = self.peers.get_mut(&sender.raft_id.node_id()).expect("the sender has been observed");
+        (peer.is_response_recovering, peer.response_tick) = (sender.is_recovering, self.timers.tick_count);
+    }
+
+    fn collect_vote(&mut self, context: &mut Context, sender: Sender, message: Message) {
+        let campaign = match self.raft.state {
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1),
+            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.raft.term),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        self.record_response(sender);
+        let own_vote = (self.raft_id(), self.is_recovering());
+        let votes = &mut self.recovery.withheld_votes;
+        votes.insert(sender.raft_id, (message, sender.is_recovering));
+        votes.retain(|_, (vote, _)| (vote.msg_type, vote.term) == campaign);
+        let get_flag =
+            |voter| if voter == own_vote.0 { Some(own_vote.1) } else { votes.get(&voter).map(|vote| vote.1) };
+        if !self.membership.is_quorum(get_flag) {
+            return context.count_event("sequencer_votes_withheld");
+        }
+        for (vote, _) in std::mem::take(votes).into_values() {
+            self.step_message(context, vote);
+        }
+    }
+
+    /// Undoes the part of a leader's last commit that rests on a majority but not on a quorum.
+    pub(super) fn limit_commit_index(&mut self) {
+        let previous_index = self.applied().index();
+        if !self.is_leader() || self.raft.raft_log.committed == previous_index {
+            return;
+        }
+        let quorum_index = self.membership.compute_quorum_value(|voter| {
+            let is_peer_recovering = self.get_peer(voter).is_none_or(|peer| peer.is_response_recovering);
+            (
+                self.get_match_index(voter),
+                if voter == self.raft_id() { self.is_recovering() } else { is_peer_recovering },
+            )
+        });
+        let is_current_term = self.raft.raft_log.match_term(quorum_index, self.raft.term);
+        let limit = if is_current_term { quorum_index.max(previous_index) } else { previous_index };
+        self.raft.raft_log.committed = self.raft.raft_log.committed.min(limit);
+        self.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(limit));
+    }
+
+    /// For the operator: why each voter that is not fully usable is so.
+    pub fn describe_impaired_voters(&self) -> Vec<String> {
+        let describe_voter = |voter: RaftId| {
+            let peer = self.list_live_peers().find(|peer| peer.sender.raft_id.node_id() == voter.node_id());
+            let own_state =
+                (voter.node_id() == self.raft_id().node_id()).then(|| (self.raft_id(), self.is_recovering()));
+            let condition =
+                match peer.map(|peer| (peer.sender.raft_id, peer.sender.is_recovering)).or(own_state) {
+                    None => "is unreachable",
+                    Some((raft_id, _)) if raft_id != voter => "has lost its log",
+                    Some((_, true)) => "has restarted and cannot rule out an old disk",
+                    Some((_, false)) => return None,
+                };
+            Some(format!("sequencer node {} {condition}", voter.node_id()))
+        };
+        self.membership.list_voters().filter_map(describe_voter).collect()
+    }
+
+    /// Ends the recovery of every running voter. If they are no majority, just enough sequencers without a log
+    /// resume their old Raft ids, so that an election still needs the vote of every surviving log.
+    pub fn accept_surviving_disks(&mut self, context: &mut Context) -> Result<(), String> {
+        let membership = self.membership.clone();
+        if !membership.is_voter(self.raft_id()) {
+            return Err(format!(
+                "sequencer node {} has no log; repeat the command so that it reaches another one",
+                context.node_id
+            ));
+        }
+        let is_surviving = |voter: &RaftId| *voter == self.raft_id() || self.get_live_peer(*voter).is_some();
+        let (mut accepted, mut lost): (Vec<_>, Vec<_>) = membership.list_voters().partition(is_surviving);
+        let running: Vec<NodeId> = self.list_live_peers().map(|peer| peer.sender.raft_id.node_id()).collect();
+        lost.retain(|voter| {
+            running.contains(&voter.node_id())
+                && accepted.iter().all(|other| other.node_id() != voter.node_id())
+        });
+        while membership.compute_majority_value(|voter| u64::from(accepted.contains(&voter))) == 0 {
+            accepted.push(lost.pop().ok_or_else(|| {
+                format!("only {} of {} sequencers are running; start a majority, with empty directories if necessary", accepted.len(), membership.voters.len())
+            })?);
+        }
+        for voter in accepted.into_iter().filter(|&voter| voter != self.raft_id()) {
+            let message = self.build_message(context, voter.node_id(), Body::AcceptDisk(voter));
+            context.send_message(voter.node_id(), crate::Message::Sequencer(message));
+        }
+        self.accept_own_disk(context, self.raft_id());
+        Ok(())
+    }
+
+    pub(super) fn accept_own_disk(&mut self, context: &mut Context, raft_id: RaftId) {
+        tracing::warn!(
+            last_index = self.log().get_last_index(),
+            "the operator has accepted this sequencer's disk"
+        );
+        context.count_event("sequencer_disks_accepted");
+        self.recovery.is_complete = true;
+        if raft_id != self.raft_id() {
+            self.raft.id = raft_id.0;
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.install_membership();
+            self.run_step(context, |_| {});
+        }
+    }
+}

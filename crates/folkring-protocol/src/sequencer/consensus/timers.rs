@@ -1,0 +1,164 @@
+//! Elections, heartbeats and the leader's handover. These timers replace the library's, which are unseeded.
+//!
+//! Missed ticks are not made up, so a process that was descheduled reads its queued messages before it suspects
+//! anyone. Voters campaign in turn rather than at random times, which avoids split votes.
+
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+
+use super::wire::Body;
+use super::{Consensus, build_local_message};
+use crate::sequencer::membership::RaftId;
+use crate::{Context, Message, NodeId, Pacer, Role};
+
+/// Ticks per `election_timeout`.
+pub(super) const ELECTION_TICKS: usize = 16;
+const HEARTBEAT_TICKS: usize = 3;
+/// Between the campaigns of two successive voters.
+const STAGGER_TICKS: usize = 2;
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// After a handover that did not succeed, the leader serves for this long before it tries again.
+const HANDOVER_RETRY_TICKS: usize = 8 * ELECTION_TICKS;
+
+#[derive(Default)]
+pub(super) struct Timers {
+    pacer: Pacer,
+    pub tick_count: usize,
+    /// Elections that timed out since a leader was last known. Slow disks need a longer timeout.
+    failed_election_count: u32,
+    heartbeat_last_index: u64,
+    previous_commit_index: u64,
+    /// Consecutive ticks at which this leader had not synced what was committed a tick earlier.
+    disk_lag_ticks: usize,
+    handover_tick: Option<usize>,
+}
+
+impl Consensus {
+    pub fn poll(&mut self, context: &mut Context) {
+        let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
+        if self.timers.pacer.poll_periodic(context, tick_interval) {
+            self.timers.tick_count += 1;
+            if self.get_leader().is_some() {
+                self.timers.failed_election_count = 0;
+            }
+            if self.is_leader() { self.tick_leader(context) } else { self.tick_follower(context) }
+        }
+        if self.is_leader() {
+            self.load_old_entries(context);
+        }
+    }
+
+    /// A closed connection to the leader starts an election early. If the leader is alive, the other voters
+    /// ignore the pre-vote.
+    pub fn handle_link_down(&mut self, peer: NodeId) {
+        if !self.is_leader() && self.get_leader() == Some(peer) {
+            self.expire_lease();
+        }
+    }
+
+    pub(super) fn expire_lease(&mut self) {
+        self.raft.election_elapsed = self.raft.election_elapsed.max(ELECTION_TICKS);
+    }
+
+    fn tick_follower(&mut self, context: &mut Context) {
+        (self.timers.disk_lag_ticks, self.timers.handover_tick) = (0, None);
+        self.raft.election_elapsed += 1;
+        let is_timed_out = self.raft.election_elapsed >= self.compute_election_ticks(context);
+        if is_timed_out {
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+        if self.get_leader().is_none() && self.timers.tick_count % (ELECTION_TICKS / 2) == 1 {
+            self.send_hellos(context);
+        }
+        // A voter whose disk is stalled could not announce its campaign.
+        let is_synced = self.log().count_required_writes() == self.log().completed_write_count();
+        if is_timed_out && is_synced && self.raft.promotable() {
+            self.timers.failed_election_count += u32::from(self.raft.state == StateRole::Candidate);
+            // A pre-vote disturbs nobody, so it is repeated sooner than an election.
+            self.raft.election_elapsed = ELECTION_TICKS / 2;
+            self.recovery.start_campaign();
+            self.step_message(context, build_local_message(MessageType::MsgHup, self.raft.id));
+        }
+    }
+
+    fn compute_election_ticks(&self, context: &Context) -> usize {
+        let precedes = |voter: &RaftId| *voter < self.raft_id() && voter.0 != self.raft.leader_id;
+        let rank = self.membership.list_voters().filter(precedes).count();
+        let backoff_ticks =
+            (ELECTION_TICKS << self.timers.failed_election_count.min(MAX_BACKOFF_EXPONENT)) - ELECTION_TICKS;
+        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&self.raft.term.to_le_bytes(), context.incarnation);
+        let jitter_ticks =
+            if self.raft.state == StateRole::Candidate { random as usize % (backoff_ticks + 1) } else { 0 };
+        ELECTION_TICKS + (rank + 1) * STAGGER_TICKS + jitter_ticks
+    }
+
+    fn send_hellos(&self, context: &mut Context) {
+        for node_id in context.map().clone().list_nodes(Role::Sequencer) {
+            if node_id != context.node_id {
+                context.send_message(
+                    node_id,
+                    Message::Sequencer(self.build_message(context, node_id, Body::Hello)),
+                );
+            }
+        }
+    }
+
+    fn tick_leader(&mut self, context: &mut Context) {
+        if !self.membership.is_quorum(|voter| self.get_responsive_flag(voter, ELECTION_TICKS)) {
+            context.count_event("sequencer_quorums_lost");
+            return self.run_step(context, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
+        }
+        let tick_count = self.timers.tick_count;
+        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+            self.send_heartbeats(context, self.timers.heartbeat_last_index);
+            self.timers.heartbeat_last_index = self.log().get_last_index();
+        }
+        if tick_count.is_multiple_of(2 * ELECTION_TICKS) {
+            self.expire_snapshots();
+        }
+        if self.timers.handover_tick.is_some_and(|start| tick_count >= start + ELECTION_TICKS / 2) {
+            self.raft.abort_leader_transfer();
+        }
+        // Followers commit without a slow leader, but then the slowest of them sets the latency.
+        let is_disk_lagging = self.raft.raft_log.persisted < self.timers.previous_commit_index;
+        self.timers.previous_commit_index = self.applied().index();
+        self.timers.disk_lag_ticks = if is_disk_lagging { self.timers.disk_lag_ticks + 1 } else { 0 };
+        if self.timers.disk_lag_ticks >= ELECTION_TICKS {
+            self.hand_over_leadership(context, |_| true);
+        }
+    }
+
+    /// The recovering flag of a voter that has responded to this leader within `max_ticks`.
+    fn get_responsive_flag(&self, voter: RaftId, max_ticks: usize) -> Option<bool> {
+        if voter == self.raft_id() {
+            return Some(self.is_recovering());
+        }
+        let peer =
+            self.get_peer(voter).filter(|peer| self.timers.tick_count <= peer.response_tick + max_ticks)?;
+        Some(peer.is_response_recovering)
+    }
+
+    /// Transfers leadership to the most current eligible voter, if the others can elect it without this one.
+    pub fn hand_over_leadership(&mut self, context: &mut Context, is_eligible: impl Fn(RaftId) -> bool) {
+        let tick_count = self.timers.tick_count;
+        let get_flag =
+            |voter| self.get_responsive_flag(voter, 2 * HEARTBEAT_TICKS).filter(|_| voter != self.raft_id());
+        let is_too_early =
+            self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
+        let candidates = self
+            .membership
+            .voters
+            .iter()
+            .copied()
+            .filter(|&voter| get_flag(voter) == Some(false) && is_eligible(voter));
+        if let Some(successor) = candidates.max_by_key(|&voter| self.get_match_index(voter))
+            && !is_too_early
+            && self.is_leader()
+            && self.membership.is_quorum(get_flag)
+        {
+            context.count_event("sequencer_handovers");
+            self.timers.handover_tick = Some(tick_count);
+            self.step_message(context, build_local_message(MessageType::MsgTransferLeader, successor.0));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Operator commands. Each only records an intent in the map; the controller then carries it out.
+
+use folkring_book::{SLOT_COUNT, Slot, UnixMillis};
+
+use crate::admin::AdminCommand;
+use crate::map::{MachineAddress, MachineSpec, REPLICA_COUNT, Retirement};
+use crate::topology::{MAX_MACHINE_COUNT, add_node, assign_links};
+use crate::{ClusterMap, MachineId, Role, ShardId};
+
+/// Every node holds the revocations, and every map entry repeats them.
+const MAX_REVOCATION_COUNT: usize = 10_000;
+const MAX_NAME_BYTES: usize = 255;
+
+/// Leaves `map` unchanged if it returns an error.
+pub(in crate::sequencer) fn execute_command(
+    map: &mut ClusterMap,
+    command: AdminCommand,
+    log_time: UnixMillis,
+) -> Result<(), String> {
+    let mut next = map.clone();
+    match command {
+        AdminCommand::RevokeToken { token_id, expires_at } => {
+            check_name("token_id", &token_id)?;
+            let expiry = next.revocations.tokens.entry(token_id).or_default();
+            *expiry = expires_at.max(*expiry);
+            next.revocations.tokens.retain(|_, expires_at| *expires_at >= log_time);
+            check_revocation_count("tokens", next.revocations.tokens.len())?;
+        }
+        AdminCommand::RevokeSubject { subject, issued_before } => {
+            check_name("subject", &subject)?;
+            let time = next.revocations.subjects.entry(subject).or_default();
+            *time = issued_before.max(*time);
+            check_revocation_count("subjects", next.revocations.subjects.len())?;
+        }
+        AdminCommand::AddMachines { addresses } => add_machines(&mut next, addresses)?,
+        AdminCommand::DrainMachine { machine_id } => {
+            retire_machine(&mut next, machine_id, Retirement::Drain)?
+        }
+        AdminCommand::RemoveMachine { machine_id } => {
+            retire_machine(&mut next, machine_id, Retirement::Remove)?
+        }
+        AdminCommand::ResumeMachine { machine_id } => {
+            check_machine_id(map, machine_id)?;
+            next.retired_machines.remove(&machine_id);
+        }
+        AdminCommand::MoveSlots { first_slot, last_slot, shard_id } => {
+            move_slots(&mut next, first_slot, last_slot, shard_id)?
+        }
+        // A group that has a leader needs no disk accepted.
+        AdminCommand::AcceptSurvivingDisks => {}
+    }
+    *map = next;
+    Ok(())
+}
+
+fn check_name(field_name: &str, value: &str) -> Result<(), String> {
+    match value.len() {
+        1..=MAX_NAME_BYTES => Ok(()),
+        length => Err(format!("{field_name} has {length} bytes, outside the range 1 to {MAX_NAME_BYTES}")),
+    }
+}
+
+fn check_revocation_count(kind: &str, count: usize) -> Result<(), String> {
+    if count > MAX_REVOCATION_COUNT {
+        return Err(format!(
+            "{MAX_REVOCATION_COUNT} {kind} are already revoked; rotate the token key instead"
+        ));
+    }
+    Ok(())
+}
+
+fn check_machine_id(map: &ClusterMap, machine_id: MachineId) -> Result<(), String> {
+    if !map.machines.contains_key(&machine_id) {
+        return Err(format!("machine_id {machine_id} is not in the cluster"));
+    }
+    Ok(())
+}
+
+fn add_machines(map: &mut ClusterMap, addresses: Vec<MachineAddress>) -> Result<(), String> {
+    for address in addresses {
+        check_name("host", &address.host)?;
+        let MachineAddress { host, base_port, .. } = &address;
+        let mut known_addresses = map.machines.values().map(|machine| &machine.address);
+        match known_addresses.find(|known| (&known.host, &known.base_port) == (host, base_port)) {
+            Some(known) if *known == address => continue,
+            Some(_) => {
+                return Err(format!(
+                    "host {host} with base_port {base_port} is already in the cluster with another client_port or failure_domain"
+                ));
+            }
+            None if map.machines.len() >= MAX_MACHINE_COUNT => {
+                return Err(format!("a cluster has at most {MAX_MACHINE_COUNT} machines"));
+            }
+            None => {}
+        }
+        let last_id = map.machines.keys().next_back().max(map.retired_machines.keys().next_back());
+        let machine_id = MachineId(last_id.map_or(0, |last_id| last_id.0 + 1));
+        let zone = select_zone(map, &address.failure_domain);
+        map.machines.insert(machine_id, MachineSpec { address, zone });
+        add_node(map, machine_id, Role::Gateway);
+        map.is_growth_pending = true;
+    }
+    assign_links(map);
+    Ok(())
+}
+
+/// The smallest of the zones that hold `failure_domain`, or of all zones if none does.
+fn select_zone(map: &ClusterMap, failure_domain: &str) -> u8 {
+    let compute_cost = |&zone: &u8| {
+        let machines = map.machines.values().filter(|machine| machine.zone == zone);
+        let holds_domain = machines.clone().any(|machine| machine.address.failure_domain == failure_domain);
+        (failure_domain.is_empty() || !holds_domain, machines.count())
+    };
+    (0..REPLICA_COUNT as u8).min_by_key(compute_cost).unwrap_or(0)
+}
+
+fn retire_machine(map: &mut ClusterMap, machine_id: MachineId, retirement: Retirement) -> Result<(), String> {
+    if map.retired_machines.insert(machine_id, retirement) == Some(retirement) {
+        return Ok(());
+    }
+    check_machine_id(map, machine_id)?;
+    let remaining_count = map.list_machines_in_service().count();
+    let sequencer_count =
+        map.list_nodes(Role::Sequencer).filter(|&node_id| map.is_node_in_service(node_id)).count();
+    if remaining_count < sequencer_count {
+        return Err(format!(
+            "without machine_id {machine_id}, {remaining_count} machines would remain for {sequencer_count} sequencers; add a machine first"
+        ));
+    }
+    Ok(())
+}
+
+fn move_slots(
+    map: &mut ClusterMap,
+    first_slot: Slot,
+    last_slot: Slot,
+    shard_id: ShardId,
+) -> Result<(), String> {
+    if first_slot > last_slot || last_slot.index() >= SLOT_COUNT {
+        return Err(format!(
+            "first_slot {first_slot} to last_slot {last_slot} is not a range within 0 to {}",
+            SLOT_COUNT - 1
+        ));
+    }
+    if shard_id.index() >= map.shards.len() {
+        return Err(format!("shard_id {shard_id} is outside the range 0 to {}", map.shards.len() - 1));
+    }
+    for slot in (first_slot.0..=last_slot.0).map(Slot) {
+        if map.get_slot_owner(slot) == shard_id {
+            map.slot_moves.remove(&slot);
+        } else {
+            map.slot_moves.insert(slot, shard_id);
+        }
+    }
+    Ok(())
+}

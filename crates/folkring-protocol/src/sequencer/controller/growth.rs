@@ -1,0 +1,48 @@
+//! After machines were added, raises each role's count to that of a new cluster of the same size.
+
+use super::placement::Placement;
+use crate::map::{REPLICA_COUNT, RelayTier};
+use crate::topology::{MAX_SHARD_COUNT, RoleCounts, SHARDS_PER_GROUP, TopologyOptions, add_storage_group};
+use crate::{MachineId, Role};
+
+const STORAGE_RELAY: Role = Role::Relay(RelayTier::Machine);
+/// Growth waits until this share of the machines runs, so that it can use the new ones.
+const MIN_RUNNING_PERCENT: usize = 90;
+
+pub(super) fn add_roles(placement: &mut Placement) {
+    let machine_count = placement.map.list_machines_in_service().count();
+    if !placement.map.is_growth_pending || placement.hosts.len() * 100 < machine_count * MIN_RUNNING_PERCENT {
+        return;
+    }
+    placement.map.is_growth_pending = false;
+    let counts = RoleCounts::new(machine_count, &TopologyOptions::default());
+    let count_nodes = |placement: &Placement, role| placement.count_peers(role, None).iter().sum::<usize>();
+    for _ in count_nodes(placement, STORAGE_RELAY)..counts.storage_group_count {
+        let shard_count = SHARDS_PER_GROUP.min(MAX_SHARD_COUNT - placement.map.shards.len());
+        let Some(hosts) = select_storage_hosts(placement).filter(|_| shard_count > 0) else { break };
+        hosts.iter().for_each(|&host| {
+            placement.hosts.entry(host).or_default().extend([STORAGE_RELAY; SHARDS_PER_GROUP])
+        });
+        add_storage_group(placement.map, hosts, shard_count);
+    }
+    let relay_counts = counts.relay_counts.iter().map(|&(tier, count)| (Role::Relay(tier), count));
+    for (role, count) in
+        relay_counts.chain([(Role::Sequencer, counts.sequencer_count), (Role::Proxy, counts.proxy_count)])
+    {
+        for _ in count_nodes(placement, role)..count {
+            let Some(host) = placement.select_host(role, None) else { break };
+            placement.add_joining_node(host, role, None);
+        }
+    }
+}
+
+/// The least occupied machine without shards in each zone.
+fn select_storage_hosts(placement: &Placement) -> Option<[MachineId; REPLICA_COUNT]> {
+    let select_in_zone = |zone_index| {
+        let hosts = placement.hosts.iter().filter(|&(&host, roles)| {
+            placement.get_zone_index(host) == zone_index && !roles.contains(&STORAGE_RELAY)
+        });
+        hosts.min_by_key(|(_, roles)| roles.len()).map(|(&host, _)| host)
+    };
+    Some([select_in_zone(0)?, select_in_zone(1)?, select_in_zone(2)?])
+}

@@ -1,0 +1,134 @@
+//! Repairs, grows and rebalances the cluster, by deriving the next map from the current one.
+//!
+//! All progress is recorded in the map, so a new leader continues where the last one stopped. The controller
+//! itself holds only timers, and these start again with each leader: after an outage of the whole cluster, no
+//! node looks dead. Nothing is removed before its successor has caught up.
+
+mod commands;
+mod growth;
+mod placement;
+mod replacement;
+mod slots;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub(super) use self::commands::execute_command;
+use self::placement::Placement;
+use super::entry::AppliedState;
+use super::health::HealthTable;
+use crate::stream::DurableReport;
+use crate::topology::assign_links;
+use crate::{ClusterMap, Context, NodeId, Role};
+
+/// When more than a quarter of the machines are silent, the likely cause is shared and temporary.
+const LARGE_OUTAGE_DELAY_FACTOR: u32 = 3;
+
+pub(super) struct Observations<'a> {
+    pub state: &'a AppliedState,
+    pub health: &'a HealthTable,
+    pub reports: &'a BTreeMap<NodeId, DurableReport>,
+    /// By slot: transactions since the controller last reset the counts.
+    pub slot_loads: &'a mut [u32],
+}
+
+/// The facts from which the planning functions derive a map.
+#[derive(Default)]
+struct Assessment {
+    /// Nodes that serve, and have caught up if they hold data.
+    healthy_nodes: BTreeSet<NodeId>,
+    /// Nodes that have been silent for long enough to be replaced.
+    dead_nodes: BTreeSet<NodeId>,
+    voters: BTreeSet<NodeId>,
+    full_replicas: BTreeSet<NodeId>,
+    /// Replicas that durably hold every slot that is moving to their shard.
+    installed_replicas: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub(super) struct Controller {
+    /// Durations add one `health_interval` per run, so a pause of the leader does not count.
+    silences: BTreeMap<NodeId, Duration>,
+    load_duration: Duration,
+    /// The commit index at the previous run. A replica that has not synced it is not caught up.
+    previous_index: Option<u64>,
+}
+
+impl Controller {
+    /// Call it once per `health_interval`. The result still has the current version.
+    pub fn plan_map(&mut self, context: &mut Context, observations: Observations) -> Option<ClusterMap> {
+        let assessment = self.assess_cluster(context, &observations);
+        let current = &*observations.state.map;
+        let mut map = current.clone();
+        replacement::finish_joins(&mut map, &assessment);
+        let mut placement = Placement::new(&mut map, &assessment);
+        replacement::start_replacements(&mut placement, &assessment);
+        growth::add_roles(&mut placement);
+        replacement::adjust_gateways(&mut map, &assessment);
+        slots::finish_moves(&mut map, &assessment);
+        slots::fill_empty_shards(&mut map, &assessment);
+        self.load_duration += context.settings.health_interval();
+        if self.load_duration >= context.settings.rebalance_interval() || !current.slot_moves.is_empty() {
+            if current.slot_moves.is_empty() {
+                let min_load =
+                    context.settings.hot_shard_writes_per_s * self.load_duration.as_millis() as u64 / 1_000;
+                slots::relieve_shards(&mut map, &assessment, observations.slot_loads, min_load);
+            }
+            self.load_duration = Duration::ZERO;
+            observations.slot_loads.fill(0);
+        }
+        if map.nodes != current.nodes || map.joining_nodes != current.joining_nodes {
+            tracing::info!(joining_nodes = ?map.joining_nodes, "changing the placement of nodes");
+            context.count_event("controller_placement_changes");
+            assign_links(&mut map);
+        }
+        if map.slot_owners != current.slot_owners {
+            context.count_event("controller_slot_moves_finished");
+        }
+        (map != *current).then_some(map)
+    }
+
+    fn assess_cluster(&mut self, context: &Context, observations: &Observations) -> Assessment {
+        let Observations { state, health, reports, .. } = *observations;
+        let previous_index = self.previous_index.replace(state.index()).unwrap_or(state.index());
+        let voters = state.membership.list_voters().map(|voter| voter.node_id()).collect();
+        let mut assessment = Assessment { voters, ..Assessment::default() };
+        let previous_silences = std::mem::take(&mut self.silences);
+        for (&node_id, spec) in &state.map.nodes {
+            let Some(node_health) = health.get_report(context, node_id) else {
+                let silence = previous_silences.get(&node_id).copied().unwrap_or_default();
+                self.silences.insert(node_id, silence + context.settings.health_interval());
+                continue;
+            };
+            let mut is_healthy = node_health.is_healthy;
+            if let Role::Shard(shard_id) = spec.role {
+                let Some(report) = reports.get(&node_id) else { continue };
+                is_healthy &=
+                    report.durable_index >= previous_index && state.holds_owned_slots(shard_id, report);
+                assessment.full_replicas.extend(report.is_disk_full.then_some(node_id));
+                let is_installed = is_healthy && report.installed_map_version >= state.move_start_version;
+                assessment.installed_replicas.extend(is_installed.then_some(node_id));
+            }
+            assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
+        }
+        assessment.dead_nodes =
+            select_dead_nodes(&state.map, &self.silences, context.settings.replacement_delay());
+        assessment
+    }
+}
+
+/// When most machines are silent, the fault is more likely this leader's, and nothing is replaced.
+fn select_dead_nodes(
+    map: &ClusterMap,
+    silences: &BTreeMap<NodeId, Duration>,
+    mut delay: Duration,
+) -> BTreeSet<NodeId> {
+    let silent_machines: BTreeSet<_> = silences.keys().map(|node_id| map.nodes[node_id].machine_id).collect();
+    if silent_machines.len() * 2 > map.machines.len() {
+        return BTreeSet::new();
+    }
+    if silent_machines.len() * 4 > map.machines.len() {
+        delay *= LARGE_OUTAGE_DELAY_FACTOR;
+    }
+    silences.iter().filter(|&(_, &silence)| silence >= delay).map(|(&node_id, _)| node_id).collect()
+}

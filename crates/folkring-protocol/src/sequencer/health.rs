@@ -1,0 +1,71 @@
+//! The leader's table of health reports, and the cluster status that any sequencer derives.
+
+use std::collections::BTreeMap;
+
+use folkring_book::Refusal;
+
+use super::consensus::Consensus;
+use super::leader::Leader;
+use crate::status::{ClusterStatus, NodeHealth};
+use crate::{Context, Instant, NodeId};
+
+#[derive(Default)]
+pub(super) struct HealthTable(BTreeMap<NodeId, (NodeHealth, Instant)>);
+
+impl HealthTable {
+    pub fn record_reports(&mut self, context: &Context, nodes: Vec<NodeHealth>) {
+        self.0.extend(nodes.into_iter().map(|health| (health.node_id, (health, context.now))));
+    }
+
+    /// The node's report, unless it is older than `health_timeout`.
+    pub fn get_report(&self, context: &Context, node_id: NodeId) -> Option<&NodeHealth> {
+        let (health, reported_at) = self.0.get(&node_id)?;
+        (context.now < *reported_at + context.settings.health_timeout()).then_some(health)
+    }
+}
+
+pub(super) fn build_cluster_status(
+    context: &Context,
+    consensus: &Consensus,
+    leader: Option<&Leader>,
+) -> ClusterStatus {
+    let mut status = ClusterStatus {
+        leader: consensus.get_leader(),
+        revision: consensus.applied().position.revision,
+        map_version: context.map().version,
+        nodes: Vec::new(),
+        problems: Vec::new(),
+    };
+    if status.leader.is_none() {
+        status.problems.push(describe_missing_leader(consensus));
+    }
+    if consensus.log().is_disk_full(context) {
+        status.problems.push(format!("the disk of sequencer node {} is full", context.node_id));
+    }
+    let Some(leader) = leader else { return status };
+    let reports =
+        context.map().nodes.keys().filter_map(|&node_id| leader.health.get_report(context, node_id));
+    status.nodes = reports.cloned().collect();
+    status.problems.extend(consensus.describe_impaired_voters());
+    for (shard_id, refusal) in leader.durability.refusals().iter().enumerate() {
+        status.problems.extend(refusal.as_ref().map(|refusal| match refusal {
+            Refusal::DiskFull => format!("shard {shard_id} has a full disk and accepts only cancels"),
+            _ => format!(
+                "shard {shard_id} is fenced: it refuses writes until two of its replicas have caught up"
+            ),
+        }));
+    }
+    status
+}
+
+pub(super) fn describe_missing_leader(consensus: &Consensus) -> String {
+    let impaired_voters = consensus.describe_impaired_voters();
+    if impaired_voters.is_empty() {
+        return "no sequencer is known to lead".to_owned();
+    }
+    format!(
+        "no sequencer leads: {}. An election needs a majority, and one more voter if it counts a restarted one. \
+         Start the missing sequencers or, if their disks are lost, accept the surviving disks",
+        impaired_voters.join("; ")
+    )
+}

@@ -1,0 +1,142 @@
+//! What a majority of each shard has synced, and which shards must refuse new writes.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Refusal, Revision};
+
+use crate::certification::Durability;
+use crate::sequencer::entry::{AppliedState, ResumeIndexes};
+use crate::stream::DurableReport;
+use crate::{Context, Instant, NodeId, Role, ShardId};
+
+/// A shard is fenced while it takes longer than `fence_timeout` to sync a committed revision.
+#[derive(Clone, Copy)]
+struct FenceTimer {
+    last_touched: Revision,
+    awaited: Revision,
+    awaited_since: Instant,
+}
+
+#[derive(Default)]
+pub(in crate::sequencer) struct DurabilityTracker {
+    reports: BTreeMap<NodeId, DurableReport>,
+    durability: Durability,
+    fence_timers: Vec<FenceTimer>,
+    refusals: Vec<Option<Refusal>>,
+}
+
+impl DurabilityTracker {
+    pub fn durability(&self) -> &Durability {
+        &self.durability
+    }
+
+    pub fn refusals(&self) -> &[Option<Refusal>] {
+        &self.refusals
+    }
+
+    pub fn reports(&self) -> &BTreeMap<NodeId, DurableReport> {
+        &self.reports
+    }
+
+    /// Recounts all reports if the map has changed, because a replaced replica no longer counts.
+    pub fn update_map(&mut self, context: &Context, state: &AppliedState) {
+        if self.durability.map_version == state.map.version {
+            return;
+        }
+        let (shard_count, revision) = (state.map.shards.len(), state.position.revision);
+        self.durability =
+            Durability { map_version: state.map.version, shard_revisions: vec![Revision(0); shard_count] };
+        self.reports.retain(|replica, _| state.map.nodes.contains_key(replica));
+        self.fence_timers.resize(
+            shard_count,
+            FenceTimer { last_touched: revision, awaited: revision, awaited_since: context.now },
+        );
+        self.refusals.resize(shard_count, None);
+        state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
+    }
+
+    pub fn record_reports(&mut self, context: &Context, state: &AppliedState, reports: Vec<DurableReport>) {
+        for report in reports {
+            let Some(Role::Shard(shard_id)) = state.map.nodes.get(&report.replica).map(|spec| spec.role)
+            else {
+                continue;
+            };
+            // Another incarnation may have an older disk, so its report replaces a higher one.
+            let is_reordered = self.reports.get(&report.replica).is_some_and(|previous| {
+                previous.incarnation == report.incarnation && previous.durable_index > report.durable_index
+            });
+            if !is_reordered {
+                self.reports.insert(report.replica, report);
+                self.update_shard(context, state, shard_id);
+            }
+        }
+    }
+
+    pub fn record_commit(&mut self, shard_revisions: &[Revision]) {
+        for (timer, &revision) in self.fence_timers.iter_mut().zip(shard_revisions) {
+            timer.last_touched = timer.last_touched.max(revision);
+        }
+    }
+
+    pub fn is_durable(&self, shard_revisions: &[Revision]) -> bool {
+        shard_revisions
+            .iter()
+            .zip(&self.durability.shard_revisions)
+            .all(|(required, durable)| required <= durable)
+    }
+
+    pub fn update_fences(&mut self, context: &mut Context, state: &AppliedState) {
+        state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
+        let fenced_count =
+            self.refusals.iter().filter(|refusal| **refusal == Some(Refusal::Unavailable)).count();
+        context.set_gauge("sequencer_fenced_shards", fenced_count as u64);
+    }
+
+    fn update_shard(&mut self, context: &Context, state: &AppliedState, shard_id: ShardId) {
+        let reports = state.map.get_replicas(shard_id).map(|replica| self.reports.get(&replica));
+        let mut revisions = reports.map(|report| {
+            let report = report.filter(|report| state.holds_owned_slots(shard_id, report));
+            report.map_or(Revision(0), |report| report.durable_revision)
+        });
+        revisions.sort_unstable();
+        let [_, durable_revision, _] = revisions;
+        self.durability.shard_revisions[shard_id.index()] = durable_revision;
+        let timer = &mut self.fence_timers[shard_id.index()];
+        if durable_revision >= timer.awaited {
+            (timer.awaited, timer.awaited_since) = (timer.last_touched, context.now);
+        }
+        // One full replica merely lags, like one that is down.
+        let full_count = reports.iter().flatten().filter(|report| report.is_disk_full).count();
+        let writable_count = reports
+            .iter()
+            .flatten()
+            .filter(|report| {
+                !report.is_disk_full && report.durable_index >= state.get_resume_indexes(shard_id).majority
+            })
+            .count();
+        self.refusals[shard_id.index()] =
+            if context.now > timer.awaited_since + context.settings.fence_timeout() {
+                Some(Refusal::Unavailable)
+            } else {
+                (full_count > 0 && writable_count < 2).then_some(Refusal::DiskFull)
+            };
+    }
+
+    /// A replica that has not reported to this leader is assumed to need what the log last recorded.
+    pub fn compute_resume_indexes(&self, state: &AppliedState) -> Vec<ResumeIndexes> {
+        let compute_for_shard = |shard_id| {
+            let previous = state.get_resume_indexes(shard_id);
+            let mut indexes = state
+                .map
+                .get_replicas(shard_id)
+                .map(|replica| Some(self.reports.get(&replica)?.resume_index));
+            indexes.sort_unstable();
+            let majority = indexes[1].unwrap_or(previous.majority.min(indexes[2].unwrap_or(u64::MAX)));
+            ResumeIndexes {
+                all_replicas: indexes[0].unwrap_or(previous.all_replicas.min(majority)),
+                majority,
+            }
+        };
+        state.map.list_shards().map(compute_for_shard).collect()
+    }
+}

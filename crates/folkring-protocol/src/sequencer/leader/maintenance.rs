@@ -1,0 +1,140 @@
+//! The entries that the leader proposes by itself: maps, memberships, retention and hash comparisons.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use folkring_book::UnixMillis;
+
+use super::Leader;
+use crate::admin::AdminCommand;
+use crate::batch::Control;
+use crate::sequencer::consensus::Consensus;
+use crate::sequencer::controller::{self, Controller, Observations};
+use crate::sequencer::entry::EntryHeader;
+use crate::{ClusterMap, Context, Message, NodeId, Pacer};
+
+const MAX_QUEUED_COMMAND_COUNT: usize = 256;
+/// The id horizon advances in steps of this fraction of `id_retention_ms`.
+const ID_HORIZON_STEP_COUNT: u64 = 64;
+
+#[derive(Default)]
+pub(super) struct Maintenance {
+    /// The last proposed horizon.
+    pub id_horizon: UnixMillis,
+    commands: VecDeque<(NodeId, u64, AdminCommand)>,
+    /// The entry with the last map or membership. The next one is derived only after it has committed, so each
+    /// change is a compare-and-set on its predecessor.
+    change_index: u64,
+    /// Sent when `change_index` commits.
+    replies: Vec<(NodeId, Message)>,
+    controller: Controller,
+    check_pacer: Pacer,
+    controller_pacer: Pacer,
+    resume_index_pacer: Pacer,
+    hash_pacer: Pacer,
+}
+
+impl Maintenance {
+    pub fn queue_command(&mut self, from: NodeId, tag: u64, command: AdminCommand) {
+        if self.commands.len() < MAX_QUEUED_COMMAND_COUNT {
+            self.commands.push_back((from, tag, command));
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn run_maintenance(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        let is_check_due =
+            self.maintenance.check_pacer.poll_periodic(context, context.settings.health_interval() / 8);
+        if is_check_due {
+            self.durability.update_fences(context, consensus.applied());
+            self.propose_periodic_entry(context, consensus);
+        }
+        if consensus.applied().index() < self.maintenance.change_index {
+            return;
+        }
+        self.maintenance.replies.drain(..).for_each(|(to, reply)| context.send_message(to, reply));
+        let header = if !self.maintenance.commands.is_empty() {
+            Some(self.execute_commands(&consensus.applied().map))
+        } else if is_check_due {
+            plan_membership(context, consensus).or_else(|| self.run_controller(context, consensus))
+        } else {
+            None
+        };
+        if let Some(header) = header.filter(|_| consensus.can_propose()) {
+            self.maintenance.change_index = self.propose_entry(context, consensus, header);
+        }
+    }
+
+    fn propose_periodic_entry(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        let (state, settings) = (consensus.applied(), context.settings.clone());
+        let mut header = EntryHeader::default();
+        if self.maintenance.resume_index_pacer.try_acquire(context, settings.health_interval()) {
+            header.resume_indexes = Some(Arc::new(self.durability.compute_resume_indexes(state)));
+        }
+        let id_horizon = self.log_time.saturating_sub(settings.id_retention_ms) / 1_000 * 1_000;
+        if id_horizon
+            > state.id_horizon.max(self.maintenance.id_horizon)
+                + settings.id_retention_ms / ID_HORIZON_STEP_COUNT
+        {
+            self.maintenance.id_horizon = id_horizon;
+            header.control = Some(Control::IdHorizon(id_horizon));
+        } else if self.maintenance.hash_pacer.try_acquire(context, settings.hash_comparison_interval()) {
+            header.control = Some(Control::CompareHashes);
+        }
+        // The commit of a membership becomes durable with the entry after it.
+        let is_needed = state.membership_index == consensus.log().get_last_index()
+            || !consensus.list_recovering_incarnations(context).is_empty();
+        if is_needed || header.control.is_some() || header.resume_indexes.is_some() {
+            self.propose_entry(context, consensus, header);
+        }
+    }
+
+    /// Commands take an entry even if they change nothing, because a deposed leader's map may be outdated.
+    fn execute_commands(&mut self, map: &ClusterMap) -> EntryHeader {
+        let mut next = map.clone();
+        let commands = self.maintenance.commands.drain(..);
+        let results: Vec<_> = commands
+            .map(|(from, tag, command)| {
+                (from, tag, controller::execute_command(&mut next, command, self.log_time))
+            })
+            .collect();
+        let version = map.version + u64::from(next != *map);
+        for (from, tag, result) in results {
+            self.maintenance
+                .replies
+                .push((from, Message::AdminReply { tag, result: result.map(|()| version) }));
+        }
+        if version == map.version { EntryHeader::default() } else { build_map_header(next) }
+    }
+
+    fn run_controller(&mut self, context: &mut Context, consensus: &Consensus) -> Option<EntryHeader> {
+        if !self.maintenance.controller_pacer.try_acquire(context, context.settings.health_interval()) {
+            return None;
+        }
+        let observations = Observations {
+            state: consensus.applied(),
+            health: &self.health,
+            reports: self.durability.reports(),
+            slot_loads: self.certifier.slot_loads_mut(),
+        };
+        self.maintenance.controller.plan_map(context, observations).map(build_map_header)
+    }
+}
+
+fn build_map_header(mut map: ClusterMap) -> EntryHeader {
+    map.version += 1;
+    EntryHeader { control: Some(Control::Map(Arc::new(map))), ..EntryHeader::default() }
+}
+
+fn plan_membership(context: &mut Context, consensus: &mut Consensus) -> Option<EntryHeader> {
+    let (map, membership) = (consensus.applied().map.clone(), consensus.applied().membership.clone());
+    let is_retiring = |node_id| !map.is_node_in_service(node_id);
+    if is_retiring(context.node_id) {
+        consensus.hand_over_leadership(context, |voter| !is_retiring(voter.node_id()));
+    }
+    let next = membership.plan_change(&consensus.list_live_sequencers(), is_retiring)?;
+    tracing::info!(membership = ?next, "changing the sequencer group");
+    context.count_event("sequencer_membership_changes");
+    Some(EntryHeader { membership: Some(Arc::new(next)), ..EntryHeader::default() })
+}

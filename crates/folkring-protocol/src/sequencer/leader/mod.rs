@@ -1,0 +1,187 @@
+//! The work of a leader that has committed an entry of its term, and so knows the whole committed log.
+
+pub(super) mod durability;
+mod maintenance;
+mod verdicts;
+
+use folkring_book::{Refusal, Revision, UnixMillis};
+
+use self::durability::DurabilityTracker;
+use self::maintenance::Maintenance;
+use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
+use super::certifier::{Certifier, Conditions, Output};
+use super::consensus::Consensus;
+use super::entry::EntryHeader;
+use super::health::HealthTable;
+use crate::map::LogSource;
+use crate::validation::BatchName;
+use crate::{Context, Message, NodeId, Pacer, Role};
+
+/// An entry of this size is proposed without waiting for `sequencer_interval`.
+const TARGET_ENTRY_BYTES: usize = 512 << 10;
+/// Further batches are dropped, and their proxies submit them again.
+const MAX_UNCOMMITTED_BATCH_COUNT: usize = 16_384;
+
+pub(super) struct Leader {
+    pub term: u64,
+    pub health: HealthTable,
+    pub durability: DurabilityTracker,
+    certifier: Certifier,
+    duplicates: DuplicateFilter,
+    verdicts: VerdictQueue,
+    maintenance: Maintenance,
+    /// The transactions of the next entry, and the time at which they were certified.
+    transactions: Vec<u8>,
+    log_time: UnixMillis,
+    entry_pacer: Pacer,
+}
+
+impl Leader {
+    pub fn new(context: &mut Context, consensus: &Consensus) -> Self {
+        let (term, state) = (consensus.term(), consensus.applied());
+        tracing::info!(term, index = state.index(), "this sequencer is the leader");
+        context.count_event("sequencer_elections_won");
+        for (&node_id, spec) in &state.map.nodes {
+            if spec.role == Role::Proxy || spec.log_sources.contains(&LogSource::Leader) {
+                context.send_message(node_id, Message::Leader { term, leader: context.node_id });
+            }
+        }
+        Self {
+            term,
+            health: HealthTable::default(),
+            durability: DurabilityTracker::default(),
+            certifier: Certifier::new(context.settings.window_entries, state.position.revision),
+            duplicates: DuplicateFilter::default(),
+            verdicts: VerdictQueue::default(),
+            maintenance: Maintenance::default(),
+            transactions: Vec::new(),
+            log_time: state.log_time,
+            entry_pacer: Pacer::default(),
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        from: NodeId,
+        message: Message,
+    ) {
+        let state = consensus.applied();
+        self.durability.update_map(context, state);
+        match message {
+            Message::Certify { term, .. } if term != self.term => {
+                context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
+            }
+            Message::Certify { name, map_version, candidates, .. } => {
+                if map_version < state.map.version {
+                    context.send_message(from, Message::Map(state.map.clone()));
+                }
+                if !self.duplicates.insert_name(name) {
+                    context.count_event("sequencer_duplicate_batches_dropped");
+                } else if self.verdicts.count_uncommitted() < MAX_UNCOMMITTED_BATCH_COUNT {
+                    self.certify_batch(context, consensus, name, &candidates);
+                }
+                if self.transactions.len() >= TARGET_ENTRY_BYTES && consensus.can_propose() {
+                    self.propose_entry(context, consensus, EntryHeader::default());
+                }
+            }
+            Message::Durable(reports) => self.durability.record_reports(context, state, reports),
+            Message::Health { nodes, .. } => self.health.record_reports(context, nodes),
+            Message::Admin { tag, command } => self.maintenance.queue_command(from, tag, command),
+            _ => {}
+        }
+    }
+
+    fn certify_batch(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        name: BatchName,
+        candidates: &[u8],
+    ) {
+        let state = consensus.applied();
+        self.advance_log_time(context, consensus);
+        let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
+            self.durability
+                .refusals()
+                .iter()
+                .map(|refusal| match refusal {
+                    Some(Refusal::Unavailable) => *refusal,
+                    _ => Some(own),
+                })
+                .collect::<Vec<_>>()
+        });
+        let conditions = Conditions {
+            log_time: self.log_time,
+            id_horizon: state.id_horizon.max(self.maintenance.id_horizon),
+            slot_owners: &state.map.slot_owners,
+            shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
+        };
+        let mut verdicts = Vec::with_capacity(candidates.len() / 4);
+        let mut shard_revisions = vec![Revision(0); state.map.shards.len()];
+        let mut output = Output {
+            transactions: &mut self.transactions,
+            verdicts: &mut verdicts,
+            shard_revisions: &mut shard_revisions,
+        };
+        let (candidate_count, revalidation_count) =
+            self.certifier.certify_batch(candidates, &conditions, &mut output);
+        context.add_to_counter("sequencer_candidates", candidate_count);
+        context.add_to_counter("sequencer_revalidations", revalidation_count);
+        self.verdicts.push_verdicts(PendingVerdicts {
+            name,
+            verdicts: verdicts.into(),
+            shard_revisions,
+            entry_index: consensus.log().get_last_index() + 1,
+            log_time: self.log_time,
+            queued_at: context.now,
+        });
+    }
+
+    /// A reason, in this sequencer rather than in a shard, to accept no new transaction.
+    fn find_own_refusal(&self, context: &Context, consensus: &Consensus) -> Option<Refusal> {
+        let log = consensus.log();
+        let backlog_bytes = log.unapplied_bytes().max(log.queued_bytes()) + self.transactions.len();
+        if backlog_bytes > context.settings.max_uncommitted_bytes {
+            return Some(Refusal::Overloaded);
+        }
+        log.is_disk_full(context).then_some(Refusal::DiskFull)
+    }
+
+    /// All batches of one entry are certified at the same time.
+    fn advance_log_time(&mut self, context: &Context, consensus: &Consensus) {
+        if !self.verdicts.needs_entry(consensus.log().get_last_index() + 1) {
+            self.log_time = self.log_time.max(consensus.compute_majority_time(context));
+        }
+    }
+
+    /// Proposes the certified transactions, followed by whatever `header` carries.
+    fn propose_entry(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        header: EntryHeader,
+    ) -> u64 {
+        self.advance_log_time(context, consensus);
+        let header = EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
+        // The copy has no unused capacity, which the caches would retain without counting it.
+        let transactions = bytes::Bytes::copy_from_slice(&self.transactions);
+        self.transactions.clear();
+        context.count_event("sequencer_entries");
+        consensus.propose_entry(context, header, transactions)
+    }
+
+    pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        self.durability.update_map(context, consensus.applied());
+        if consensus.can_propose() {
+            if self.verdicts.needs_entry(consensus.log().get_last_index() + 1)
+                && self.entry_pacer.try_acquire(context, context.settings.sequencer_interval())
+            {
+                self.propose_entry(context, consensus, EntryHeader::default());
+            }
+            self.run_maintenance(context, consensus);
+        }
+        self.verdicts.release_verdicts(context, consensus.applied(), &mut self.durability);
+    }
+}

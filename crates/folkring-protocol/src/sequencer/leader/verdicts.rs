@@ -1,0 +1,94 @@
+//! Holds verdicts until their entry commits, and then briefly until their shards are durable.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use folkring_book::{Revision, UnixMillis};
+
+use super::durability::DurabilityTracker;
+use crate::certification::VerdictBatch;
+use crate::sequencer::entry::AppliedState;
+use crate::validation::BatchName;
+use crate::{Context, Instant, Message, NodeId};
+
+/// Sequence numbers that are remembered per proxy process. Anything older counts as a duplicate.
+const REMEMBERED_SEQUENCE_COUNT: usize = 32;
+
+/// Detects a repeated `Certify` message. Its second copy could commit what the first was refused.
+#[derive(Default)]
+pub(super) struct DuplicateFilter(BTreeMap<(NodeId, u64), BTreeSet<u64>>);
+
+impl DuplicateFilter {
+    /// Returns whether `name` is certainly new.
+    pub fn insert_name(&mut self, name: BatchName) -> bool {
+        let sequences = self.0.entry((name.proxy, name.incarnation)).or_default();
+        sequences.insert(name.sequence)
+            && (sequences.len() <= REMEMBERED_SEQUENCE_COUNT || sequences.pop_first() != Some(name.sequence))
+    }
+}
+
+pub(super) struct PendingVerdicts {
+    pub name: BatchName,
+    pub verdicts: Bytes,
+    /// By shard: the batch's last revision that touches it.
+    pub shard_revisions: Vec<Revision>,
+    pub entry_index: u64,
+    pub log_time: UnixMillis,
+    /// When the batch entered its current queue.
+    pub queued_at: Instant,
+}
+
+/// Dropped without replies when leadership ends, since its verdicts may rest on entries that never commit.
+#[derive(Default)]
+pub(super) struct VerdictQueue {
+    uncommitted: VecDeque<PendingVerdicts>,
+    committed: Vec<PendingVerdicts>,
+}
+
+impl VerdictQueue {
+    pub fn count_uncommitted(&self) -> usize {
+        self.uncommitted.len()
+    }
+
+    pub fn needs_entry(&self, index: u64) -> bool {
+        self.uncommitted.back().is_some_and(|last| last.entry_index == index)
+    }
+
+    pub fn push_verdicts(&mut self, verdicts: PendingVerdicts) {
+        self.uncommitted.push_back(verdicts);
+    }
+
+    pub fn release_verdicts(
+        &mut self,
+        context: &mut Context,
+        state: &AppliedState,
+        tracker: &mut DurabilityTracker,
+    ) {
+        while let Some(pending) = self.uncommitted.pop_front_if(|first| first.entry_index <= state.index()) {
+            let duration = context.now.duration_since(pending.queued_at);
+            context.record_duration(["sequencer_commit_us", "sequencer_commit_samples"], duration);
+            tracker.record_commit(&pending.shard_revisions);
+            self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
+        }
+        self.committed.retain_mut(|pending| {
+            if !tracker.is_durable(&pending.shard_revisions) {
+                if !context.is_due(pending.queued_at + context.settings.verdict_hold_timeout()) {
+                    return true;
+                }
+                context.count_event("sequencer_verdict_hold_timeouts");
+            }
+            let duration = context.now.duration_since(pending.queued_at);
+            context.record_duration(["sequencer_hold_us", "sequencer_hold_samples"], duration);
+            let batch = VerdictBatch {
+                name: pending.name,
+                term: state.term,
+                verdicts: std::mem::take(&mut pending.verdicts),
+                log_time: pending.log_time,
+                commit_revision: state.position.revision,
+                durability: tracker.durability().clone(),
+            };
+            context.send_message(pending.name.proxy, Message::Verdicts(batch));
+            false
+        });
+    }
+}

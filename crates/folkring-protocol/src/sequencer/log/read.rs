@@ -1,0 +1,155 @@
+//! Reads applied entries from disk, for a lagging follower or a subscriber that no relay can serve.
+
+use folkring_storage::{LogIterator, Result};
+
+use super::{EntryLog, IndexPoint, Record, TermIndex};
+use crate::batch::CommittedBatch;
+use crate::codec::decode_value;
+use crate::map::SlotSet;
+use crate::sequencer::Completion;
+use crate::sequencer::entry::{AppliedState, LogEntry};
+use crate::stream::{FetchReply, FetchRequest, slice_batch};
+use crate::{Context, DiskLane, Message, NodeId};
+
+/// Further requests are dropped, and their senders try another sequencer after a timeout.
+const MAX_PENDING_FETCH_COUNT: usize = 64;
+
+/// Yields the applied entries after an index point, each with its batch. It runs in a disk job.
+pub(in crate::sequencer) struct EntryReader {
+    records: LogIterator,
+    terms: TermIndex,
+    last_index: u64,
+    pub state: AppliedState,
+}
+
+impl EntryReader {
+    pub fn read_entry(&mut self) -> Result<Option<(LogEntry, CommittedBatch)>> {
+        while self.state.index() < self.last_index
+            && let Some(record) = self.records.next().transpose()?
+        {
+            if let Record::Entry { entry, .. } = decode_value(&record.payload)
+                && entry.index == self.state.index() + 1
+                && self.terms.get_term(entry.index) == Some(entry.term)
+            {
+                let batch = self.state.apply_entry(&entry, entry.decode_header());
+                return Ok(Some((entry, batch)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Skips entries until `is_requested`, then reads until their size reaches `max_bytes`.
+    pub fn read_entries(
+        mut self,
+        is_requested: impl Fn(&CommittedBatch) -> bool,
+        max_bytes: usize,
+    ) -> Result<(Vec<LogEntry>, Vec<CommittedBatch>)> {
+        let (mut output, mut byte_count) = ((Vec::new(), Vec::new()), 0);
+        while byte_count < max_bytes
+            && let Some((entry, batch)) = self.read_entry()?
+        {
+            if is_requested(&batch) {
+                byte_count += entry.count_bytes();
+                output.extend([(entry, batch)]);
+            }
+        }
+        Ok(output)
+    }
+}
+
+/// Appends `slice`. If the previous slice has no data, `slice` covers its entries too.
+pub(super) fn append_slice(slices: &mut Vec<CommittedBatch>, mut slice: CommittedBatch) {
+    if let Some(empty) = slices.pop_if(|last| last.transactions.is_empty() && last.control.is_none()) {
+        slice.previous = empty.previous;
+    }
+    slices.push(slice);
+}
+
+fn slice_batches<'a>(batches: impl IntoIterator<Item = &'a CommittedBatch>, slots: &SlotSet) -> FetchReply {
+    let mut slices = Vec::new();
+    batches.into_iter().for_each(|batch| append_slice(&mut slices, slice_batch(batch, slots)));
+    FetchReply::Batches(slices)
+}
+
+impl EntryLog {
+    /// Returns a reader that starts at or before the entry after `index`, if that entry is on disk.
+    pub fn create_reader(&self, index: u64) -> Option<EntryReader> {
+        self.create_reader_at(self.find_index_point(|state| state.index() <= index)?)
+    }
+
+    fn find_index_point(&self, is_early_enough: impl Fn(&AppliedState) -> bool) -> Option<&IndexPoint> {
+        self.index_points
+            .get(self.index_points.partition_point(|point| is_early_enough(&point.state)).checked_sub(1)?)
+    }
+
+    fn create_reader_at(&self, point: &IndexPoint) -> Option<EntryReader> {
+        Some(EntryReader {
+            records: self.log.read_from(point.position?),
+            terms: self.terms.clone(),
+            last_index: self.applied.index(),
+            state: point.state.clone(),
+        })
+    }
+
+    pub fn start_fetch(&mut self, context: &mut Context, from: NodeId, tag: u64, request: FetchRequest) {
+        let point = match request {
+            FetchRequest::AfterIndex { index, .. } => self.find_index_point(|state| state.index() <= index),
+            FetchRequest::AfterRevision(revision) => {
+                self.find_index_point(|state| state.position.revision <= revision)
+            }
+        };
+        let reader = match point.map(|point| self.create_reader_at(point)) {
+            Some(Some(reader)) => reader,
+            Some(None) => {
+                return context
+                    .send_message(from, Message::FetchedLog { tag, reply: FetchReply::Batches(Vec::new()) });
+            }
+            None => {
+                let reply = self.fetch_truncated(context, &request);
+                return context.send_message(from, Message::FetchedLog { tag, reply });
+            }
+        };
+        if self.pending_fetch_count >= MAX_PENDING_FETCH_COUNT {
+            return context.count_event("sequencer_fetches_dropped");
+        }
+        self.pending_fetch_count += 1;
+        let max_bytes = context.settings.fetch_bytes;
+        context.run_disk_job(DiskLane::Read, move || {
+            read_reply(reader, &request, max_bytes).map(|reply| Completion::Fetched { to: from, tag, reply })
+        });
+    }
+
+    pub fn finish_fetch(&mut self) {
+        self.pending_fetch_count -= 1;
+    }
+
+    /// Answers a request that starts before the log, which only retained slices can satisfy.
+    fn fetch_truncated(&self, context: &mut Context, request: &FetchRequest) -> FetchReply {
+        if let FetchRequest::AfterIndex { index, slice: Some((shard_id, slots)) } = request
+            && let Some(slices) =
+                self.slices.get(shard_id).filter(|slices| slices[0].previous.index <= *index)
+        {
+            context.count_event("sequencer_retained_slices_served");
+            let mut byte_count = 0;
+            let requested = slices.iter().filter(|slice| slice.position.index > *index).take_while(|slice| {
+                let is_within_limit = byte_count < context.settings.fetch_bytes;
+                byte_count += slice.count_bytes();
+                is_within_limit
+            });
+            return slice_batches(requested, slots);
+        }
+        FetchReply::Truncated { oldest: self.index_points[0].state.position }
+    }
+}
+
+fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize) -> Result<FetchReply> {
+    let is_requested = |batch: &CommittedBatch| match request {
+        FetchRequest::AfterIndex { index, .. } => batch.position.index > *index,
+        FetchRequest::AfterRevision(revision) => batch.position.revision > *revision,
+    };
+    let (_, batches) = reader.read_entries(is_requested, max_bytes)?;
+    Ok(match request {
+        FetchRequest::AfterIndex { slice: Some((_, slots)), .. } => slice_batches(&batches, slots),
+        _ => FetchReply::Batches(batches),
+    })
+}

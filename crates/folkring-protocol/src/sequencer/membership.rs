@@ -1,0 +1,129 @@
+//! The members of the Raft group, and the quorum rule that tolerates an old disk.
+//!
+//! A restarted sequencer cannot tell whether its disk was rolled back. It is *recovering* until it holds a
+//! committed entry that was proposed after its restart, and a quorum that counts it needs one extra member.
+//! Any two quorums then share a voter besides the one that may have forgotten its promises.
+//! `journal/old-disk-rule.md` gives the alternatives.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::NodeId;
+
+/// A node id, followed by a generation that is new whenever the node starts without a log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct RaftId(pub u64);
+
+impl RaftId {
+    pub fn new(node_id: NodeId, generation: u32) -> Self {
+        Self(u64::from(node_id.0) << 32 | u64::from(generation))
+    }
+
+    pub fn node_id(self) -> NodeId {
+        NodeId((self.0 >> 32) as u32)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Membership {
+    pub voters: BTreeSet<RaftId>,
+    /// During joint consensus, the previous voters, of which a quorum is needed too.
+    pub outgoing_voters: BTreeSet<RaftId>,
+    pub learners: BTreeSet<RaftId>,
+}
+
+/// A running sequencer of the cluster map, as the leader sees it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LiveSequencer {
+    pub raft_id: RaftId,
+    /// It has recovered, so it holds the whole log up to a recent entry.
+    pub is_caught_up: bool,
+}
+
+impl Membership {
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing_voters.is_empty()
+    }
+
+    pub fn is_voter(&self, raft_id: RaftId) -> bool {
+        self.voters.contains(&raft_id) || self.outgoing_voters.contains(&raft_id)
+    }
+
+    pub fn list_voters(&self) -> impl Iterator<Item = RaftId> + '_ {
+        self.voters.union(&self.outgoing_voters).copied()
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = RaftId> + '_ {
+        self.list_voters().chain(self.learners.iter().copied())
+    }
+
+    /// The highest value that a majority of the voters has reached.
+    pub fn compute_majority_value(&self, get_value: impl Fn(RaftId) -> u64) -> u64 {
+        self.select_value(0, &get_value)
+    }
+
+    /// The highest value that a quorum has reached. `get_vote` returns a voter's value and whether the voter
+    /// was recovering when it reported that value.
+    pub fn compute_quorum_value(&self, get_vote: impl Fn(RaftId) -> (u64, bool)) -> u64 {
+        let get_certain_value = |raft_id| match get_vote(raft_id) {
+            (value, false) => value,
+            (_, true) => 0,
+        };
+        self.select_value(0, &get_certain_value).max(self.select_value(1, &|raft_id| get_vote(raft_id).0))
+    }
+
+    /// `get_recovering_flag` returns `None` for a voter outside the tested set.
+    pub fn is_quorum(&self, get_recovering_flag: impl Fn(RaftId) -> Option<bool>) -> bool {
+        self.compute_quorum_value(|raft_id| get_recovering_flag(raft_id).map_or((0, true), |flag| (1, flag)))
+            == 1
+    }
+
+    fn select_value(&self, extra_count: usize, get_value: &impl Fn(RaftId) -> u64) -> u64 {
+        let select_from = |voters: &BTreeSet<RaftId>| {
+            let mut values: SmallVec<[u64; 8]> = voters.iter().copied().map(get_value).collect();
+            values.sort_unstable();
+            values.get(values.len().saturating_sub(values.len() / 2 + 1 + extra_count)).copied()
+        };
+        [&self.voters, &self.outgoing_voters].into_iter().filter_map(select_from).min().unwrap_or(0)
+    }
+
+    /// Returns the next step toward a group with one voter for each live sequencer that is not retiring.
+    /// Voters are only exchanged, or added in pairs, so their count stays odd and never falls.
+    pub fn plan_change(&self, live: &[LiveSequencer], is_retiring: impl Fn(NodeId) -> bool) -> Option<Self> {
+        let mut next = Self { outgoing_voters: BTreeSet::new(), ..self.clone() };
+        if self.is_joint() {
+            return Some(next);
+        }
+        let is_superseded = |raft_id: RaftId| {
+            live.iter().any(|other| other.raft_id.node_id() == raft_id.node_id() && other.raft_id != raft_id)
+        };
+        let is_obsolete = |raft_id: RaftId| is_superseded(raft_id) || is_retiring(raft_id.node_id());
+        next.learners.retain(|&learner| !is_obsolete(learner));
+        let mut spare_learner = None;
+        for sequencer in live.iter().filter(|live| !self.is_voter(live.raft_id) && !is_obsolete(live.raft_id))
+        {
+            let learner = sequencer.raft_id;
+            if next.learners.insert(learner) || !sequencer.is_caught_up {
+                continue;
+            }
+            let predecessor = next.voters.iter().find(|voter| voter.node_id() == learner.node_id());
+            let retiring = next.voters.iter().filter(|voter| is_retiring(voter.node_id()));
+            let retiring = retiring.min_by_key(|&&voter| live.iter().any(|other| other.raft_id == voter));
+            if let Some(&replaced) = predecessor.or(retiring) {
+                next.voters.remove(&replaced);
+                next.voters.insert(learner);
+            } else if let Some(other) = spare_learner.take() {
+                next.voters.extend([learner, other]);
+            } else {
+                spare_learner = Some(learner);
+            }
+        }
+        if next.voters != self.voters {
+            next.learners.retain(|learner| !next.voters.contains(learner));
+            next.outgoing_voters = self.voters.clone();
+        }
+        (next != *self).then_some(next)
+    }
+}
