@@ -9,7 +9,7 @@ use folkring_book::{OfferChange, Revision};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::replica::BookReplica;
+use crate::replica::{BookReplica, ReplicaOffer};
 use crate::{Client, Error, Feed, Result};
 
 const UPDATE_QUEUE_LENGTH: usize = 256;
@@ -127,6 +127,13 @@ impl LiveBook {
     pub fn read(&self) -> Result<RwLockReadGuard<'_, BookReplica>> {
         self.status.borrow().clone().transpose()?;
         Ok(self.replica.read().expect("the update task does not panic"))
+    }
+
+    /// Copies up to `max_count` offers from [`BookReplica::pop_changed_offer`].
+    pub fn take_changed_offers(&self, max_count: usize) -> Result<Vec<ReplicaOffer>> {
+        self.status.borrow().clone().transpose()?;
+        let mut replica = self.replica.write().expect("the update task does not panic");
+        Ok(std::iter::from_fn(|| replica.pop_changed_offer().cloned()).take(max_count).collect())
     }
 
     /// Waits until the replica has reached `revision`, and returns its revision then.

@@ -54,6 +54,11 @@ impl Connector {
     /// Creates a stub with a connection of its own, which opens on first use and reopens after a failure.
     /// Requires a Tokio runtime.
     pub fn create_stub(&self, url: &str) -> Result<Stub> {
+        Ok(self.wrap_channel(self.create_channel(url)?))
+    }
+
+    /// Creates a connection that stubs with different tokens can share.
+    pub fn create_channel(&self, url: &str) -> Result<Channel> {
         let reject_url =
             |cause: &str| Error::new(Reason::InvalidArgument, format!("endpoint {url:?} {cause}"));
         let mut endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| reject_url("is not a URL"))?;
@@ -66,15 +71,19 @@ impl Connector {
             Some("http") => return Err(reject_url("would send the token unencrypted; use https://")),
             _ => return Err(reject_url("must start with https://, or with http:// on loopback")),
         }
-        let channel = endpoint
+        Ok(endpoint
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
-            .connect_lazy();
-        Ok(ClearingHouseClient::with_interceptor(channel, self.token.clone())
-            .max_decoding_message_size(MAX_RESPONSE_BYTES))
+            .connect_lazy())
+    }
+
+    /// Creates a stub that sends this connector's token over `channel`.
+    pub fn wrap_channel(&self, channel: Channel) -> Stub {
+        ClearingHouseClient::with_interceptor(channel, self.token.clone())
+            .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 }
 

@@ -30,6 +30,8 @@ pub struct ReplicaOffer {
     pub quantity: u64,
     pub filled_quantity: u64,
     is_open: bool,
+    /// Whether this entry's index is in `BookReplica::changed_indexes`.
+    is_changed: bool,
     first_want: Want,
     extended: Option<Box<ExtendedTerms>>,
 }
@@ -51,6 +53,7 @@ impl ReplicaOffer {
             quantity,
             filled_quantity,
             is_open: true,
+            is_changed: false,
             first_want,
             extended,
         })
@@ -83,6 +86,7 @@ pub struct BookReplica {
     revision: Revision,
     offers: Vec<ReplicaOffer>,
     free_indexes: Vec<OfferIndex>,
+    changed_indexes: Vec<OfferIndex>,
     by_id: HashTable<OfferIndex>,
     by_give_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
     by_want_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
@@ -138,6 +142,39 @@ impl BookReplica {
         self.by_want_good.get(&good).into_iter().flatten().map(|&index| &self.offers[index as usize])
     }
 
+    /// Takes time proportional to the smaller of the two goods' offer counts.
+    pub fn list_offers_exchanging(
+        &self,
+        give_good: Good,
+        want_good: Good,
+    ) -> impl Iterator<Item = &ReplicaOffer> {
+        let sets = self.by_give_good.get(&give_good).zip(self.by_want_good.get(&want_good));
+        sets.into_iter()
+            .flat_map(|(giving, wanting)| giving.intersection(wanting))
+            .map(|&index| &self.offers[index as usize])
+    }
+
+    pub fn list_given_goods(&self) -> impl Iterator<Item = Good> {
+        self.by_give_good.keys().copied()
+    }
+
+    /// Returns an open offer that was inserted or changed since this method last returned it.
+    pub fn pop_changed_offer(&mut self) -> Option<&ReplicaOffer> {
+        loop {
+            let index = self.changed_indexes.pop()? as usize;
+            self.offers[index].is_changed = false;
+            if self.offers[index].is_open {
+                return Some(&self.offers[index]);
+            }
+        }
+    }
+
+    fn mark_changed(&mut self, index: OfferIndex) {
+        if !std::mem::replace(&mut self.offers[index as usize].is_changed, true) {
+            self.changed_indexes.push(index);
+        }
+    }
+
     /// Adds or replaces an offer, or removes it if it is closed. Returns its index if it is open.
     pub fn insert_offer(&mut self, offer: &Offer) -> Option<OfferIndex> {
         // The free list is a stack, so a replaced offer gets its own index back.
@@ -145,9 +182,10 @@ impl BookReplica {
         let entry = ReplicaOffer::new(offer)?;
         let index = self.free_indexes.pop().unwrap_or(self.index_limit());
         match self.offers.get_mut(index as usize) {
-            Some(free_entry) => *free_entry = entry,
+            Some(free_entry) => *free_entry = ReplicaOffer { is_changed: free_entry.is_changed, ..entry },
             None => self.offers.push(entry),
         }
+        self.mark_changed(index);
         let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
         self.by_id.insert_unique(hash_index(&index), index, hash_index);
         self.by_give_good.entry(offer.give_good).or_default().insert(index);
@@ -185,6 +223,7 @@ impl BookReplica {
                 let index = self.find_index(offer_id)?;
                 let offer = &mut self.offers[index as usize];
                 (offer.version, offer.filled_quantity) = (version, filled_quantity);
+                self.mark_changed(index);
                 Some(index)
             }
             OfferChange::Progress { offer_id, .. } => {
