@@ -1,7 +1,7 @@
 //! Raft, from raft-rs. No other module names a type of that library.
 //!
 //! This module drives `raft::Raft` rather than `RawNode`, because the old-disk rule must inspect the commit
-//! index and each new message after every step. [`Consensus::run_step`] is the only place where they leave the
+//! index and each new message after every step. `collect_output` is the only place where they leave the
 //! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
 
 mod peers;
@@ -179,10 +179,13 @@ impl Consensus {
         self.run_step(context, |raft| raft.step(message).expect("only a proposal can be refused"));
     }
 
-    /// Runs one operation of the library, then records its new entries, applies what it committed and routes
-    /// its messages.
     fn run_step(&mut self, context: &mut Context, operation: impl FnOnce(&mut Raft<RaftStorage>)) {
         operation(&mut self.raft);
+        self.collect_output(context);
+    }
+
+    /// Records the library's new entries, applies what it has committed and routes its messages.
+    fn collect_output(&mut self, context: &mut Context) {
         self.limit_commit_index();
         self.record_unstable_state(context);
         while self.applied().index() < self.raft.raft_log.committed {
@@ -200,7 +203,7 @@ impl Consensus {
         self.raft.msgs = messages;
         if !Arc::ptr_eq(&self.membership, &self.applied().membership) {
             self.install_membership();
-            self.run_step(context, |_| {});
+            self.collect_output(context);
         }
     }
 

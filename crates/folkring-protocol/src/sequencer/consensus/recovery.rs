@@ -200,7 +200,7 @@ impl Consensus {
             self.raft.id = raft_id.0;
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             self.install_membership();
-            self.run_step(context, |_| {});
+            self.collect_output(context);
         }
     }
 }
