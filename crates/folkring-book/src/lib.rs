@@ -9,6 +9,7 @@ mod request_id;
 mod result;
 mod ring;
 mod state;
+pub mod store;
 mod structure;
 
 pub use compact_str::CompactString;

@@ -131,8 +131,8 @@ pub struct LoggedTerms<'a> {
 }
 
 impl LoggedTerms<'_> {
-    pub fn build_offer(&self, revision: Revision, change: &Change) -> Offer {
-        let state = OfferState {
+    pub fn build_state(&self, revision: Revision, change: &Change) -> OfferState {
+        OfferState {
             version: revision,
             terms_version: revision,
             quantity: change.quantity,
@@ -141,7 +141,11 @@ impl LoggedTerms<'_> {
             minimum_fill: self.minimum_fill,
             expires_at: self.expires_at,
             status: change.status,
-        };
+        }
+    }
+
+    pub fn build_offer(&self, revision: Revision, change: &Change) -> Offer {
+        let state = self.build_state(revision, change);
         Offer::from_parts(change.offer_id, decode_value(self.identity), decode_value(self.wants), &state)
     }
 }

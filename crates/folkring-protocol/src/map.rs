@@ -215,6 +215,10 @@ impl SlotSet {
         self.0[slot.index() / 64] &= !(1 << (slot.index() % 64));
     }
 
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).all(|(own_bits, other_bits)| own_bits & !other_bits == 0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Slot> + '_ {
         (0..SLOT_COUNT as u16).map(Slot).filter(|&slot| self.contains(slot))
     }

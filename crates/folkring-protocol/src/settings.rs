@@ -122,6 +122,24 @@ define_settings! {
     // Shard.
     /// How long a replica holds a request for a revision that it has not applied yet.
     shard_wait_timeout_ms: u64 = 1_000 => shard_wait_timeout(from_millis);
+    /// The period of a replica's durable reports, expiry checks and version collection.
+    shard_tick_ms: u64 = 100 => shard_tick(from_millis);
+    /// A replica stops applying the log while this much of it waits for a sync.
+    shard_unsynced_bytes: usize = 32 << 20;
+    shard_segment_bytes: u64 = 8 << 20;
+    shard_memtable_bytes: usize = 4 << 20;
+    /// The least log between two checkpoints. A large shard waits for twice its checkpoint's size.
+    shard_checkpoint_log_bytes: u64 = 32 << 20;
+    /// Offers that one step of a scan or checkpoint visits, and transactions that one step applies.
+    shard_step_count: usize = 2_048;
+    /// With less free disk space than this, a shard accepts only cancels.
+    disk_reserve_bytes: u64 = 512 << 20;
+    /// Ids that are not UUIDv7 are never forgotten, and each costs 2 bytes of memory.
+    permanent_ids_per_shard: u64 = 100_000_000;
+    /// Fills and receipts older than this may be deleted. 0 keeps them forever.
+    fill_retention_ms: u64 = 0;
+    /// The longest time for which a backup or a copy keeps its revision readable.
+    max_pin_ms: u64 = 3_600_000 => max_pin(from_millis);
 }
 
 impl Settings {

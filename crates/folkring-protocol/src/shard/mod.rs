@@ -1,24 +1,390 @@
+//! A shard replica: it follows its slice of the log, makes it durable, validates legs and serves reads.
+//!
+//! Replicas have no leader and exchange nothing on the clearing path. Each applies a committed slice at
+//! once, syncs it in the background, and reports how far its disk reaches. They talk to each other only to
+//! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
+
+mod apply;
+mod checkpoint;
+mod copy;
+mod directory;
+mod expiry;
+mod export;
+mod history;
+mod import;
+mod integrity;
+mod log_writer;
+mod maintenance;
+mod query;
+mod reader;
+mod rebuild;
+mod recovery;
+mod replica;
+mod retention;
+mod slots;
+mod state;
+mod validator;
+
+use folkring_book::store::InvariantError;
+use serde::{Deserialize, Serialize};
+
+use self::copy::{CopySource, SourceSearch};
+use self::directory::Directory;
+use self::expiry::ExpiryNotifier;
+use self::import::SlotImporter;
+use self::integrity::{Integrity, list_peers};
+use self::reader::Reader;
+use self::rebuild::{Rebuild, RebuildStage};
+use self::replica::{Completion, Generation, JobOutcome, Replica};
+use self::validator::Validator;
+use crate::batch::{CommittedBatch, Control};
 use crate::status::RoleStatus;
-use crate::{Context, Message, NodeId, RoleMachine};
-pub struct Shard;
-impl RoleMachine for Shard {
-    fn handle_message(&mut self, _: &mut Context, _: NodeId, _: Message) {
-        todo!()
-    }
-    fn poll(&mut self, _: &mut Context) {
-        todo!()
-    }
-    fn get_status(&self, _: &Context) -> RoleStatus {
-        todo!()
-    }
-    fn get_health_recipient(&self, _: &Context) -> Option<NodeId> {
-        todo!()
-    }
+use crate::stream::{DurableReport, GapPolicy, StreamEvent, Subscriber};
+use crate::{Context, DiskCompletion, DiskLane, Instant, Message, NodeConfig, NodeId, RoleMachine, ShardId};
+
+/// Messages between shard replicas. The pages of a copy are ordinary queries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShardMessage {
+    StateHash {
+        index: u64,
+        hash: u64,
+        needs_reply: bool,
+    },
+    /// Asks the recipient to pin its current revision and to reply with `CopySource`.
+    BeginCopy,
+    CopySource(Box<CopySource>),
 }
+
+pub struct Shard {
+    directory: Directory,
+    replica: Replica,
+    subscriber: Subscriber,
+    validator: Validator,
+    reader: Reader,
+    expiry_notifier: ExpiryNotifier,
+    integrity: Integrity,
+    importer: SlotImporter,
+    /// The sequencers no longer have the next batch.
+    is_log_truncated: bool,
+    peer_search: SourceSearch,
+    rebuild: Option<Rebuild>,
+    last_generation: Generation,
+    has_inactive_generations: bool,
+    /// The last durable report with its recipient, and when to repeat it.
+    last_report: Option<(NodeId, DurableReport)>,
+    next_report_at: Instant,
+}
+
 impl Shard {
-    pub fn open(_: &mut Context, _: &crate::NodeConfig, _: crate::ShardId) -> folkring_storage::Result<Self> {
-        todo!()
+    pub fn open(
+        context: &mut Context,
+        config: &NodeConfig,
+        shard_id: ShardId,
+    ) -> folkring_storage::Result<Self> {
+        let directory = Directory(config.file_system.clone());
+        let (replica, quarantine_reason) = recovery::recover_replica(context, &directory, shard_id)?;
+        let last_generation = directory.find_last_generation()?;
+        let mut shard = Self {
+            directory,
+            replica,
+            subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            validator: Validator::default(),
+            reader: Reader::default(),
+            expiry_notifier: ExpiryNotifier::default(),
+            integrity: Integrity::new(quarantine_reason),
+            importer: SlotImporter::default(),
+            is_log_truncated: false,
+            peer_search: SourceSearch::default(),
+            rebuild: None,
+            last_generation,
+            has_inactive_generations: last_generation > Generation(0),
+            last_report: None,
+            next_report_at: Instant::default(),
+        };
+        shard.restart_subscription();
+        Ok(shard)
+    }
+
+    /// The applied log index and the hash that replicas compare.
+    pub fn get_state_hash(&self) -> (u64, u64) {
+        (self.replica.state.position().index, self.replica.state.compute_hash())
+    }
+
+    fn restart_subscription(&mut self) {
+        let state = &self.replica.state;
+        self.subscriber
+            .restart_at(Some(state.position()), Some((state.shard_id, state.slots().required.clone())));
+    }
+
+    /// Returns why the replica is not at the end of the log with all of its slots.
+    fn find_lag_reason(&self, context: &Context) -> Option<&'static str> {
+        if self.is_log_truncated {
+            Some("the log that it needs is truncated; copying another replica")
+        } else if self.replica.is_waiting_for_disk(&context.settings) {
+            Some("waiting for its disk")
+        } else if self.replica.state.position().index == 0 || !self.subscriber.is_current(context) {
+            Some("catching up with the log")
+        } else if !self.replica.state.slots().has_owned_slots() {
+            Some("copying slots from another replica")
+        } else {
+            None
+        }
+    }
+
+    fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
+        let (mut batch_count, mut transaction_count) = (0, 0);
+        while !self.replica.is_waiting_for_disk(&context.settings) {
+            if batch_count + transaction_count > context.settings.shard_step_count / 2 {
+                context.request_poll(context.now);
+                break;
+            }
+            match self.subscriber.take_event() {
+                Some(StreamEvent::Batch(batch)) => transaction_count += self.apply_batch(context, batch)?,
+                Some(StreamEvent::Truncated) => self.is_log_truncated = true,
+                Some(StreamEvent::Started(_)) => unreachable!("the subscriber always has a position"),
+                None => break,
+            }
+            batch_count += 1;
+        }
+        if transaction_count > 0 {
+            context.add_to_counter("shard_transactions", transaction_count as u64);
+        }
+        self.importer.poll(context, &mut self.replica)?;
+        self.replica.log_writer.poll(context, self.replica.generation, &self.replica.state);
+        Ok(())
+    }
+
+    fn apply_batch(&mut self, context: &mut Context, batch: CommittedBatch) -> Result<usize, InvariantError> {
+        // A sequencer that still has the log has returned.
+        self.is_log_truncated = false;
+        if let Some(rebuild) = self.rebuild.take() {
+            rebuild.discard(context, &self.directory);
+        }
+        let is_map = matches!(batch.control, Some(Control::Map(_)));
+        let previous_slots = is_map.then(|| self.replica.state.slots().required.clone());
+        let transaction_count = self.replica.state.apply_batch(&batch)?;
+        self.importer.observe_batch(&mut self.replica, &batch);
+        if previous_slots.is_some_and(|slots| slots != self.replica.state.slots().required) {
+            self.restart_subscription();
+        }
+        if matches!(batch.control, Some(Control::CompareHashes)) {
+            self.integrity.publish_hash(context, &self.replica);
+        }
+        self.replica.log_writer.append_batch(context, batch);
+        Ok(transaction_count)
+    }
+
+    fn report_durability(&mut self, context: &mut Context) {
+        let Some(upstream) = self.subscriber.get_upstream(context) else { return };
+        let is_quarantined = self.integrity.is_quarantined();
+        let durable = self.replica.log_writer.durable;
+        let valid = if is_quarantined { Default::default() } else { durable };
+        let report = DurableReport {
+            replica: context.node_id,
+            incarnation: context
+                .incarnation
+                .wrapping_add(2 * self.replica.generation.0 + u64::from(is_quarantined)),
+            durable_index: valid.position.index,
+            durable_revision: valid.position.revision,
+            resume_index: durable.resume_index,
+            installed_map_version: valid.installed_map_version,
+            is_disk_full: self.replica.maintenance.is_disk_full,
+        };
+        let current = Some((upstream, report.clone()));
+        if current != self.last_report || context.now >= self.next_report_at {
+            self.last_report = current;
+            self.next_report_at = context.now + context.settings.shard_tick();
+            context.send_message(upstream, Message::Durable(vec![report]));
+        }
+        context.request_poll(self.next_report_at);
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        self.is_log_truncated || self.integrity.is_quarantined()
+    }
+
+    fn handle_shard_message(&mut self, context: &mut Context, from: NodeId, message: ShardMessage) {
+        let state = &self.replica.state;
+        match message {
+            ShardMessage::StateHash { index, hash, needs_reply } => {
+                if needs_reply {
+                    self.integrity.reply_with_hash(context, from, index);
+                }
+                self.integrity.record_peer_hash(context, &self.replica, from, index, hash);
+            }
+            ShardMessage::BeginCopy if self.integrity.is_trusted() && state.slots().has_owned_slots() => {
+                self.replica.retention.pin_revision(context, state, state.revision());
+                let source = CopySource {
+                    metadata: state.metadata.clone(),
+                    oldest_revision: state.offers.oldest_revision(),
+                };
+                context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
+            }
+            ShardMessage::BeginCopy => {}
+            ShardMessage::CopySource(source) if !self.needs_rebuild() => {
+                self.importer.handle_source(&mut self.replica, from, &source);
+            }
+            ShardMessage::CopySource(source) => {
+                // The copy must contain everything that this replica has reported as durable.
+                let min_index = state.position().index + u64::from(!self.integrity.is_quarantined());
+                let is_peer = list_peers(context, state.shard_id).contains(&from);
+                if self.rebuild.is_none() && is_peer && source.metadata.position.index >= min_index.max(1) {
+                    self.last_generation.0 += 1;
+                    let (generation, shard_id) = (self.last_generation, state.shard_id);
+                    self.rebuild =
+                        Some(Rebuild::begin(context, &self.directory, generation, shard_id, (from, *source)));
+                }
+            }
+        }
+    }
+
+    fn advance_rebuild(&mut self, context: &mut Context) {
+        let Some(mut rebuild) = self.rebuild.take() else {
+            let shard_id = self.replica.state.shard_id;
+            return self.peer_search.poll(context, |context| list_peers(context, shard_id));
+        };
+        rebuild.poll(context, &self.directory);
+        match rebuild.stage {
+            RebuildStage::Failed => rebuild.discard(context, &self.directory),
+            RebuildStage::Active => {
+                context.count_event("shard_rebuilds");
+                self.replica = *rebuild.replica.expect("an active generation exists");
+                (self.integrity, self.importer) = Default::default();
+                (self.is_log_truncated, self.has_inactive_generations) = (false, true);
+                self.restart_subscription();
+            }
+            _ => return self.rebuild = Some(rebuild),
+        }
+        context.request_poll(context.now);
+    }
+
+    fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        is_active: bool,
+        outcome: JobOutcome,
+    ) -> folkring_storage::Result<()> {
+        match outcome {
+            JobOutcome::ValidationRead(sender, reply) => {
+                self.validator.reading_count -= 1;
+                context.send_message(sender, reply?);
+            }
+            JobOutcome::QueryRead(sender, reply) => {
+                self.reader.reading_count -= 1;
+                context.send_message(sender, reply?);
+            }
+            JobOutcome::Finished(result) => result?,
+            JobOutcome::Synced(result) if is_active => {
+                result?;
+                self.replica.log_writer.complete_sync();
+            }
+            JobOutcome::Maintenance(outcome) if is_active => {
+                self.replica.maintenance.handle_outcome(context, &mut self.replica.state, outcome)?;
+            }
+            // The generation was replaced or discarded.
+            _ => {}
+        }
+        Ok(())
     }
 }
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum ShardMessage {}
+
+impl RoleMachine for Shard {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Validate { round, parts } => self.validator.enqueue_parts(context, from, round, parts),
+            Message::Query { tag, revision, query } => {
+                self.reader.enqueue_query(context, from, tag, revision, query)
+            }
+            Message::QueryReply { tag, reply } => match &mut self.rebuild {
+                Some(rebuild) => rebuild.handle_reply(context, tag, reply),
+                None => self.importer.handle_reply(context, &mut self.replica, tag, reply),
+            },
+            Message::Shard(message) => self.handle_shard_message(context, from, message),
+            message => self.subscriber.handle_message(context, from, message),
+        }
+    }
+
+    fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
+        let Completion { generation, outcome } =
+            *completion.downcast().expect("every job returns a Completion");
+        let is_active = generation == self.replica.generation;
+        let result = match self.rebuild.as_mut().filter(|rebuild| rebuild.generation == generation) {
+            Some(rebuild) => rebuild.handle_outcome(context, outcome),
+            None => self.handle_outcome(context, is_active, outcome),
+        };
+        match result {
+            Ok(()) => {}
+            Err(error) if error.is_corruption() && is_active => {
+                self.integrity.quarantine_replica(context, &self.replica, error.to_string());
+            }
+            Err(error) => context.stop_node(format!("shard storage failed: {error}")),
+        }
+    }
+
+    fn handle_link_down(&mut self, _context: &mut Context, peer: NodeId) {
+        self.subscriber.handle_link_down(peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        if self.needs_rebuild() {
+            self.advance_rebuild(context);
+        }
+        let is_activating =
+            self.rebuild.as_ref().is_some_and(|rebuild| rebuild.stage == RebuildStage::Activating);
+        if self.integrity.is_quarantined() || is_activating {
+            // The subscription only remains as the route for health reports.
+            while self.subscriber.take_event().is_some() {}
+        } else if let Err(error) = self.follow_log(context) {
+            context.count_event("shard_invariant_violations");
+            let reason = format!(
+                "the log after index {} does not fit its state: {error}",
+                self.replica.state.position().index
+            );
+            self.integrity.quarantine_replica(context, &self.replica, reason);
+        }
+        self.report_durability(context);
+
+        let (is_trusted, is_current) = (self.integrity.is_trusted(), self.find_lag_reason(context).is_none());
+        self.validator.answer_parts(context, &self.replica, is_trusted && is_current);
+        self.subscriber.poll(context);
+        self.reader.answer_queries(context, &mut self.replica, is_trusted, is_current);
+        self.integrity.poll(context, self.replica.state.shard_id);
+        if !self.integrity.is_quarantined() {
+            self.replica.run_background_work(context);
+        }
+        if is_trusted && is_current {
+            self.expiry_notifier.poll(context, &self.replica.state);
+            if std::mem::take(&mut self.has_inactive_generations) {
+                let (directory, active) = (self.directory.clone(), self.replica.generation);
+                let job = move || {
+                    JobOutcome::Finished(directory.remove_generations(|generation| generation != active))
+                };
+                active.run_job(context, DiskLane::Background, job);
+            }
+        }
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        let state = &self.replica.state;
+        context.set_gauge("shard_open_offers", state.offers.open_count() as u64);
+        context.set_gauge("shard_permanent_ids", state.permanent_id_count);
+        context.set_gauge("shard_history_bytes", state.history.get_disk_bytes());
+        context.set_gauge("shard_log_bytes", self.replica.log_writer.log.get_disk_bytes());
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        let is_recoverable = self.replica.state.slots().is_recoverable();
+        let lag_reason = self.find_lag_reason(context).or((!is_recoverable).then_some("saving copied slots"));
+        let problem = self.integrity.describe_problem().or(lag_reason.map(str::to_owned));
+        RoleStatus {
+            is_healthy: problem.is_none(),
+            is_leader: false,
+            revision: self.replica.state.revision(),
+            detail: problem.unwrap_or_default(),
+        }
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.subscriber.get_upstream(context)
+    }
+}

@@ -1,0 +1,258 @@
+//! The newest version of each offer in one slot.
+//!
+//! Offer ids ascend within a slot, so appending keeps the records sorted for scans. They are divided into
+//! segments that each have their own hash index, so no rehash or compaction touches more than one
+//! segment's records. A lookup reads one index entry and one record. A member's offers are found by
+//! scanning one tag byte per record.
+
+use super::OfferRecord;
+use crate::{MemberId, OfferId};
+
+/// An index entry is a fingerprint above a record index, or `EMPTY_ENTRY`.
+const RECORD_INDEX_MASK: u16 = 0x3ff;
+const EMPTY_ENTRY: u16 = u16::MAX;
+const MAX_RECORD_COUNT: usize = RECORD_INDEX_MASK as usize;
+
+/// A tag is `REMOVED_TAG` or a non-zero 7-bit hash of the member, with `CLOSED_FLAG` for a closed offer.
+const REMOVED_TAG: u8 = 0;
+const CLOSED_FLAG: u8 = 0x80;
+
+#[inline]
+fn mix_bits(value: u64) -> u64 {
+    let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ (product as u64).rotate_right(44)
+}
+
+fn compute_tag(member_id: MemberId) -> u8 {
+    (mix_bits(member_id.0) % 127) as u8 + 1
+}
+
+#[inline]
+fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+#[derive(Debug, Default)]
+struct Segment {
+    /// At most the first record's id, and above every id of the previous segment.
+    first_id: OfferId,
+    /// Linear probing, at most half full.
+    index: Box<[u16]>,
+    records: Vec<OfferRecord>,
+    tags: Vec<u8>,
+    removed_count: usize,
+}
+
+impl Segment {
+    /// Returns the first bucket to probe, before masking, and the fingerprint.
+    #[inline]
+    fn hash_id(offer_id: OfferId) -> (usize, u16) {
+        let hash = mix_bits(offer_id.0);
+        (hash as usize, (hash >> 2) as u16 & !RECORD_INDEX_MASK)
+    }
+
+    /// Returns the first record index that has the fingerprint of `offer_id` and satisfies `is_match`.
+    #[inline]
+    fn probe_index(&self, offer_id: OfferId, is_match: impl Fn(usize) -> bool) -> Option<usize> {
+        let (mut bucket, fingerprint) = Self::hash_id(offer_id);
+        loop {
+            let entry = self.index[bucket & (self.index.len() - 1)];
+            if entry == EMPTY_ENTRY {
+                return None;
+            }
+            let record_index = usize::from(entry & RECORD_INDEX_MASK);
+            if entry & !RECORD_INDEX_MASK == fingerprint && is_match(record_index) {
+                return Some(record_index);
+            }
+            bucket = bucket.wrapping_add(1);
+        }
+    }
+
+    /// Also finds a removed record until the next compaction. It is closed, so it is still accurate.
+    #[inline]
+    fn find_record(&self, offer_id: OfferId) -> Option<usize> {
+        self.probe_index(offer_id, |record_index| self.records[record_index].offer_id == offer_id)
+    }
+
+    fn index_record(&mut self, record_index: usize) {
+        let (mut bucket, fingerprint) = Self::hash_id(self.records[record_index].offer_id);
+        let mask = self.index.len() - 1;
+        while self.index[bucket & mask] != EMPTY_ENTRY {
+            bucket = bucket.wrapping_add(1);
+        }
+        self.index[bucket & mask] = fingerprint | record_index as u16;
+    }
+
+    fn rebuild_index(&mut self) {
+        self.index = vec![EMPTY_ENTRY; (2 * self.records.len()).next_power_of_two().max(8)].into();
+        (0..self.records.len()).for_each(|record_index| self.index_record(record_index));
+    }
+
+    fn append_record(&mut self, record: OfferRecord) {
+        let record_count = self.records.len();
+        if record_count == self.records.capacity() {
+            self.records.reserve_exact((record_count / 4 + 2).min(MAX_RECORD_COUNT - record_count));
+        }
+        self.tags.push(compute_tag(record.member_id()));
+        self.records.push(record);
+        if 2 * self.records.len() > self.index.len() {
+            self.rebuild_index();
+        } else {
+            self.index_record(record_count);
+        }
+    }
+
+    fn count_retained(&self) -> usize {
+        self.records.len() - self.removed_count
+    }
+
+    fn compact_records(&mut self) {
+        let mut tags = self.tags.iter();
+        self.records.retain(|_| tags.next() != Some(&REMOVED_TAG));
+        self.tags.retain(|&tag| tag != REMOVED_TAG);
+        self.records.shrink_to_fit();
+        self.removed_count = 0;
+        self.rebuild_index();
+    }
+}
+
+/// Which records a scan visits.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Selection {
+    All,
+    Member(MemberId),
+    OpenOfMember(MemberId),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SlotTable {
+    segments: Vec<Segment>,
+    /// The wrapping sum of the open offers' hashes.
+    pub hash: u64,
+    pub open_count: usize,
+}
+
+impl SlotTable {
+    #[inline]
+    fn find_segment(&self, offer_id: OfferId) -> Option<usize> {
+        self.segments.partition_point(|segment| segment.first_id <= offer_id).checked_sub(1)
+    }
+
+    #[inline]
+    pub fn prefetch_index(&self, offer_id: OfferId) {
+        let Some(segment) = self.find_segment(offer_id).map(|index| &self.segments[index]) else { return };
+        prefetch_address(&segment.index[Segment::hash_id(offer_id).0 & (segment.index.len() - 1)]);
+    }
+
+    /// For an absent offer, this prefetches the memory that its post writes.
+    #[inline]
+    pub fn prefetch_record(&self, offer_id: OfferId) {
+        let Some(segment) = self.find_segment(offer_id).map(|index| &self.segments[index]) else { return };
+        let record_index = segment.probe_index(offer_id, |_| true).unwrap_or_else(|| {
+            prefetch_address(segment.tags.as_ptr_range().end);
+            segment.records.len()
+        });
+        let address = segment.records.as_ptr().wrapping_add(record_index).cast::<u8>();
+        for offset in [0, 64, size_of::<OfferRecord>() - 1] {
+            prefetch_address(address.wrapping_add(offset));
+        }
+    }
+
+    #[inline]
+    pub fn get_record(&self, offer_id: OfferId) -> Option<&OfferRecord> {
+        let segment = &self.segments[self.find_segment(offer_id)?];
+        Some(&segment.records[segment.find_record(offer_id)?])
+    }
+
+    /// Returns the record and the table's hash. `is_closing` states that the caller closes the offer.
+    pub fn begin_update(
+        &mut self,
+        offer_id: OfferId,
+        is_closing: bool,
+    ) -> Option<(&mut OfferRecord, &mut u64)> {
+        let segment_index = self.find_segment(offer_id)?;
+        let segment = &mut self.segments[segment_index];
+        let record_index = segment.find_record(offer_id)?;
+        if is_closing && segment.records[record_index].is_open() {
+            segment.tags[record_index] |= CLOSED_FLAG;
+            self.open_count -= 1;
+        }
+        Some((&mut segment.records[record_index], &mut self.hash))
+    }
+
+    pub fn get_last_id(&self) -> Option<OfferId> {
+        Some(self.segments.last()?.records.last()?.offer_id)
+    }
+
+    /// `record` must be open, and its id above [`Self::get_last_id`].
+    pub fn append_record(&mut self, record: OfferRecord) {
+        self.hash = self.hash.wrapping_add(record.compute_hash());
+        self.open_count += 1;
+        if self.segments.last().is_none_or(|last| last.records.len() == MAX_RECORD_COUNT) {
+            self.segments.push(Segment { first_id: record.offer_id, ..Segment::default() });
+        }
+        self.segments.last_mut().expect("a segment was just ensured").append_record(record);
+    }
+
+    pub fn remove_record_if(&mut self, offer_id: OfferId, should_remove: impl Fn(&OfferRecord) -> bool) {
+        let Some(segment_index) = self.find_segment(offer_id) else { return };
+        let segment = &mut self.segments[segment_index];
+        let Some(record_index) = segment.find_record(offer_id) else { return };
+        if segment.tags[record_index] != REMOVED_TAG && should_remove(&segment.records[record_index]) {
+            segment.tags[record_index] = REMOVED_TAG;
+            segment.removed_count += 1;
+            if 8 * segment.removed_count > segment.records.len() {
+                self.compact_segment(segment_index);
+            }
+        }
+    }
+
+    /// Drops removed records, and merges the segment into its predecessor if both fit in one.
+    fn compact_segment(&mut self, segment_index: usize) {
+        let retained_count = self.segments[segment_index].count_retained();
+        let fits =
+            |&index: &usize| self.segments[index].count_retained() + retained_count <= MAX_RECORD_COUNT;
+        if retained_count == 0 {
+            self.segments.remove(segment_index);
+        } else if let Some(previous_index) = segment_index.checked_sub(1).filter(fits) {
+            let segment = self.segments.remove(segment_index);
+            let previous = &mut self.segments[previous_index];
+            previous.records.extend(segment.records);
+            previous.tags.extend(segment.tags);
+            previous.compact_records();
+        } else {
+            self.segments[segment_index].compact_records();
+        }
+    }
+
+    /// Iterates in id order, starting at `first_id`.
+    pub fn iterate_records(
+        &self,
+        first_id: OfferId,
+        selection: Selection,
+    ) -> impl Iterator<Item = &OfferRecord> {
+        let (member_id, tag_mask) = match selection {
+            Selection::All => (None, 0),
+            Selection::Member(member_id) => (Some(member_id), !CLOSED_FLAG),
+            Selection::OpenOfMember(member_id) => (Some(member_id), u8::MAX),
+        };
+        let expected_tag = member_id.map_or(0, compute_tag);
+        self.segments[self.find_segment(first_id).unwrap_or(0)..].iter().flat_map(move |segment| {
+            let start = if segment.first_id < first_id {
+                segment.records.partition_point(|record| record.offer_id < first_id)
+            } else {
+                0
+            };
+            std::iter::zip(&segment.tags[start..], &segment.records[start..])
+                .filter(move |&(&tag, _)| tag & tag_mask == expected_tag && tag != REMOVED_TAG)
+                .map(|(_, record)| record)
+                .filter(move |record| member_id.is_none_or(|member_id| record.member_id() == member_id))
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! What a shard stores in the history store: request results, closed offers, fills and receipts.
+//!
+//! All of a slot's entries are adjacent, so a slot is copied with one range scan. Receipts are also
+//! indexed by revision; that index is derived from the results and is not copied. Every value begins
+//! with an [`EntryStamp`].
+
+use std::ops::RangeInclusive;
+
+use folkring_book::store::StoredOffer;
+use folkring_book::{
+    Effect, Fill, MemberFill, MemberId, OfferId, Receipt, RequestId, RequestKey, Revision, Slot, UnixMillis,
+};
+use folkring_storage::{HistoryEntry, HistoryKey, HistoryView, Indexing};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::{Detail, LoopBody, Transaction};
+use crate::codec::{decode_value, take_value};
+use crate::map::SlotSet;
+use crate::validation::StoredResult;
+
+const SLOT_KEY_SPACE: u8 = 0;
+const RECEIPT_KEY_SPACE: u8 = 1;
+/// A key's `low` leaves this many high bits unused, so that a scan cursor can also hold the table.
+pub const TABLE_BITS: u32 = 2;
+
+/// The tables of one slot, in key order. A backup cursor uses 0 for the open offers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Table {
+    /// The value is the log time, the encoded transaction and, for an owner's fill, the offer.
+    Results = 1,
+    ClosedOffers = 2,
+    Fills = 3,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EntryStamp {
+    pub log_time: UnixMillis,
+    pub revision: Revision,
+}
+
+impl Table {
+    pub fn from_number(number: u16) -> Option<Self> {
+        [Self::Results, Self::ClosedOffers, Self::Fills].into_iter().find(|&table| table as u16 == number)
+    }
+
+    pub fn build_key(self, slot: Slot, high: u64, low: u64) -> HistoryKey {
+        HistoryKey::new(SLOT_KEY_SPACE, slot.0 << TABLE_BITS | self as u16, high, low)
+    }
+}
+
+/// The inverse of [`Table::build_key`].
+pub fn parse_key(key: HistoryKey) -> (Slot, Table) {
+    let table = Table::from_number(key.slot % (1 << TABLE_BITS)).expect("the key names a table");
+    (Slot(key.slot >> TABLE_BITS), table)
+}
+
+pub fn build_result_key(key: &RequestKey) -> HistoryKey {
+    Table::Results.build_key(key.slot, key.high, key.low >> TABLE_BITS)
+}
+
+/// The time that a UUIDv7 states, rounded down to a second.
+pub fn get_id_time(key: &RequestKey) -> Option<UnixMillis> {
+    key.time_s.map(|time_s| time_s.saturating_mul(1000))
+}
+
+pub fn select_result_indexing(id_time: Option<UnixMillis>) -> Indexing {
+    id_time.map_or(Indexing::FILTERED_WITHOUT_TIME, |time_ms| Indexing::Filtered { time_ms })
+}
+
+/// The inverse of [`select_result_indexing`].
+pub fn parse_id_time(indexing: Indexing) -> Option<UnixMillis> {
+    match indexing {
+        Indexing::Filtered { time_ms } if indexing != Indexing::FILTERED_WITHOUT_TIME => Some(time_ms),
+        _ => None,
+    }
+}
+
+pub fn build_closed_offer_key(offer_id: OfferId) -> HistoryKey {
+    Table::ClosedOffers.build_key(offer_id.slot(), offer_id.post_revision().0, 0)
+}
+
+pub fn build_fill_key(slot: Slot, member_id: MemberId, revision: Revision) -> HistoryKey {
+    Table::Fills.build_key(slot, member_id.0, revision.0)
+}
+
+pub fn build_receipt_key(revision: Revision, slot: Slot) -> HistoryKey {
+    HistoryKey::new(RECEIPT_KEY_SPACE, 0, revision.0, slot.0.into())
+}
+
+pub fn build_receipt_range(revisions: RangeInclusive<Revision>) -> RangeInclusive<HistoryKey> {
+    build_receipt_key(*revisions.start(), Slot(0))..=build_receipt_key(*revisions.end(), Slot(u16::MAX))
+}
+
+pub fn parse_receipt_key(key: HistoryKey) -> (Revision, Slot) {
+    (Revision(key.high), Slot(key.low as u16))
+}
+
+pub fn decode_closed_offer(value: &[u8]) -> StoredOffer {
+    decode_value::<(EntryStamp, StoredOffer)>(value).1
+}
+
+pub fn read_closed_offer(
+    view: &HistoryView,
+    offer_id: OfferId,
+) -> folkring_storage::Result<Option<StoredOffer>> {
+    Ok(view.read_value(build_closed_offer_key(offer_id))?.map(|value| decode_closed_offer(&value)))
+}
+
+pub fn decode_fill(value: &[u8]) -> MemberFill {
+    let (stamp, fill, proposal_id): (EntryStamp, Fill, Option<RequestId>) = decode_value(value);
+    MemberFill { fill, revision: stamp.revision, proposal_id, committed_at: stamp.log_time }
+}
+
+pub fn is_loop_result(value: &[u8]) -> bool {
+    matches!(decode_value::<(UnixMillis, Transaction)>(value).1.detail, Detail::Loop { .. })
+}
+
+pub fn build_receipt(log_time: UnixMillis, transaction: &Transaction) -> Option<Receipt> {
+    let Detail::Loop { body } = transaction.detail else { return None };
+    let spent_versions = transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
+    Some(decode_value::<LoopBody>(body).into_receipt(transaction.revision, log_time, spent_versions))
+}
+
+pub fn decode_receipt(value: &[u8]) -> Receipt {
+    let (log_time, transaction) = decode_value(value);
+    build_receipt(log_time, &transaction).expect("the receipt index holds only loops")
+}
+
+/// A cancel's result is the final offer, which is stored once, under its own key. If `find_closed_offer`
+/// does not provide it, this returns `None`.
+pub fn decode_result(
+    mut value: &[u8],
+    find_closed_offer: impl FnOnce(OfferId) -> Option<StoredOffer>,
+) -> Option<StoredResult> {
+    let (log_time, transaction): (UnixMillis, Transaction) = take_value(&mut value);
+    let revision = transaction.revision;
+    let result = match &transaction.detail {
+        Detail::Terms(terms) => Ok(Effect::Offer(terms.build_offer(revision, &transaction.changes[0]))),
+        Detail::OwnerFill { .. } => Ok(Effect::Offer(decode_value::<StoredOffer>(value).into_offer())),
+        Detail::Cancel { offer_id } => Ok(Effect::Offer(find_closed_offer(*offer_id)?.into_offer())),
+        Detail::CloseOffers => Ok(Effect::CancelledAll),
+        Detail::Loop { .. } => Ok(Effect::Receipt(build_receipt(log_time, &transaction)?)),
+        Detail::Rejection(rejection) => Err((**rejection).clone()),
+    };
+    let body_hash = transaction.request.expect("a stored result has a request").body_hash;
+    Some(StoredResult { body_hash, revision, result })
+}
+
+/// Decides which entries a compaction keeps.
+#[derive(Debug, Default)]
+pub struct RetentionPolicy {
+    pub slots: SlotSet,
+    pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
+    /// An output: the newest receipt that was dropped for its age.
+    pub receipt_horizon: Revision,
+}
+
+impl RetentionPolicy {
+    pub fn should_retain(&mut self, entry: HistoryEntry<'_>) -> bool {
+        let is_recent = || {
+            self.fill_horizon == 0 || decode_value::<EntryStamp>(entry.value).log_time >= self.fill_horizon
+        };
+        if entry.key.table == RECEIPT_KEY_SPACE {
+            let ((revision, slot), is_recent) = (parse_receipt_key(entry.key), is_recent());
+            if !is_recent {
+                self.receipt_horizon = self.receipt_horizon.max(revision);
+            }
+            return is_recent && self.slots.contains(slot);
+        }
+        let (slot, table) = parse_key(entry.key);
+        self.slots.contains(slot)
+            && match table {
+                // A copy of the slot derives its receipt index from the results of loops.
+                Table::Results => {
+                    parse_id_time(entry.indexing).is_none_or(|id_time| id_time >= self.id_horizon)
+                        || is_recent() && is_loop_result(entry.value)
+                }
+                Table::ClosedOffers => true,
+                Table::Fills => is_recent(),
+            }
+    }
+}

@@ -1,0 +1,308 @@
+//! Schedules the background lane: history flushes and compactions, checkpoints, log truncation and the
+//! free-space check.
+//!
+//! A checkpoint's history manifest must cover exactly the state at its revision. So the checkpoint starts
+//! with a flush, and no compaction, which could drop slots or ids of a later state, starts until then.
+
+use std::sync::Arc;
+
+use folkring_book::Revision;
+use folkring_storage::{FileSystem, HistoryJob, Log, LogPosition, Result};
+
+use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
+use super::history::RetentionPolicy;
+use super::replica::{Generation, JobOutcome};
+use super::state::ShardState;
+use crate::{Context, DiskLane, Instant, Pacer};
+
+const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
+/// In `shard_tick`s: the interval of free-space checks, and the delay after a job found the disk full.
+const SLOW_TICK_COUNT: u32 = 10;
+
+pub enum MaintenanceOutcome {
+    HistoryStep(Box<(HistoryJob, RetentionPolicy)>, Result<bool>),
+    CheckpointWritten(Result<Box<CheckpointFile>>),
+    CheckpointCommitted(Result<u64>),
+    LogMaintained(Result<()>),
+    FreeBytes(Result<u64>),
+}
+
+#[derive(Debug)]
+struct PendingCheckpoint {
+    scan: CheckpointScan,
+    /// `None` while a job uses it.
+    file: Option<Box<CheckpointFile>>,
+    has_manifest: bool,
+    /// Set when the flush failed or the held slots changed.
+    is_obsolete: bool,
+    started_at: Instant,
+}
+
+#[derive(Debug)]
+pub struct Maintenance {
+    generation: Generation,
+    pub file_system: Arc<dyn FileSystem>,
+    log: Log,
+    checkpoint: Option<PendingCheckpoint>,
+    durable_log_position: LogPosition,
+    checkpoint_bytes: u64,
+    /// Makes the next checkpoint start at once and commit as soon as it is written.
+    pub needs_immediate_checkpoint: bool,
+    is_maintaining_log: bool,
+    is_checking_space: bool,
+    pub is_disk_full: bool,
+    retry_at: Instant,
+    tick_pacer: Pacer,
+    space_pacer: Pacer,
+}
+
+impl Maintenance {
+    pub fn new(
+        generation: Generation,
+        file_system: Arc<dyn FileSystem>,
+        log: Log,
+        durable: &CheckpointSummary,
+    ) -> Self {
+        Self {
+            generation,
+            file_system,
+            log,
+            checkpoint: None,
+            durable_log_position: durable.log_position,
+            checkpoint_bytes: 0,
+            needs_immediate_checkpoint: false,
+            is_maintaining_log: false,
+            is_checking_space: false,
+            is_disk_full: false,
+            retry_at: Instant::default(),
+            tick_pacer: Pacer::default(),
+            space_pacer: Pacer::default(),
+        }
+    }
+
+    pub fn get_pinned_revision(&self) -> Option<Revision> {
+        let scan = &self.checkpoint.as_ref()?.scan;
+        (!scan.is_complete()).then(|| scan.revision())
+    }
+
+    fn run_job(&self, context: &mut Context, job: impl FnOnce() -> MaintenanceOutcome + Send + 'static) {
+        self.generation.run_job(context, DiskLane::Background, move || JobOutcome::Maintenance(job()));
+    }
+
+    pub fn poll(&mut self, context: &mut Context, state: &mut ShardState) {
+        let tick = context.settings.shard_tick();
+        if !self.is_checking_space && self.space_pacer.poll_periodic(context, tick * SLOW_TICK_COUNT) {
+            self.is_checking_space = true;
+            let file_system = self.file_system.clone();
+            self.run_job(context, move || {
+                MaintenanceOutcome::FreeBytes(file_system.get_free_bytes().map_err(Into::into))
+            });
+        }
+        self.advance_checkpoint(context, state);
+        if !context.is_due(self.retry_at) {
+            return;
+        }
+        if !self.is_maintaining_log && self.log.needs_maintenance() {
+            self.is_maintaining_log = true;
+            let log = self.log.clone();
+            self.run_job(context, move || MaintenanceOutcome::LogMaintained(log.run_maintenance()));
+        }
+        let is_tick = self.tick_pacer.poll_periodic(context, tick);
+        let needs_flush = state.history.get_memtable_bytes() >= context.settings.shard_memtable_bytes;
+        if !state.history.is_flushing() && (is_tick || needs_flush) {
+            if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
+                self.begin_checkpoint(context, state);
+            } else if needs_flush {
+                self.begin_flush(context, state);
+            }
+        }
+        if is_tick && self.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.has_manifest) {
+            self.begin_compaction(context, state);
+        }
+    }
+
+    fn is_checkpoint_due(&self, context: &Context, state: &ShardState) -> bool {
+        if self.needs_immediate_checkpoint
+            || state.slots().has_unsaved_slots() && state.slots().has_required_slots()
+        {
+            return true;
+        }
+        if !state.slots().is_recoverable() {
+            return state.slots().has_owned_slots();
+        }
+        let log_bytes = self.log.count_bytes_from(self.durable_log_position);
+        let checkpoint_bytes =
+            self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
+        let threshold = context.settings.shard_checkpoint_log_bytes.max(2 * checkpoint_bytes);
+        // Replicas receive the same log, so each adds its own share of up to a half.
+        let stagger = xxhash_rust::xxh3::xxh3_64(&context.node_id.0.to_le_bytes()) % 64;
+        let can_free_space = self.is_disk_full && log_bytes > context.settings.shard_segment_bytes;
+        log_bytes >= threshold + threshold * stagger / 128 || state.has_dropped_slots || can_free_space
+    }
+
+    /// Returns whether there was anything to flush.
+    fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
+        let Some(job) = state.history.begin_flush(state.metadata.log_time) else { return false };
+        self.run_history_step(context, Box::new((job, RetentionPolicy::default())));
+        true
+    }
+
+    fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState) {
+        let metadata = &state.metadata;
+        let (fill_horizon, rewrite_horizon) = match context.settings.fill_retention_ms {
+            0 => (0, metadata.id_horizon),
+            retention_ms => {
+                let fill_horizon = metadata.log_time.saturating_sub(retention_ms);
+                (fill_horizon, fill_horizon.min(metadata.id_horizon))
+            }
+        };
+        let Some(job) = state.history.begin_compaction(metadata.log_time, rewrite_horizon) else { return };
+        let policy = RetentionPolicy {
+            slots: metadata.slots.required.clone(),
+            id_horizon: metadata.id_horizon,
+            fill_horizon,
+            receipt_horizon: Revision(0),
+        };
+        self.run_history_step(context, Box::new((job, policy)));
+    }
+
+    fn run_history_step(&self, context: &mut Context, mut work: Box<(HistoryJob, RetentionPolicy)>) {
+        self.run_job(context, move || {
+            let (job, policy) = &mut *work;
+            let result = job.run_step(|entry| policy.should_retain(entry));
+            MaintenanceOutcome::HistoryStep(work, result)
+        });
+    }
+
+    fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
+        state.has_dropped_slots = false;
+        let mut scan = CheckpointScan::new(state, self.log.get_end_position());
+        scan.summary.manifest = state.history.get_manifest();
+        let has_manifest = !self.begin_flush(context, state);
+        let file = Some(Box::new(CheckpointFile::new(&self.file_system)));
+        self.checkpoint =
+            Some(PendingCheckpoint { scan, file, has_manifest, is_obsolete: false, started_at: context.now });
+        context.request_poll(context.now);
+    }
+
+    fn advance_checkpoint(&mut self, context: &mut Context, state: &ShardState) {
+        let Some(checkpoint) = &mut self.checkpoint else { return };
+        let slots = state.slots();
+        let has_new_slots = checkpoint.scan.summary.metadata.slots.copy_count != slots.copy_count;
+        checkpoint.is_obsolete |= state.has_dropped_slots || has_new_slots && slots.has_required_slots();
+        let Some(mut file) = checkpoint.file.take() else { return };
+        if checkpoint.is_obsolete {
+            context.count_event("shard_checkpoints_abandoned");
+            self.checkpoint = None;
+            return;
+        }
+        if !checkpoint.scan.is_complete() {
+            let record = checkpoint.scan.encode_next_record(state, context.settings.shard_step_count);
+            return self.run_job(context, move || {
+                MaintenanceOutcome::CheckpointWritten(file.write_record(&record).map(|()| file))
+            });
+        }
+        let revision = checkpoint.scan.revision();
+        let has_expired = state.offers.oldest_revision() >= revision
+            || context.is_due(checkpoint.started_at + context.settings.revision_retention());
+        let is_urgent = self.needs_immediate_checkpoint || self.is_disk_full || !slots.is_recoverable();
+        if !checkpoint.has_manifest || !has_expired && !is_urgent {
+            checkpoint.file = Some(file);
+            return;
+        }
+        let mut summary = checkpoint.scan.summary.clone();
+        summary.metadata.receipt_horizon = state.metadata.receipt_horizon;
+        if has_expired {
+            summary.oldest_revision = revision;
+        }
+        self.run_job(context, move || MaintenanceOutcome::CheckpointCommitted(file.commit(&summary)));
+    }
+
+    /// A full disk only postpones the work. Any other error is returned.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        state: &mut ShardState,
+        outcome: MaintenanceOutcome,
+    ) -> Result<()> {
+        let result = self.apply_outcome(context, state, outcome);
+        if !result.as_ref().is_err_and(|error| error.is_disk_full()) {
+            return result;
+        }
+        context.count_event("shard_background_disk_full");
+        self.is_disk_full = true;
+        self.retry_at = context.now + context.settings.shard_tick() * SLOW_TICK_COUNT;
+        if self.checkpoint.is_none() {
+            let file_system = self.file_system.clone();
+            let job = move || JobOutcome::Finished(CheckpointFile::remove_uncommitted(&file_system));
+            self.generation.run_job(context, DiskLane::Background, job);
+        }
+        Ok(())
+    }
+
+    fn apply_outcome(
+        &mut self,
+        context: &mut Context,
+        state: &mut ShardState,
+        outcome: MaintenanceOutcome,
+    ) -> Result<()> {
+        match outcome {
+            MaintenanceOutcome::HistoryStep(work, Ok(false)) => self.run_history_step(context, work),
+            MaintenanceOutcome::HistoryStep(work, result) => {
+                let (job, policy) = *work;
+                let is_flush = job.is_flush();
+                context.count_event(if is_flush {
+                    "shard_history_flushes"
+                } else {
+                    "shard_history_compactions"
+                });
+                state.history.finish_job(job);
+                state.metadata.receipt_horizon = state.metadata.receipt_horizon.max(policy.receipt_horizon);
+                if let Some(checkpoint) =
+                    self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)
+                {
+                    checkpoint.scan.summary.manifest = state.history.get_manifest();
+                    checkpoint.has_manifest = true;
+                    checkpoint.is_obsolete |= result.is_err();
+                }
+                result?;
+            }
+            MaintenanceOutcome::CheckpointWritten(file) => {
+                let checkpoint = self.checkpoint.take().expect("a checkpoint is pending");
+                self.checkpoint = Some(PendingCheckpoint { file: Some(file?), ..checkpoint });
+            }
+            MaintenanceOutcome::CheckpointCommitted(length) => {
+                let summary = self.checkpoint.take().expect("a checkpoint is pending").scan.summary;
+                self.checkpoint_bytes = length?;
+                self.complete_checkpoint(context, state, &summary);
+            }
+            MaintenanceOutcome::LogMaintained(result) => {
+                self.is_maintaining_log = false;
+                result?;
+            }
+            MaintenanceOutcome::FreeBytes(free_bytes) => {
+                self.is_checking_space = false;
+                self.is_disk_full = free_bytes? < context.settings.disk_reserve_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    fn complete_checkpoint(
+        &mut self,
+        context: &mut Context,
+        state: &mut ShardState,
+        summary: &CheckpointSummary,
+    ) {
+        context.count_event("shard_checkpoints");
+        self.needs_immediate_checkpoint &= summary.metadata.slots.copy_count != state.slots().copy_count;
+        state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
+        self.durable_log_position = summary.log_position;
+        self.log.truncate_before(summary.log_position);
+        let (names, file_system) =
+            (state.history.take_obsolete_files(&summary.manifest), self.file_system.clone());
+        self.generation.run_job(context, DiskLane::Background, move || {
+            JobOutcome::Finished(names.iter().try_for_each(|name| Ok(file_system.remove_file(name)?)))
+        });
+    }
+}

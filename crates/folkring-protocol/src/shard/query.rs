@@ -1,0 +1,203 @@
+//! Executes one query at a retained revision.
+
+use std::ops::ControlFlow;
+
+use folkring_book::store::{OfferRecord, StoredOffer};
+use folkring_book::{MemberId, OfferId, Revision, Slot};
+use folkring_storage::{HistoryView, Result};
+
+use super::history::{
+    build_fill_key, build_receipt_range, decode_fill, decode_receipt, parse_receipt_key, read_closed_offer,
+};
+use super::state::ShardState;
+use crate::DiskLane;
+use crate::map::SlotSet;
+use crate::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+
+/// Each slot of a fills scan costs a seek in every run.
+const MAX_FILL_SCAN_SLOT_COUNT: u16 = 32;
+
+pub enum QueryPlan {
+    Reply(ShardReply),
+    Read(DiskLane, Box<dyn FnOnce() -> Result<ShardReply> + Send>),
+}
+
+pub fn get_slot_start(slot: Slot) -> ScanCursor {
+    ScanCursor { slot, key: (0, 0) }
+}
+
+impl ShardState {
+    /// `step_count` bounds the items that a scan visits.
+    pub fn plan_query(&self, revision: Revision, query: ShardQuery, step_count: usize) -> QueryPlan {
+        let oldest_revision = self.offers.oldest_revision();
+        // Fills and receipts never change, so they can be read at any revision.
+        let reads_offers = match query {
+            ShardQuery::Scan(scan) => !matches!(scan.table, ScanTable::Fills | ScanTable::MemberFills(_)),
+            ShardQuery::Offers(_) => true,
+            ShardQuery::Receipts { .. } => false,
+        };
+        if reads_offers && revision < oldest_revision {
+            return QueryPlan::Reply(ShardReply::RevisionExpired { oldest_revision });
+        }
+        let required_revision = if reads_offers { revision } else { self.revision() };
+        let can_read = |slot| self.slots().can_read_at(slot, required_revision);
+        match query {
+            ShardQuery::Offers(offer_ids) if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) => {
+                self.plan_offer_lookup(revision, offer_ids)
+            }
+            ShardQuery::Scan(scan) if scan.cursor.slot < scan.end_slot && can_read(scan.cursor.slot) => {
+                let mut slots = (scan.cursor.slot.0..scan.end_slot.0).map(Slot);
+                let end_slot = slots.find(|&slot| !can_read(slot)).unwrap_or(scan.end_slot);
+                let limit = scan.limit.clamp(1, step_count as u32);
+                self.plan_scan(revision, Scan { end_slot, limit, ..scan }, step_count)
+            }
+            ShardQuery::Receipts { after_revision, .. } if after_revision < self.metadata.receipt_horizon => {
+                QueryPlan::Reply(ShardReply::RevisionExpired {
+                    oldest_revision: self.metadata.receipt_horizon,
+                })
+            }
+            ShardQuery::Receipts { slots, after_revision, limit } if slots.is_subset(&self.slots().held) => {
+                let limit = (limit as usize).clamp(1, step_count);
+                self.plan_read(DiskLane::Read, move |history| {
+                    read_receipts(history, &slots, after_revision, revision, limit)
+                })
+            }
+            _ => QueryPlan::Reply(ShardReply::Unavailable),
+        }
+    }
+
+    pub fn plan_read(
+        &self,
+        lane: DiskLane,
+        read_reply: impl FnOnce(&HistoryView) -> Result<ShardReply> + Send + 'static,
+    ) -> QueryPlan {
+        let history = self.history.create_view();
+        QueryPlan::Read(lane, Box::new(move || read_reply(&history)))
+    }
+
+    fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
+        offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
+        let find_offer = |&offer_id| Some(self.offers.get_offer_at(offer_id, revision)?.to_stored_offer());
+        let mut offers: Vec<_> = offer_ids.iter().map(find_offer).collect();
+        let build_reply = |offers: Vec<Option<StoredOffer>>| {
+            ShardReply::Offers(offers.into_iter().flatten().map(StoredOffer::into_offer).collect())
+        };
+        if offers.iter().all(Option::is_some) {
+            return QueryPlan::Reply(build_reply(offers));
+        }
+        // An offer that is not in memory was closed before every readable revision.
+        self.plan_read(DiskLane::Read, move |history| {
+            for (offer, offer_id) in offers.iter_mut().zip(offer_ids).filter(|(offer, _)| offer.is_none()) {
+                *offer = read_closed_offer(history, offer_id)?;
+            }
+            Ok(build_reply(offers))
+        })
+    }
+
+    fn plan_scan(&self, revision: Revision, scan: Scan, step_count: usize) -> QueryPlan {
+        match scan.table {
+            ScanTable::Offers | ScanTable::MemberOffers(_) => {
+                let mut offers = Vec::new();
+                let next_cursor = self.visit_open_offers(revision, &scan, step_count, |offer| {
+                    offers.push(offer.into_offer());
+                });
+                QueryPlan::Reply(ShardReply::Scan { items: ScanItems::Offers(offers), next_cursor })
+            }
+            ScanTable::Fills => {
+                self.plan_read(DiskLane::Background, move |history| read_fills(history, revision, scan))
+            }
+            ScanTable::MemberFills(_) => {
+                self.plan_read(DiskLane::Read, move |history| read_fills(history, revision, scan))
+            }
+            ScanTable::Backup => self.plan_export(revision, scan),
+        }
+    }
+
+    /// Visits up to `scan.limit` open offers, and returns the cursor at which to continue. It stops earlier
+    /// after `step_count` units of work: one for each closed offer and one for each want.
+    pub fn visit_open_offers(
+        &self,
+        revision: Revision,
+        scan: &Scan,
+        step_count: usize,
+        mut visit_offer: impl FnMut(StoredOffer),
+    ) -> ScanCursor {
+        let member_id =
+            if let ScanTable::MemberOffers(member_id) = scan.table { Some(member_id) } else { None };
+        let (mut offer_count, mut work_count) = (0, 0);
+        // A client's page token can hold any key.
+        let mut first_revision = Revision(scan.cursor.key.1).min(revision.next());
+        for slot in (scan.cursor.slot.0..scan.end_slot.0).map(Slot) {
+            let first_id = OfferId::new(std::mem::take(&mut first_revision), slot);
+            for record in self.offers.scan_offers(first_id, member_id, revision) {
+                if offer_count >= scan.limit || work_count >= step_count {
+                    return ScanCursor { slot, key: (0, record.offer_id().post_revision().0) };
+                }
+                let offer = record.is_open().then(|| OfferRecord::to_stored_offer(&record));
+                work_count += offer.as_ref().map_or(1, |offer| offer.wants.len());
+                if let Some(offer) = offer {
+                    offer_count += 1;
+                    visit_offer(offer);
+                }
+            }
+        }
+        get_slot_start(scan.end_slot)
+    }
+}
+
+/// The cursor's key is a member id and a revision.
+fn read_fills(history: &HistoryView, revision: Revision, scan: Scan) -> Result<ShardReply> {
+    let (first_member, last_member) = match scan.table {
+        ScanTable::MemberFills(member_id) => (member_id, member_id),
+        _ => (MemberId(0), MemberId(u64::MAX)),
+    };
+    let end_slot = scan.end_slot.min(Slot(scan.cursor.slot.0 + MAX_FILL_SCAN_SLOT_COUNT));
+    let (mut fills, mut cursor) = (Vec::new(), scan.cursor);
+    let mut visited_count = 0;
+    while cursor.slot < end_slot {
+        let (member_id, first_revision) = cursor.key.max((first_member.0, 0));
+        let first_key = build_fill_key(cursor.slot, MemberId(member_id), Revision(first_revision));
+        let next_key =
+            history.scan_range(first_key..=build_fill_key(cursor.slot, last_member, revision), |entry| {
+                if visited_count == scan.limit {
+                    return ControlFlow::Break((entry.key.high, entry.key.low));
+                }
+                visited_count += 1;
+                fills.extend(Some(decode_fill(entry.value)).filter(|fill| fill.revision <= revision));
+                ControlFlow::Continue(())
+            })?;
+        if let Some(key) = next_key {
+            cursor.key = key;
+            break;
+        }
+        cursor = get_slot_start(Slot(cursor.slot.0 + 1));
+    }
+    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor: cursor })
+}
+
+fn read_receipts(
+    history: &HistoryView,
+    slots: &SlotSet,
+    after_revision: Revision,
+    revision: Revision,
+    limit: usize,
+) -> Result<ShardReply> {
+    let mut receipts = Vec::new();
+    if after_revision >= revision {
+        return Ok(ShardReply::Receipts { receipts, last_revision: revision });
+    }
+    let mut visited_count = 0;
+    let last_revision =
+        history.scan_range(build_receipt_range(after_revision.next()..=revision), |entry| {
+            let (receipt_revision, slot) = parse_receipt_key(entry.key);
+            if visited_count == limit {
+                return ControlFlow::Break(Revision(receipt_revision.0 - 1));
+            }
+            visited_count += 1;
+            if slots.contains(slot) {
+                receipts.push(decode_receipt(entry.value));
+            }
+            ControlFlow::Continue(())
+        })?;
+    Ok(ShardReply::Receipts { receipts, last_revision: last_revision.unwrap_or(revision) })
+}

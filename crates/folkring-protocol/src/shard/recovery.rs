@@ -1,0 +1,124 @@
+//! Opens a replica from its checkpoint and log.
+
+use std::sync::Arc;
+
+use folkring_book::store::OfferStore;
+use folkring_storage::{FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result};
+
+use super::checkpoint::{CheckpointSummary, read_checkpoint, report_corruption};
+use super::directory::Directory;
+use super::integrity::read_quarantine_reason;
+use super::log_writer::LogWriter;
+use super::maintenance::Maintenance;
+use super::replica::{Generation, Replica};
+use super::retention::Retention;
+use super::state::{ShardState, StateMetadata};
+use crate::batch::{CommittedBatch, Position};
+use crate::{Context, Settings, ShardId};
+
+const LOG_NAME: &str = "slices";
+
+/// Returns the active generation and, if it is quarantined, the reason. A corrupt generation is left on
+/// disk and replaced by an empty one, which catches up like a new replica.
+pub fn recover_replica(
+    context: &mut Context,
+    directory: &Directory,
+    shard_id: ShardId,
+) -> Result<(Replica, Option<String>)> {
+    let (settings, epoch) = (context.settings.clone(), context.map().epoch);
+    let open_generation = |generation| {
+        let file_system = directory.open_generation(generation);
+        let (summary, offers) = read_checkpoint(&file_system)?.unwrap_or_else(|| {
+            let metadata =
+                StateMetadata { position: Position::from_epoch(epoch), ..StateMetadata::default() };
+            let oldest_revision = metadata.position.revision;
+            (
+                CheckpointSummary { metadata, oldest_revision, ..CheckpointSummary::default() },
+                OfferStore::default(),
+            )
+        });
+        let quarantine_reason = read_quarantine_reason(&file_system)?;
+        Ok((open_replica(&settings, shard_id, generation, file_system, summary, offers)?, quarantine_reason))
+    };
+    match directory.read_active_generation().and_then(open_generation) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(%error, "the shard's files are corrupt; catching up from an empty state");
+            context.count_event("shard_corrupt_at_start");
+            let generation = Generation(directory.find_last_generation()?.0 + 1);
+            directory.activate_generation(generation)?;
+            open_generation(generation)
+        }
+        result => result,
+    }
+}
+
+pub fn open_history(
+    settings: &Settings,
+    file_system: &Arc<dyn FileSystem>,
+    summary: &CheckpointSummary,
+) -> Result<HistoryStore> {
+    HistoryStore::open(
+        file_system,
+        &summary.manifest,
+        HistoryOptions::with_memtable_bytes(settings.shard_memtable_bytes),
+    )
+}
+
+/// Continues from a checkpoint's contents, and replays the log after it.
+pub fn open_replica(
+    settings: &Settings,
+    shard_id: ShardId,
+    generation: Generation,
+    file_system: Arc<dyn FileSystem>,
+    summary: CheckpointSummary,
+    mut offers: OfferStore,
+) -> Result<Replica> {
+    let options = LogOptions { maximum_segment_bytes: settings.shard_segment_bytes, ..LogOptions::default() };
+    let log = Log::open(&file_system, LOG_NAME, options)?;
+    let mut records = log.read_from(summary.log_position);
+    let mut read_batch_after = |position: Position| -> Result<Option<CommittedBatch>> {
+        for record in records.by_ref() {
+            let batch: CommittedBatch = postcard::from_bytes(&record?.payload)
+                .map_err(|_| report_corruption(LOG_NAME, "a record does not decode"))?;
+            if batch.previous.index > position.index {
+                return Err(report_corruption(LOG_NAME, "a record does not follow the recovered state"));
+            } else if batch.position.index > position.index {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    };
+    // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
+    let mut next_batch = read_batch_after(summary.metadata.position)?;
+    let history = open_history(settings, &file_system, &summary)?;
+    let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
+    offers.expire_before(summary.oldest_revision);
+    let mut state = ShardState::new(shard_id, summary.metadata, offers, history);
+    let mut retention = Retention::default();
+    retention.collect_during_replay(settings, &mut state);
+    let mut can_flush = true;
+    while let Some(batch) = next_batch {
+        state.apply_batch(&batch).map_err(|error| {
+            tracing::error!(%error, "replay violated an invariant");
+            report_corruption(LOG_NAME, "a transaction does not fit the recovered state")
+        })?;
+        retention.collect_during_replay(settings, &mut state);
+        if can_flush && state.history.needs_flush() {
+            match flush_history(&mut state) {
+                Err(error) if error.is_disk_full() => can_flush = false,
+                result => result?,
+            }
+        }
+        next_batch = read_batch_after(batch.position)?;
+    }
+    let log_writer = LogWriter::new(log, state.position());
+    Ok(Replica { generation, state, retention, log_writer, maintenance })
+}
+
+/// Flushes on the calling thread.
+pub fn flush_history(state: &mut ShardState) -> Result<()> {
+    let Some(mut job) = state.history.begin_flush(state.metadata.log_time) else { return Ok(()) };
+    let result = job.run_all_steps(|_| true);
+    state.history.finish_job(job);
+    result
+}

@@ -1,0 +1,76 @@
+//! One generation of a replica: its state, its files and the disk jobs that maintain them.
+
+use folkring_storage::Result;
+
+use super::log_writer::LogWriter;
+use super::maintenance::{Maintenance, MaintenanceOutcome};
+use super::retention::Retention;
+use super::state::ShardState;
+use crate::{Context, DiskLane, Message, NodeId, Settings};
+
+/// The replica accepts no more data while this many memtables wait for a flush.
+const MAX_MEMTABLE_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(pub u64);
+
+/// The result of every disk job of the shard role.
+pub struct Completion {
+    pub generation: Generation,
+    pub outcome: JobOutcome,
+}
+
+pub enum JobOutcome {
+    Synced(Result<()>),
+    ValidationRead(NodeId, Result<Message>),
+    QueryRead(NodeId, Result<Message>),
+    Maintenance(MaintenanceOutcome),
+    /// A rebuild's generation was created.
+    Created(Result<Box<Replica>>),
+    /// A rebuild's generation was activated.
+    Activated(Result<()>),
+    /// A job on which nothing waits.
+    Finished(Result<()>),
+}
+
+impl Generation {
+    pub fn run_job(
+        self,
+        context: &mut Context,
+        lane: DiskLane,
+        job: impl FnOnce() -> JobOutcome + Send + 'static,
+    ) {
+        context.run_disk_job(lane, move || Completion { generation: self, outcome: job() });
+    }
+}
+
+#[derive(Debug)]
+pub struct Replica {
+    pub generation: Generation,
+    pub state: ShardState,
+    pub retention: Retention,
+    pub log_writer: LogWriter,
+    pub maintenance: Maintenance,
+}
+
+impl Replica {
+    pub fn run_job(
+        &self,
+        context: &mut Context,
+        lane: DiskLane,
+        job: impl FnOnce() -> JobOutcome + Send + 'static,
+    ) {
+        self.generation.run_job(context, lane, job);
+    }
+
+    /// Whether memory holds as much unwritten data as it may.
+    pub fn is_waiting_for_disk(&self, settings: &Settings) -> bool {
+        self.log_writer.pending_bytes > settings.shard_unsynced_bytes
+            || self.state.history.get_memtable_bytes() > MAX_MEMTABLE_COUNT * settings.shard_memtable_bytes
+    }
+
+    pub fn run_background_work(&mut self, context: &mut Context) {
+        self.maintenance.poll(context, &mut self.state);
+        self.retention.poll(context, &mut self.state, self.maintenance.get_pinned_revision());
+    }
+}

@@ -1,0 +1,93 @@
+//! The replicated state of one shard at one log position.
+
+use folkring_book::store::OfferStore;
+use folkring_book::{Revision, Slot, UnixMillis};
+use folkring_storage::{HistoryKey, HistoryStore, Indexing};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::history::{EntryStamp, build_receipt_key, parse_key, select_result_indexing};
+use super::slots::SlotOwnership;
+use crate::ShardId;
+use crate::batch::Position;
+use crate::codec::decode_value;
+
+/// Everything but the offers and the history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StateMetadata {
+    pub(super) position: Position,
+    pub(super) log_time: UnixMillis,
+    pub(super) slots: SlotOwnership,
+    pub(super) id_horizon: UnixMillis,
+    /// Receipts up to this revision may have been deleted.
+    pub(super) receipt_horizon: Revision,
+    pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
+}
+
+#[derive(Debug)]
+pub struct ShardState {
+    pub shard_id: ShardId,
+    pub metadata: StateMetadata,
+    pub offers: OfferStore,
+    pub history: HistoryStore,
+    pub permanent_id_count: u64,
+    /// Slots were dropped, and their disk space is freed only by a checkpoint.
+    pub has_dropped_slots: bool,
+}
+
+impl ShardState {
+    pub fn new(
+        shard_id: ShardId,
+        mut metadata: StateMetadata,
+        offers: OfferStore,
+        history: HistoryStore,
+    ) -> Self {
+        metadata.slots.reset_at(metadata.position.revision);
+        let permanent_id_count = metadata.permanent_id_counts.values().sum();
+        Self { shard_id, metadata, offers, history, permanent_id_count, has_dropped_slots: false }
+    }
+
+    pub fn position(&self) -> Position {
+        self.metadata.position
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.metadata.position.revision
+    }
+
+    pub fn slots(&self) -> &SlotOwnership {
+        &self.metadata.slots
+    }
+
+    /// Covers the owned slots' open offers and their numbers of permanent ids.
+    pub fn compute_hash(&self) -> u64 {
+        let owned = &self.slots().owned;
+        let id_count = owned.iter().filter_map(|slot| self.metadata.permanent_id_counts.get(&slot)).sum();
+        self.offers.compute_hash(owned.iter()).wrapping_add(id_count)
+    }
+
+    pub fn insert_result(
+        &mut self,
+        key: HistoryKey,
+        id_time: Option<UnixMillis>,
+        is_loop: bool,
+        value: &[u8],
+    ) {
+        self.history.insert(key, select_result_indexing(id_time), value);
+        if id_time.is_none() {
+            *self.metadata.permanent_id_counts.entry(parse_key(key).0).or_default() += 1;
+            self.permanent_id_count += 1;
+        }
+        if is_loop {
+            let revision = decode_value::<EntryStamp>(value).revision;
+            self.history.insert(build_receipt_key(revision, parse_key(key).0), Indexing::Scan, value);
+        }
+    }
+
+    /// The slot's history entries stay until a compaction. They are committed facts, so they remain true
+    /// if the slot returns.
+    pub fn clear_slot(&mut self, slot: Slot) {
+        self.offers.clear_slot(slot);
+        self.permanent_id_count -= self.metadata.permanent_id_counts.remove(&slot).unwrap_or(0);
+    }
+}
