@@ -20,8 +20,7 @@ impl Error {
 
     /// Whether the same call may succeed later or on another gateway.
     pub fn is_transient(&self) -> bool {
-        self.is_gateway_failure()
-            || matches!(self.reason, Reason::Overloaded | Reason::SubscriberTooSlow | Reason::FutureVersion)
+        self.is_gateway_failure() || matches!(self.reason, Reason::Overloaded | Reason::FutureVersion)
     }
 
     pub(crate) fn is_gateway_failure(&self) -> bool {

@@ -5,6 +5,7 @@
 
 pub mod directory;
 pub mod files;
+pub mod gateway;
 pub mod logging;
 pub mod tls;
 pub mod token;

@@ -1,0 +1,154 @@
+//! Who is calling, and what each role may do.
+//!
+//! A signature check costs as much as dozens of requests, so verified tokens are cached. Expiry and revocation are
+//! checked on every request and on every message of an open stream.
+
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, header};
+use folkring_api::Timestamp;
+use folkring_api::v1::{self, Reason};
+use folkring_book::{MemberId, Subject};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+use super::core_link::CoreView;
+use super::error::{ApiError, ApiResult};
+use super::fleets::{Fleet, FleetRegistry};
+use crate::token::{Claims, Role, Verifier, get_unix_time_ms};
+
+const MAX_CACHED_TOKEN_COUNT: usize = 16_384;
+const MAX_TOKEN_BYTES: usize = 2048;
+
+pub struct Caller {
+    pub claims: Claims,
+    pub subject: Subject,
+    pub fleet: Arc<Fleet>,
+}
+
+pub struct Authenticator {
+    verifier: Verifier,
+    view: watch::Receiver<CoreView>,
+    fleets: Arc<FleetRegistry>,
+    callers: RwLock<FxHashMap<Box<[u8]>, Arc<Caller>>>,
+}
+
+impl Authenticator {
+    pub fn new(verifier: Verifier, view: watch::Receiver<CoreView>, fleets: Arc<FleetRegistry>) -> Self {
+        Self { verifier, view, fleets, callers: RwLock::default() }
+    }
+
+    pub fn authenticate_request(&self, headers: &HeaderMap) -> ApiResult<Arc<Caller>> {
+        let (_, token) = headers
+            .get(header::AUTHORIZATION)
+            .and_then(|value| value.as_bytes().split_at_checked("Bearer ".len()))
+            .filter(|(scheme, token)| {
+                scheme.eq_ignore_ascii_case(b"Bearer ") && token.len() <= MAX_TOKEN_BYTES
+            })
+            .ok_or_else(|| create_token_error("expected `Bearer TOKEN`; run `folkring token create`"))?;
+        let token = token.trim_ascii();
+        let cached_caller = self.callers.read().get(token).cloned();
+        let caller = cached_caller.map_or_else(|| self.verify_token(token), Ok)?;
+        self.check_validity(&caller)?;
+        Ok(caller)
+    }
+
+    fn verify_token(&self, token: &[u8]) -> ApiResult<Arc<Caller>> {
+        let claims =
+            self.verifier.verify_token(&String::from_utf8_lossy(token)).map_err(create_token_error)?;
+        let subject = Subject::from(&claims.subject);
+        // Members can number in the millions, and neither propose nor follow the feed.
+        let fleet =
+            if claims.member_id.is_some() { Arc::default() } else { self.fleets.get_or_create(&subject) };
+        let caller = Arc::new(Caller { claims, subject, fleet });
+        let mut callers = self.callers.write();
+        if callers.len() >= MAX_CACHED_TOKEN_COUNT {
+            callers.clear();
+        }
+        callers.insert(token.into(), caller.clone());
+        Ok(caller)
+    }
+
+    pub fn check_validity(&self, caller: &Caller) -> ApiResult<()> {
+        let Claims { token_id, issued_at_ms, expires_at_ms, .. } = &caller.claims;
+        if get_unix_time_ms() >= *expires_at_ms {
+            return Err(create_token_error(format_args!("token_id {token_id} has expired")));
+        }
+        let revocations = &self.view.borrow().map.revocations;
+        if revocations.tokens.contains_key(token_id)
+            || revocations
+                .subjects
+                .get(&caller.subject)
+                .is_some_and(|issued_before| issued_at_ms < issued_before)
+        {
+            return Err(create_token_error(format_args!("token_id {token_id} was revoked")));
+        }
+        Ok(())
+    }
+}
+
+fn create_token_error(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::new(Reason::Unauthenticated, format!("header Authorization: {cause}"))
+}
+
+impl Caller {
+    pub fn is_admin(&self) -> bool {
+        self.claims.role == Role::Admin
+    }
+
+    pub fn is_solver(&self) -> bool {
+        self.claims.role == Role::Solver
+    }
+
+    pub fn check_admin_access(&self) -> ApiResult<()> {
+        self.check_access(self.is_admin(), "administer the cluster")
+    }
+
+    pub fn check_proposal_access(&self) -> ApiResult<()> {
+        self.check_access(self.claims.role != Role::Trader, "submit or look up proposals")
+    }
+
+    pub fn check_book_access(&self) -> ApiResult<()> {
+        self.check_access(self.claims.member_id.is_none(), "read the whole book")
+    }
+
+    pub fn check_history_access(&self) -> ApiResult<()> {
+        self.check_access(
+            !self.is_solver() && self.claims.member_id.is_none(),
+            "read the fills of all members",
+        )
+    }
+
+    pub fn check_offer_access(&self, member_id: MemberId, target: std::fmt::Arguments) -> ApiResult<()> {
+        self.check_access(self.covers_member(member_id), format_args!("read {target}"))
+    }
+
+    /// Covers a member's writes and fills.
+    pub fn check_member_access(&self, member_id: MemberId) -> ApiResult<()> {
+        let is_allowed = !self.is_solver() && self.covers_member(member_id);
+        self.check_access(is_allowed, format_args!("act for member_id {member_id}"))
+    }
+
+    fn covers_member(&self, member_id: MemberId) -> bool {
+        self.claims.member_id.is_none_or(|own_member_id| own_member_id == member_id.0)
+    }
+
+    fn check_access(&self, is_allowed: bool, action: impl std::fmt::Display) -> ApiResult<()> {
+        if is_allowed {
+            return Ok(());
+        }
+        let Claims { role, member_id, .. } = self.claims;
+        let scope = member_id.map(|member_id| format!(" and member_id {member_id}")).unwrap_or_default();
+        Err(ApiError::new(
+            Reason::PermissionDenied,
+            format!("a token with role {role}{scope} may not {action}"),
+        ))
+    }
+
+    pub fn describe_identity(&self) -> v1::Identity {
+        let Claims { token_id, subject, role, member_id, expires_at_ms, .. } = self.claims.clone();
+        let expires_at = Some(Timestamp::from_unix_ms(expires_at_ms));
+        v1::Identity { subject, role: role.to_string(), member_id, token_id, expires_at }
+    }
+}

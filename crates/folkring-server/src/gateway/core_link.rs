@@ -1,0 +1,236 @@
+//! The only path between connection tasks and the gateway core.
+//!
+//! Tasks send whole batches through one channel. The node's event loop calls [`FrontEnd::poll_input`], polls the
+//! core, and calls [`FrontEnd::drain_output`], which routes each result back by its ticket.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use folkring_api::classify_result;
+use folkring_api::v1::Reason;
+use folkring_book::{UnknownCause, WriteResult};
+use folkring_protocol::gateway::{
+    Gateway, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse,
+};
+use folkring_protocol::{ClusterMap, Context, RoleMachine};
+use slab::Slab;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+
+use super::error::{ApiError, ApiResult};
+use super::feed::LogEvent;
+use super::fleets::Fleet;
+use super::metrics::{Metrics, OperationKind, WriteRecorder};
+
+/// Bounds the encoded size of the batches that wait for the event loop. Beyond it, streams stop reading.
+const MAX_QUEUED_BATCH_BYTES: usize = 2 * folkring_api::MAX_REQUEST_BYTES;
+/// After this many submissions the event loop gets to serve its peers.
+const MAX_SUBMISSIONS_PER_POLL: usize = 4096;
+
+/// What the core knows about the cluster.
+#[derive(Clone, Default)]
+pub struct CoreView {
+    pub map: Arc<ClusterMap>,
+    pub is_ready: bool,
+}
+
+pub struct Write {
+    pub prepared: PreparedWrite,
+    pub kind: OperationKind,
+}
+
+/// Receives the results of one write stream with their tags.
+pub type ResultSender = mpsc::UnboundedSender<(u64, WriteResult)>;
+type ReadSender = oneshot::Sender<Result<ReadResponse, ReadError>>;
+
+struct BatchOrigin {
+    fleet: Arc<Fleet>,
+    results: ResultSender,
+}
+
+enum Reply {
+    Unary { fleet: Arc<Fleet>, result: oneshot::Sender<WriteResult> },
+    Stream { origin: Arc<BatchOrigin>, tag: u64 },
+}
+
+struct PendingWrite {
+    reply: Reply,
+    kind: OperationKind,
+    arrival_time: Instant,
+}
+
+enum Submission {
+    Write(PreparedWrite, PendingWrite),
+    Batch(Vec<(PreparedWrite, PendingWrite)>, OwnedSemaphorePermit),
+    Read(ReadRequest, ReadSender),
+    Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
+}
+
+/// The tasks' end of the link.
+pub struct CoreHandle {
+    submissions: mpsc::UnboundedSender<Submission>,
+    batch_permits: Arc<Semaphore>,
+    pub view: watch::Receiver<CoreView>,
+}
+
+/// The event loop's end of the link.
+pub struct FrontEnd {
+    submissions: mpsc::UnboundedReceiver<Submission>,
+    /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
+    writes: Slab<PendingWrite>,
+    reads: Slab<ReadSender>,
+    log_events: mpsc::UnboundedSender<LogEvent>,
+    view: watch::Sender<CoreView>,
+    recorder: WriteRecorder,
+}
+
+pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
+    let (submission_sender, submissions) = mpsc::unbounded_channel();
+    let (log_events, log_receiver) = mpsc::unbounded_channel();
+    let view = watch::Sender::default();
+    let batch_permits = Arc::new(Semaphore::new(MAX_QUEUED_BATCH_BYTES));
+    let handle = CoreHandle { submissions: submission_sender, batch_permits, view: view.subscribe() };
+    let recorder = WriteRecorder::new(metrics);
+    let front_end =
+        FrontEnd { submissions, writes: Slab::new(), reads: Slab::new(), log_events, view, recorder };
+    (front_end, handle, log_receiver)
+}
+
+/// The valid writes of one `WriteBatch`.
+pub struct Batch {
+    writes: Vec<(PreparedWrite, PendingWrite)>,
+    origin: Arc<BatchOrigin>,
+    arrival_time: Instant,
+    byte_count: usize,
+}
+
+impl Batch {
+    pub fn new(fleet: Arc<Fleet>, results: ResultSender, write_count: usize, byte_count: usize) -> Self {
+        let origin = Arc::new(BatchOrigin { fleet, results });
+        Self { writes: Vec::with_capacity(write_count), origin, arrival_time: Instant::now(), byte_count }
+    }
+
+    pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
+        let reply = Reply::Stream { origin: self.origin.clone(), tag };
+        self.writes.push((prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time }));
+    }
+}
+
+impl CoreHandle {
+    pub async fn submit_write(&self, fleet: Arc<Fleet>, Write { prepared, kind }: Write) -> WriteResult {
+        let create_submission = |result| {
+            let reply = Reply::Unary { fleet, result };
+            Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
+        };
+        self.call_core(create_submission).await.unwrap_or(WriteResult::Unknown(UnknownCause::Timeout))
+    }
+
+    pub async fn submit_batch(&self, batch: Batch) -> ApiResult<()> {
+        let permit = self.batch_permits.clone().acquire_many_owned(batch.byte_count as u32).await;
+        let submission = Submission::Batch(batch.writes, permit.expect("the semaphore is never closed"));
+        self.submissions.send(submission).map_err(|_| ReadError::Unavailable.into())
+    }
+
+    pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {
+        let result = self.call_core(|sender| Submission::Read(request, sender)).await;
+        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
+    }
+
+    pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
+        self.call_core(Submission::Counters).await.unwrap_or_default()
+    }
+
+    /// The receiver fails if the node is stopping.
+    fn call_core<T>(
+        &self,
+        create_submission: impl FnOnce(oneshot::Sender<T>) -> Submission,
+    ) -> oneshot::Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.submissions.send(create_submission(sender));
+        receiver
+    }
+}
+
+impl From<ReadError> for ApiError {
+    fn from(error: ReadError) -> Self {
+        let reason = match error {
+            ReadError::RevisionExpired { .. } => Reason::RevisionExpired,
+            ReadError::FutureRevision { .. } => Reason::FutureVersion,
+            ReadError::Overloaded => Reason::Overloaded,
+            ReadError::Unavailable => Reason::Unavailable,
+            ReadError::InvalidCommand(_) => Reason::InvalidArgument,
+        };
+        Self::new(reason, error.to_string())
+    }
+}
+
+impl FrontEnd {
+    /// Submits waiting requests to the core, and arranges for `task` to be woken when more arrive.
+    pub fn poll_input(
+        &mut self,
+        task: &mut std::task::Context<'_>,
+        core: &mut Gateway,
+        context: &mut Context,
+    ) {
+        let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
+        while let Poll::Ready(Some(submission)) = self.submissions.poll_recv(task) {
+            let mut submit_write =
+                |(write, pending)| core.submit_write(context, self.writes.insert(pending) as u64, write);
+            match submission {
+                Submission::Write(write, pending) => submit_write((write, pending)),
+                Submission::Batch(writes, _permit) => writes.into_iter().for_each(submit_write),
+                Submission::Read(request, sender) => {
+                    core.submit_read(context, self.reads.insert(sender) as u64, request)
+                }
+                Submission::Counters(sender) => {
+                    core.publish_counters(context);
+                    let _ = sender.send(context.counters().clone().into_iter().collect());
+                }
+            }
+            if self.writes.len() + self.reads.len() >= max_pending_count {
+                return task.waker().wake_by_ref();
+            }
+        }
+    }
+
+    /// Call it after each poll of the core. A failed send means that the client has disconnected.
+    pub fn drain_output(&mut self, core: &mut Gateway, context: &mut Context) {
+        let is_ready = core.is_ready(context);
+        self.view.send_if_modified(|view| {
+            let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());
+            if has_changed {
+                *view = CoreView { map: context.map().clone(), is_ready };
+            }
+            has_changed
+        });
+        let now = Instant::now();
+        for output in core.drain_outputs() {
+            match output {
+                GatewayOutput::Write { ticket, result } => self.complete_write(ticket, result, now),
+                GatewayOutput::Read { ticket, result } => {
+                    drop(self.reads.remove(ticket as usize).send(result))
+                }
+                GatewayOutput::Batch(batch) => drop(self.log_events.send(LogEvent::Batch(batch))),
+                GatewayOutput::FeedStarted(revision) => {
+                    drop(self.log_events.send(LogEvent::Started(revision)))
+                }
+            }
+        }
+    }
+
+    fn complete_write(&mut self, ticket: u64, result: WriteResult, now: Instant) {
+        let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize);
+        let (outcome, reason) = classify_result(&result);
+        self.recorder.record_result(kind, outcome, reason, now - arrival_time);
+        match reply {
+            Reply::Unary { fleet, result: sender } => {
+                fleet.count_result(kind, reason);
+                let _ = sender.send(result);
+            }
+            Reply::Stream { origin, tag } => {
+                origin.fleet.count_result(kind, reason);
+                let _ = origin.results.send((tag, result));
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Recent loops and hot offers for the console. Both are computed on request from what the feed retains anyway.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use folkring_api::v1;
+use folkring_book::Receipt;
+use folkring_protocol::batch::{CommittedBatch, Detail, LoopBody};
+use folkring_protocol::codec::decode_value;
+use rustc_hash::FxHashMap;
+
+use super::ring::Ring;
+use crate::gateway::Service;
+use crate::gateway::auth::Caller;
+use crate::gateway::error::ApiResult;
+use crate::gateway::visibility::Visibility;
+
+const RETAINED_BATCH_COUNT: usize = 64;
+const LISTED_LOOP_COUNT: usize = 8;
+const LISTED_OFFER_COUNT: usize = 8;
+const SAMPLED_CHANGE_COUNT: usize = 10_000;
+
+/// The latest batches that contain a loop, newest first.
+#[derive(Default)]
+pub struct RecentLoops(VecDeque<CommittedBatch>);
+
+impl RecentLoops {
+    pub fn push_batch(&mut self, batch: CommittedBatch) {
+        self.0.truncate(RETAINED_BATCH_COUNT - 1);
+        self.0.push_front(batch);
+    }
+}
+
+impl Service {
+    pub async fn get_activity(&self, caller: &Caller, _: v1::GetActivityRequest) -> ApiResult<v1::Activity> {
+        caller.check_book_access()?;
+        let batches = self.feed.recent_loops.lock().0.clone();
+        let recent_loops = batches
+            .iter()
+            .flat_map(|batch| list_receipts(batch).into_iter().rev())
+            .filter(|receipt| !caller.is_solver() || receipt.solver == caller.subject)
+            .take(LISTED_LOOP_COUNT)
+            .map(|receipt| (&receipt).into());
+        Ok(v1::Activity {
+            recent_loops: recent_loops.collect(),
+            hot_offers: list_hot_offers(&self.feed.ring.borrow()),
+        })
+    }
+}
+
+fn list_receipts(batch: &CommittedBatch) -> Vec<Receipt> {
+    let receipts = batch.decode_transactions().filter_map(|transaction| {
+        let Detail::Loop { body } = transaction.detail else { return None };
+        let spent_versions =
+            transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
+        Some(decode_value::<LoopBody>(body).into_receipt(
+            transaction.revision,
+            batch.log_time,
+            spent_versions,
+        ))
+    });
+    receipts.collect()
+}
+
+fn list_hot_offers(ring: &Ring) -> Vec<v1::HotOffer> {
+    let changes = ring
+        .frames()
+        .iter()
+        .rev()
+        .flat_map(|frame| frame.decode_changes(Visibility::WithoutReferences).1.into_iter().rev());
+    let mut change_counts = FxHashMap::<u64, u32>::default();
+    for change in changes.take(SAMPLED_CHANGE_COUNT) {
+        *change_counts.entry(change.offer_id().0).or_default() += 1;
+    }
+    let mut offers: Vec<_> = change_counts
+        .into_iter()
+        .map(|(offer_id, change_count)| v1::HotOffer { offer_id, change_count })
+        .collect();
+    offers.sort_unstable_by_key(|offer| Reverse((offer.change_count, offer.offer_id)));
+    offers.truncate(LISTED_OFFER_COUNT);
+    offers
+}

@@ -1,0 +1,170 @@
+//! A run of whole transactions, encoded once for all subscribers.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use folkring_api::columns::{Encoder, decode_changes};
+use folkring_api::v1;
+use folkring_book::{OfferChange, Revision, UnixMillis};
+use folkring_protocol::batch::Transaction;
+use parking_lot::Mutex;
+use prost::Message;
+
+use crate::gateway::error::ApiError;
+use crate::gateway::grpc_framing::{HEADER_BYTES, encode_message};
+use crate::gateway::visibility::{Encodings, Visibility};
+
+/// Keeps a frame below the 4 MiB that gRPC clients accept by default.
+const MAX_FRAME_ROW_COUNT: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FeedFormat {
+    Grpc,
+    ServerSentEvents,
+}
+
+/// The changes in (`after_revision`, `last_revision`].
+pub struct Frame {
+    pub after_revision: Revision,
+    pub last_revision: Revision,
+    /// Framed `FeedFrame` messages.
+    messages: Encodings,
+    /// Server-sent events by visibility, encoded on first use. They are ten times larger, so only the newest frames
+    /// keep them; `None` afterwards.
+    event_cache: Mutex<Option<[Option<Bytes>; 2]>>,
+}
+
+impl Frame {
+    pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
+        if format == FeedFormat::Grpc {
+            return self.messages.get(visibility);
+        }
+        match &mut *self.event_cache.lock() {
+            Some(cache) => {
+                cache[visibility as usize].get_or_insert_with(|| self.encode_events(visibility)).clone()
+            }
+            None => self.encode_events(visibility),
+        }
+    }
+
+    pub fn drop_event_cache(&self) {
+        *self.event_cache.lock() = None;
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.messages.count_bytes()
+    }
+
+    /// Returns the frame's commit time and changes.
+    pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
+        let message = v1::FeedFrame::decode(self.messages.get(visibility).slice(HEADER_BYTES..))
+            .expect("the builder encoded it");
+        (message.committed_at_ms, decode_changes(&message.columns).expect("the builder encoded it"))
+    }
+
+    /// Returns the part after `revision`, for a subscriber that starts inside this frame.
+    pub fn split_after(&self, revision: Revision) -> Self {
+        let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
+        let mut builder = FrameBuilder {
+            last_revision: self.last_revision,
+            committed_at_ms,
+            ..FrameBuilder::new(revision)
+        };
+        changes
+            .iter()
+            .filter(|change| get_version(change) > revision)
+            .for_each(|change| builder.encoder.push_change(change));
+        builder.take_frame()
+    }
+
+    /// Encodes one event per transaction, or a progress event if the frame has none.
+    fn encode_events(&self, visibility: Visibility) -> Bytes {
+        let (_, changes) = self.decode_changes(visibility);
+        let mut text = Vec::with_capacity(64 + 256 * changes.len());
+        let mut changes = changes.iter().peekable();
+        for revision in self.after_revision.next().min(self.last_revision).0..=self.last_revision.0 {
+            let offers = std::iter::from_fn(|| changes.next_if(|change| get_version(change).0 == revision));
+            let event = v1::ChangeEvent { revision, offers: offers.map(Into::into).collect() };
+            write_event(&mut text, format_args!("id: {revision}"), &event);
+        }
+        text.into()
+    }
+}
+
+fn get_version(change: &OfferChange) -> Revision {
+    match change {
+        OfferChange::Whole(offer) => offer.version,
+        OfferChange::Progress { version, .. } => *version,
+    }
+}
+
+fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
+    write!(text, "{first_line}\ndata: ").expect("writing to a Vec cannot fail");
+    serde_json::to_writer(&mut *text, data).expect("events hold only valid enum values and times");
+    text.extend(b"\n\n");
+}
+
+pub fn encode_error_event(error: &ApiError) -> Bytes {
+    let mut text = Vec::new();
+    write_event(&mut text, format_args!("event: error"), &error.to_write_result());
+    text.into()
+}
+
+pub struct FrameBuilder {
+    after_revision: Revision,
+    last_revision: Revision,
+    committed_at_ms: UnixMillis,
+    encoder: Encoder,
+}
+
+impl FrameBuilder {
+    pub fn new(after_revision: Revision) -> Self {
+        Self {
+            after_revision,
+            last_revision: after_revision,
+            committed_at_ms: 0,
+            encoder: Encoder::default(),
+        }
+    }
+
+    pub fn has_transactions(&self) -> bool {
+        self.last_revision > self.after_revision
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.encoder.count_rows() >= MAX_FRAME_ROW_COUNT
+    }
+
+    /// Ignores a transaction at or before the builder's position.
+    pub fn push_transaction(&mut self, transaction: &Transaction, log_time: UnixMillis) {
+        if transaction.revision <= self.last_revision {
+            return;
+        }
+        if !self.has_transactions() {
+            self.committed_at_ms = log_time;
+        }
+        self.last_revision = transaction.revision;
+        transaction.list_offer_changes().for_each(|change| self.encoder.push_change(&change));
+    }
+
+    /// The builder continues after the returned frame.
+    pub fn take_frame(&mut self) -> Frame {
+        let after_revision = std::mem::replace(&mut self.after_revision, self.last_revision);
+        let header = v1::FeedFrame {
+            after_revision: after_revision.0,
+            last_revision: self.last_revision.0,
+            change_count: self.encoder.len() as u32,
+            committed_at_ms: std::mem::take(&mut self.committed_at_ms),
+            columns: Bytes::new(),
+        };
+        let messages = Encodings::take_from(&mut self.encoder, |columns| {
+            encode_message(&v1::FeedFrame { columns, ..header })
+        });
+        Frame {
+            after_revision,
+            last_revision: self.last_revision,
+            messages,
+            event_cache: Mutex::new(Some([None, None])),
+        }
+    }
+}

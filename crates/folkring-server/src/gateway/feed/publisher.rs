@@ -1,0 +1,114 @@
+//! Turns committed batches into frames.
+//!
+//! Each frame costs one socket write per subscriber, whatever its size. So the minimum time between frames grows with
+//! the number of subscribers, which bounds the writes per second. A change after a pause is published at once.
+
+use std::time::Duration;
+
+use folkring_book::Revision;
+use folkring_protocol::batch::{CommittedBatch, Detail};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::LogEvent;
+use super::frame::{FeedFormat, FrameBuilder};
+use crate::gateway::Service;
+use crate::gateway::visibility::Visibility;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const LOOPBACK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(100);
+/// A write to another machine costs several times more CPU than one on loopback.
+const NETWORK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_millis(1);
+const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(25);
+/// The resolution of the runtime's timer. A shorter interval is not applied.
+const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
+
+struct Publisher<'a> {
+    service: &'a Service,
+    builder: FrameBuilder,
+    last_publish_time: Instant,
+}
+
+/// Runs until the node stops.
+pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedReceiver<LogEvent>) {
+    let mut publisher =
+        Publisher { service, builder: FrameBuilder::new(Revision(0)), last_publish_time: Instant::now() };
+    let mut events = Vec::new();
+    while timeout_at(publisher.compute_deadline(), log_events.recv_many(&mut events, 64)).await != Ok(0) {
+        for event in events.drain(..) {
+            match event {
+                LogEvent::Batch(batch) => publisher.push_batch(batch),
+                LogEvent::Started(revision) => publisher.restart_after(revision),
+            }
+        }
+        if Instant::now() < publisher.compute_deadline() {
+            continue;
+        }
+        if publisher.builder.has_transactions() {
+            publisher.publish_frame();
+        } else {
+            publisher.publish_heartbeat();
+        }
+    }
+}
+
+impl Publisher<'_> {
+    fn compute_deadline(&self) -> Instant {
+        if !self.builder.has_transactions() {
+            return self.last_publish_time + HEARTBEAT_INTERVAL;
+        }
+        let is_local = self.service.core.view.borrow().map.is_local;
+        let interval =
+            if is_local { LOOPBACK_INTERVAL_PER_SUBSCRIBER } else { NETWORK_INTERVAL_PER_SUBSCRIBER };
+        let interval = match self.service.metrics.feed_stream_count.get() as u32 {
+            0 => MAX_FRAME_INTERVAL,
+            subscriber_count => MAX_FRAME_INTERVAL.min(interval * subscriber_count),
+        };
+        self.last_publish_time + if interval < MIN_FRAME_INTERVAL { Duration::ZERO } else { interval }
+    }
+
+    fn push_batch(&mut self, batch: CommittedBatch) {
+        let (mut loop_count, mut change_count) = (0, 0);
+        for transaction in batch.decode_transactions() {
+            loop_count += u64::from(matches!(transaction.detail, Detail::Loop { .. }));
+            change_count += transaction.changes.len() as u64;
+            self.builder.push_transaction(&transaction, batch.log_time);
+            if self.builder.is_full() {
+                self.publish_frame();
+            }
+        }
+        let metrics = &self.service.metrics;
+        metrics.transaction_count.inc_by(batch.position.revision.0 - batch.previous.revision.0);
+        metrics.feed_change_count.inc_by(change_count);
+        if loop_count > 0 {
+            metrics.loop_count.inc_by(loop_count);
+            self.service.feed.recent_loops.lock().push_batch(batch);
+        }
+    }
+
+    fn restart_after(&mut self, revision: Revision) {
+        if self.builder.has_transactions() {
+            self.publish_frame();
+        }
+        self.builder = FrameBuilder::new(revision);
+        self.service.feed.ring.send_modify(|ring| ring.restart_after(revision));
+    }
+
+    fn publish_frame(&mut self) {
+        let frame = self.builder.take_frame();
+        let byte_count = frame.encode(FeedFormat::Grpc, Visibility::WithoutReferences).len();
+        self.service.metrics.feed_byte_count.inc_by(byte_count as u64);
+        self.service.feed.ring.send_modify(|ring| ring.push_frame(frame));
+        self.last_publish_time = Instant::now();
+    }
+
+    fn publish_heartbeat(&mut self) {
+        let is_ready = self.service.core.view.borrow().is_ready;
+        self.service.feed.ring.send_modify(|ring| {
+            ring.heartbeat_count += 1;
+            ring.disconnected_heartbeat_count =
+                if is_ready { 0 } else { ring.disconnected_heartbeat_count + 1 };
+        });
+        self.last_publish_time = Instant::now();
+    }
+}

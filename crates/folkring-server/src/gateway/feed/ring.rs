@@ -1,0 +1,79 @@
+//! The newest frames, contiguous and bounded in size.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use folkring_book::Revision;
+
+use super::frame::Frame;
+
+const MAX_RING_BYTES: usize = 48 << 20;
+/// The number of newest frames that keep their server-sent events.
+const EVENT_CACHE_FRAME_COUNT: usize = 16;
+
+#[derive(Default)]
+pub struct Ring {
+    frames: VecDeque<Arc<Frame>>,
+    byte_count: usize,
+    /// `None` until the gateway follows the log.
+    last_revision: Option<Revision>,
+    /// Incremented after each heartbeat interval without a frame.
+    pub heartbeat_count: u64,
+    /// The number of consecutive heartbeats at which the gateway did not follow the log.
+    pub disconnected_heartbeat_count: u32,
+}
+
+pub enum Lookup {
+    /// The frame ends after the position. It can also start before it.
+    Frame(Arc<Frame>),
+    /// The position is the ring's last revision.
+    Current,
+    TooOld,
+    TooNew,
+}
+
+impl Ring {
+    pub fn last_revision(&self) -> Option<Revision> {
+        self.last_revision
+    }
+
+    pub fn frames(&self) -> &VecDeque<Arc<Frame>> {
+        &self.frames
+    }
+
+    pub fn restart_after(&mut self, revision: Revision) {
+        if self.last_revision != Some(revision) {
+            *self = Self {
+                last_revision: Some(revision),
+                heartbeat_count: self.heartbeat_count,
+                ..Self::default()
+            };
+        }
+    }
+
+    pub fn push_frame(&mut self, frame: Frame) {
+        assert_eq!(Some(frame.after_revision), self.last_revision, "the feed must have no gap");
+        self.last_revision = Some(frame.last_revision);
+        self.disconnected_heartbeat_count = 0;
+        self.byte_count += frame.count_bytes();
+        self.frames.push_back(Arc::new(frame));
+        if let Some(frame) = self.frames.iter().nth_back(EVENT_CACHE_FRAME_COUNT) {
+            frame.drop_event_cache();
+        }
+        while self.byte_count > MAX_RING_BYTES
+            && let Some(frame) = self.frames.pop_front()
+        {
+            self.byte_count -= frame.count_bytes();
+        }
+    }
+
+    pub fn find_frame_after(&self, position: Revision) -> Lookup {
+        let frame = match (self.last_revision, self.frames.back()) {
+            (Some(last_revision), _) if position == last_revision => return Lookup::Current,
+            (Some(last_revision), _) if position > last_revision => return Lookup::TooNew,
+            (_, Some(newest)) if newest.after_revision == position => Some(newest),
+            _ => self.frames.get(self.frames.partition_point(|frame| frame.last_revision <= position)),
+        };
+        frame.filter(|frame| frame.after_revision <= position).cloned().map_or(Lookup::TooOld, Lookup::Frame)
+    }
+}

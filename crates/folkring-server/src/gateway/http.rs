@@ -1,0 +1,214 @@
+//! Routes HTTP/JSON requests. Each handler builds the schema's request from the path, query and body.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
+use axum::{Extension, Router};
+use folkring_api::v1::tagged_write::Operation;
+use folkring_api::v1::{self, Reason};
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+
+use super::Service;
+use super::auth::Caller;
+use super::error::{ApiError, ApiResult, get_http_status};
+use super::feed::{FeedFormat, encode_error_event};
+use super::json::{create_json_response, decode_body, decode_query, read_body};
+
+type SharedService = State<Arc<Service>>;
+/// The listener attaches it to every request.
+type Authentication = Extension<ApiResult<Arc<Caller>>>;
+
+/// A route that passes its query parameters, and optionally the id in its path, to a method of [`Service`].
+macro_rules! get_route {
+    ($method:ident $(, $request:ty, $id_field:ident)?) => {
+        get(async |service: SharedService, Extension(caller): Authentication, uri: Uri| {
+            let caller = caller?;
+            let request = decode_query(&uri)?;
+            $(
+                let mut request: $request = request;
+                apply_path_id(&uri, stringify!($id_field), &mut request.$id_field)?;
+            )?
+            ApiResult::Ok(create_json_response(StatusCode::OK, &service.$method(&caller, request).await?))
+        })
+    };
+}
+
+/// A route that passes its body to a method of [`Service`].
+macro_rules! post_route {
+    ($method:ident) => {
+        post(async |service: SharedService, request: Request| {
+            let (caller, _, request) = read_request(request).await?;
+            ApiResult::Ok(create_json_response(StatusCode::OK, &service.$method(&caller, request).await?))
+        })
+    };
+}
+
+pub fn create_router(service: Arc<Service>) -> Router {
+    Router::new()
+        .route("/v1/offers", create_write_route(Operation::Post).merge(get_route!(get_offers)))
+        .route("/v1/offers/{offer_id}/edit", create_write_route(Operation::Edit))
+        .route("/v1/offers/{offer_id}/fill", create_write_route(Operation::Fill))
+        .route("/v1/offers/{offer_id}/cancel", create_write_route(Operation::Cancel))
+        .route("/v1/members/{member_id}/cancel-all", create_write_route(Operation::CancelAll))
+        .route("/v1/proposals", create_write_route(Operation::Propose))
+        .route("/v1/proposals/{*proposal_id}", get(get_proposal))
+        .route("/v1/snapshot", get_route!(get_snapshot))
+        .route("/v1/changes", get(stream_changes))
+        .route(
+            "/v1/members/{member_id}/offers",
+            get_route!(list_member_offers, v1::ListMemberRequest, member_id),
+        )
+        .route(
+            "/v1/members/{member_id}/fills",
+            get_route!(list_member_fills, v1::ListMemberRequest, member_id),
+        )
+        .route("/v1/fills", get_route!(list_fills))
+        .route("/v1/receipts", get_route!(list_receipts))
+        .route("/v1/gateways", get_route!(list_gateways))
+        .route("/v1/identity", get_route!(get_identity))
+        .route("/v1/fleets", get_route!(get_fleet_statistics))
+        .route("/v1/activity", get_route!(get_activity))
+        .route("/v1/cluster", get_route!(get_cluster_status))
+        .route("/v1/cluster/commands", post_route!(run_admin_command))
+        .route("/v1/tokens/revoke", post_route!(revoke_token))
+        .route("/healthz", get(get_health))
+        .route("/metrics", get(get_gateway_metrics))
+        .route("/metrics/cluster", get(get_cluster_metrics))
+        .fallback(async |request: Request| refuse_route(StatusCode::NOT_FOUND, request).await)
+        .method_not_allowed_fallback(async |request: Request| {
+            refuse_route(StatusCode::METHOD_NOT_ALLOWED, request).await
+        })
+        .with_state(service)
+}
+
+/// Reads the body before any check, so that an error response leaves the connection usable.
+async fn read_request<T: DeserializeOwned>(request: Request) -> ApiResult<(Arc<Caller>, Uri, T)> {
+    let (mut parts, body) = request.into_parts();
+    let caller: ApiResult<Arc<Caller>> =
+        parts.extensions.remove().expect("the listener authenticates every request");
+    let body = read_body(body, caller.is_ok()).await;
+    let caller = caller?;
+    // Ignoring `?dry_run=true` would clear the loop.
+    if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
+        return Err(ApiError::invalid_argument(format!(
+            "query {query:?} is not allowed; send fields in the body"
+        )));
+    }
+    Ok((caller, parts.uri, decode_body(&body?)?))
+}
+
+fn create_write_route<T: DeserializeOwned + Send + 'static>(
+    create_operation: fn(T) -> Operation,
+) -> MethodRouter<Arc<Service>> {
+    post(move |service: SharedService, request: Request| async move {
+        let (caller, uri, request) = read_request(request).await?;
+        let mut operation = create_operation(request);
+        match &mut operation {
+            Operation::Edit(v1::EditOfferRequest { offer_id, .. })
+            | Operation::Fill(v1::FillOfferRequest { offer_id, .. })
+            | Operation::Cancel(v1::CancelOfferRequest { offer_id, .. }) => {
+                apply_path_id(&uri, "offer_id", offer_id)?
+            }
+            Operation::CancelAll(request) => apply_path_id(&uri, "member_id", &mut request.member_id)?,
+            Operation::Post(_) | Operation::Propose(_) => {}
+        }
+        service.submit_write(&caller, operation).await.map(create_write_response)
+    })
+}
+
+fn create_write_response(result: v1::WriteResult) -> Response {
+    create_json_response(get_http_status(result.outcome(), result.reason()), &result)
+}
+
+/// Returns the rest of a path after `/v1/COLLECTION/`.
+fn get_resource_path(uri: &Uri) -> &str {
+    uri.path().splitn(4, '/').last().unwrap_or_default()
+}
+
+/// Sets `field` to the id in the path. The body or query may repeat the id but not contradict it.
+fn apply_path_id(uri: &Uri, name: &str, field: &mut u64) -> ApiResult<()> {
+    let text = get_resource_path(uri).split('/').next().unwrap_or_default();
+    let id = text.parse().map_err(|_| {
+        ApiError::invalid_argument(format!("{name} {text:?} in the path is not an unsigned 64-bit integer"))
+    })?;
+    if *field != 0 && *field != id {
+        return Err(ApiError::invalid_argument(format!(
+            "{name} {field} differs from {name} {id} in the path"
+        )));
+    }
+    *field = id;
+    Ok(())
+}
+
+async fn get_proposal(
+    service: SharedService,
+    Extension(caller): Authentication,
+    uri: Uri,
+) -> ApiResult<Response> {
+    let caller = caller?;
+    let encoded_id = get_resource_path(&uri);
+    let proposal_id = percent_encoding::percent_decode_str(encoded_id)
+        .decode_utf8()
+        .map_err(|_| ApiError::invalid_argument(format!("proposal_id {encoded_id:?} is not UTF-8")))?;
+    let request = v1::GetProposalRequest { proposal_id: proposal_id.into_owned(), ..decode_query(&uri)? };
+    service.get_proposal(&caller, request).await.map(create_write_response)
+}
+
+async fn stream_changes(
+    State(service): SharedService,
+    Extension(caller): Authentication,
+    uri: Uri,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let caller = caller?;
+    let mut request = v1::StreamFeedRequest { include_client_references: true, ..decode_query(&uri)? };
+    // An event source that reconnects repeats its URL and adds the id of the last event.
+    if let Some(event_id) = headers.get("last-event-id") {
+        let revision = event_id.to_str().ok().and_then(|text| text.parse().ok());
+        let create_error =
+            || ApiError::invalid_argument(format!("header Last-Event-ID {event_id:?} is not a revision"));
+        request.after_revision = Some(revision.ok_or_else(create_error)?);
+    }
+    let events = service.stream_feed(caller, request, FeedFormat::ServerSentEvents).await?;
+    let events = events.map(|event| {
+        Ok::<_, std::convert::Infallible>(event.unwrap_or_else(|error| encode_error_event(&error)))
+    });
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(events)).into_response())
+}
+
+async fn get_health(service: SharedService) -> ApiResult<Response> {
+    if !service.core.view.borrow().is_ready {
+        return Err(ApiError::new(Reason::Unavailable, "the gateway is waiting for the log"));
+    }
+    Ok(create_json_response(StatusCode::OK, &serde_json::json!({ "status": "SERVING" })))
+}
+
+const METRICS_HEADERS: [(header::HeaderName, &str); 1] =
+    [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
+
+async fn get_gateway_metrics(
+    service: SharedService,
+    Extension(caller): Authentication,
+) -> ApiResult<Response> {
+    Ok((METRICS_HEADERS, service.encode_gateway_metrics(&*caller?).await?).into_response())
+}
+
+async fn get_cluster_metrics(
+    service: SharedService,
+    Extension(caller): Authentication,
+) -> ApiResult<Response> {
+    Ok((METRICS_HEADERS, service.encode_cluster_metrics(&*caller?).await?).into_response())
+}
+
+async fn refuse_route(status: StatusCode, request: Request) -> Response {
+    let method: &Method = request.method();
+    let message = format!("no route has method {method} and path {:?}", request.uri().path());
+    let _ = read_body(request.into_body(), false).await;
+    (status, ApiError::new(Reason::NotFound, message)).into_response()
+}

@@ -1,0 +1,235 @@
+//! Prometheus metrics. `/metrics` describes one gateway. `/metrics/cluster` describes every node, from the health
+//! reports that relays carry to the leader anyway, so no scraper needs to reach the other roles.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkring_api::v1::{self, Outcome, Reason};
+use folkring_book::Operation;
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use rustc_hash::FxHashMap;
+
+use super::Service;
+use super::auth::Caller;
+use super::error::ApiResult;
+
+const LATENCY_BUCKETS_S: [f64; 15] =
+    [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
+
+type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
+type OwnedLabels = Vec<(&'static str, String)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OperationKind {
+    Post,
+    Edit,
+    Fill,
+    Cancel,
+    CancelAll,
+    Propose,
+    DryRun,
+}
+
+impl From<&Operation> for OperationKind {
+    fn from(operation: &Operation) -> Self {
+        match operation {
+            Operation::Post(_) => Self::Post,
+            Operation::Edit { .. } => Self::Edit,
+            Operation::Fill { .. } => Self::Fill,
+            Operation::Cancel { .. } => Self::Cancel,
+            Operation::CancelAll { .. } => Self::CancelAll,
+            Operation::Propose(proposal) if proposal.dry_run => Self::DryRun,
+            Operation::Propose(_) => Self::Propose,
+        }
+    }
+}
+
+impl OperationKind {
+    fn as_str(self) -> &'static str {
+        ["post", "edit", "fill", "cancel", "cancel_all", "propose", "dry_run"][self as usize]
+    }
+}
+
+pub struct Metrics {
+    registry: Registry,
+    write_counts: Family<Labels<3>, Counter>,
+    write_latencies: Family<Labels<2>, Histogram>,
+    pub connection_count: Gauge,
+    pub feed_stream_count: Gauge,
+    pub snapshot_stream_count: Gauge,
+    pub transaction_count: Counter,
+    pub loop_count: Counter,
+    pub feed_change_count: Counter,
+    pub feed_byte_count: Counter,
+    pub feed_log_read_count: Counter,
+    pub snapshot_offer_count: Counter,
+}
+
+fn create_registry() -> Registry {
+    Registry::with_prefix("folkring")
+}
+
+fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut owned_registry = create_registry();
+        let registry = &mut owned_registry;
+        let write_latencies: Family<_, _> =
+            Family::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_S));
+        registry.register(
+            "write_duration_seconds",
+            "Time from a write's arrival to its result",
+            write_latencies.clone(),
+        );
+        Self {
+            write_latencies,
+            write_counts: add_metric(registry, "writes", "Results of writes at this gateway"),
+            connection_count: add_metric(registry, "connections", "Open client connections"),
+            feed_stream_count: add_metric(registry, "feed_streams", "Open feed streams"),
+            snapshot_stream_count: add_metric(registry, "snapshot_streams", "Snapshot downloads in progress"),
+            transaction_count: add_metric(registry, "transactions", "Transactions of the whole cluster"),
+            loop_count: add_metric(registry, "loops", "Loops committed by the whole cluster"),
+            feed_change_count: add_metric(registry, "feed_changes", "Changed offers in the feed"),
+            feed_byte_count: add_metric(registry, "feed_bytes", "Bytes of the feed, per subscriber"),
+            feed_log_read_count: add_metric(registry, "feed_log_reads", "Log reads for lagging subscribers"),
+            snapshot_offer_count: add_metric(
+                registry,
+                "snapshot_offers",
+                "Offers read from shards for downloads",
+            ),
+            registry: owned_registry,
+        }
+    }
+
+    pub fn get_write_counter(&self, kind: OperationKind, outcome: Outcome, reason: Reason) -> Counter {
+        let reason = if reason == Reason::Unspecified { "" } else { reason.as_str_name() };
+        let labels = [("operation", kind.as_str()), ("outcome", outcome.as_str_name()), ("reason", reason)];
+        self.write_counts.get_or_create(&labels).clone()
+    }
+}
+
+/// Adds one to a gauge for as long as it exists.
+pub struct GaugeGuard(Gauge);
+
+impl GaugeGuard {
+    pub fn new(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for GaugeGuard {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+/// Caches the series of each kind of result, which spares every write the hashing of its labels.
+pub struct WriteRecorder {
+    metrics: Arc<Metrics>,
+    series: FxHashMap<(OperationKind, Outcome, Reason), (Counter, Histogram)>,
+}
+
+impl WriteRecorder {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self { metrics, series: FxHashMap::default() }
+    }
+
+    pub fn record_result(
+        &mut self,
+        kind: OperationKind,
+        outcome: Outcome,
+        reason: Reason,
+        latency: Duration,
+    ) {
+        let (counter, histogram) = self.series.entry((kind, outcome, reason)).or_insert_with(|| {
+            let labels = [("operation", kind.as_str()), ("outcome", outcome.as_str_name())];
+            let histogram = self.metrics.write_latencies.get_or_create(&labels).clone();
+            (self.metrics.get_write_counter(kind, outcome, reason), histogram)
+        });
+        counter.inc();
+        histogram.observe(latency.as_secs_f64());
+    }
+}
+
+impl Service {
+    /// A caller other than an admin sees no other fleet and none of the node's internal counters.
+    pub async fn encode_gateway_metrics(&self, caller: &Caller) -> ApiResult<String> {
+        let fleets = self.get_fleet_statistics(caller, v1::GetFleetStatisticsRequest {}).await?.fleets;
+        let registry = &mut create_registry();
+        add_metric::<Gauge>(registry, "ready", "1 if the gateway follows the log")
+            .set(self.core.view.borrow().is_ready.into());
+        add_metric::<Gauge>(registry, "revision", "Last revision in the feed")
+            .set(self.feed.get_last_revision().0 as i64);
+        add_fleet_metrics(registry, fleets);
+        if caller.is_admin() {
+            let values: Family<Labels<1>, Gauge> =
+                add_metric(registry, "gateway_value", "Counters and gauges of the gateway node");
+            for (name, value) in self.core.list_counters().await {
+                values.get_or_create(&[("name", name)]).set(value as i64);
+            }
+        }
+        let mut text = String::new();
+        encode_registry(&mut text, &self.metrics.registry)
+            .and_then(|()| encode(&mut text, registry))
+            .expect("writing to a String cannot fail");
+        Ok(text)
+    }
+
+    pub async fn encode_cluster_metrics(&self, caller: &Caller) -> ApiResult<String> {
+        let status = self.get_cluster_status(caller, Default::default()).await?;
+        let registry = &mut create_registry();
+        add_metric::<Gauge>(registry, "cluster_revision", "Commit revision").set(status.revision as i64);
+        add_metric::<Gauge>(registry, "cluster_problems", "Problems in `cluster status`")
+            .set(status.problems.len() as i64);
+        let leader_count: Gauge =
+            add_metric(registry, "cluster_leaders", "Sequencers that report leadership");
+        let health: Family<OwnedLabels, Gauge> =
+            add_metric(registry, "node_healthy", "1 if the node is healthy");
+        let values: Family<OwnedLabels, Gauge> =
+            add_metric(registry, "role_value", "Counters and gauges of nodes, summed by role");
+        for machine in status.machines {
+            for node in machine.nodes {
+                let role = ("role", node.role);
+                let labels = vec![
+                    ("machine_id", machine.machine_id.to_string()),
+                    ("node_id", node.node_id.to_string()),
+                    role.clone(),
+                ];
+                health.get_or_create(&labels).set(node.healthy.into());
+                leader_count.inc_by(node.is_leader.into());
+                for (name, value) in node.counters {
+                    values.get_or_create(&vec![role.clone(), ("name", name)]).inc_by(value as i64);
+                }
+            }
+        }
+        let mut text = String::new();
+        encode(&mut text, registry).expect("writing to a String cannot fail");
+        Ok(text)
+    }
+}
+
+fn add_fleet_metrics(registry: &mut Registry, fleets: Vec<v1::FleetStatistics>) {
+    let proposal_counts: Family<OwnedLabels, Counter> =
+        add_metric(registry, "fleet_proposals", "Proposals by fleet");
+    let cleared_counts: Family<OwnedLabels, Counter> =
+        add_metric(registry, "fleet_cleared", "Cleared proposals by fleet");
+    let lags: Family<OwnedLabels, Gauge> =
+        add_metric(registry, "fleet_feed_lag_revisions", "Revisions not yet sent to the fleet");
+    for fleet in fleets {
+        let labels = vec![("subject", fleet.subject)];
+        proposal_counts.get_or_create(&labels).inc_by(fleet.proposal_count);
+        cleared_counts.get_or_create(&labels).inc_by(fleet.cleared_count);
+        lags.get_or_create(&labels).set(fleet.feed_lag_revisions as i64);
+    }
+}

@@ -1,0 +1,95 @@
+//! The client API of a gateway: gRPC and HTTP/JSON on one port, around the sans-I/O gateway core.
+//!
+//! ```text
+//! listener -> grpc | http -> writes, reads, snapshot, admin -> core_link -> Gateway core
+//!                  <- feed <------------------------------------------------ committed batches
+//! ```
+//!
+//! Connections are tasks. They authenticate, decode and hash requests, and reach the core, which runs in the node's
+//! event loop, only through `core_link`. Both protocols call the same methods of [`Service`].
+
+mod admin;
+mod auth;
+mod core_link;
+mod error;
+mod feed;
+mod fleets;
+mod grpc;
+mod grpc_framing;
+mod http;
+mod json;
+mod listener;
+mod metrics;
+mod page_token;
+mod reads;
+mod snapshot;
+mod visibility;
+mod writes;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+pub use self::core_link::FrontEnd;
+use crate::token::Verifier;
+
+pub struct FrontEndConfig {
+    pub listener: TcpListener,
+    /// `None` only on loopback.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub token_public_keys: Vec<String>,
+    /// Threads for client connections. With 0 they share the caller's runtime, which is best on one core.
+    pub worker_thread_count: usize,
+}
+
+/// The state that all connections share.
+struct Service {
+    authenticator: auth::Authenticator,
+    core: core_link::CoreHandle,
+    feed: feed::Feed,
+    fleets: Arc<fleets::FleetRegistry>,
+    metrics: Arc<metrics::Metrics>,
+    snapshots: snapshot::Snapshots,
+}
+
+/// Starts serving. The caller must be inside a tokio runtime and must drive the returned [`FrontEnd`]; dropping it
+/// closes the listener.
+pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
+    let verifier = Verifier::new(&config.token_public_keys)?;
+    let metrics = Arc::new(metrics::Metrics::new());
+    let fleets = Arc::new(fleets::FleetRegistry::default());
+    let (front_end, core, log_events) = core_link::create_link(metrics.clone());
+    let (snapshots, pace_chunks) = snapshot::Snapshots::new();
+    let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
+    let service =
+        Arc::new(Service { authenticator, core, feed: feed::Feed::default(), fleets, metrics, snapshots });
+
+    // A socket belongs to the runtime that registered it.
+    let listener = config.listener.into_std()?;
+    let serve = async move {
+        let listener = TcpListener::from_std(listener).expect("the listener was registered before");
+        // The first map brings the revocations.
+        if service.core.view.clone().wait_for(|view| view.map.version > 0).await.is_err() {
+            return;
+        }
+        tokio::spawn(pace_chunks);
+        let tls = config.tls.map(TlsAcceptor::from);
+        let acceptor = tokio::spawn(listener::accept_connections(listener, tls, service.clone()));
+        feed::publish_frames(&service, log_events).await;
+        acceptor.abort();
+    };
+    if config.worker_thread_count == 0 {
+        tokio::spawn(serve);
+    } else {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(config.worker_thread_count)
+            .thread_name("gateway-worker")
+            .enable_all()
+            .build()
+            .context("cannot start the gateway's worker threads")?;
+        std::thread::Builder::new().spawn(move || runtime.block_on(runtime.spawn(serve)))?;
+    }
+    Ok(front_end)
+}

@@ -1,0 +1,203 @@
+//! Unary reads of offers, fills and receipts.
+
+use folkring_api::MAX_PAGE_SIZE;
+use folkring_api::v1::{self, Reason};
+use folkring_book::limits::MAX_REQUEST_ID_BYTES;
+use folkring_book::{MemberId, Offer, OfferId, Revision};
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanItems, ScanTable};
+
+use super::Service;
+use super::auth::Caller;
+use super::error::{ApiError, ApiResult};
+use super::page_token::PageToken;
+
+const DEFAULT_PAGE_SIZE: u32 = 1000;
+
+/// Submits a read and binds the fields of the response variant that answers it.
+macro_rules! read_core {
+    (let $pattern:pat = $service:expr, $request:expr) => {
+        let $pattern = $service.core.submit_read($request).await? else {
+            unreachable!("the core answers a read with the variant of the same name")
+        };
+    };
+}
+pub(super) use read_core;
+
+struct Page {
+    revision: Revision,
+    items: ScanItems,
+    next_page_token: String,
+}
+
+impl Page {
+    fn into_offer_page(self, caller: &Caller) -> v1::OfferPage {
+        let ScanItems::Offers(offers) = self.items else { unreachable!("an offer table holds offers") };
+        v1::OfferPage {
+            revision: self.revision.0,
+            offers: encode_offers(caller, offers),
+            next_page_token: self.next_page_token,
+        }
+    }
+
+    fn into_fill_page(self) -> v1::FillPage {
+        let ScanItems::Fills(fills) = self.items else { unreachable!("a fill table holds fills") };
+        v1::FillPage { fills: fills.iter().map(Into::into).collect(), next_page_token: self.next_page_token }
+    }
+}
+
+fn encode_offers(caller: &Caller, mut offers: Vec<Offer>) -> Vec<v1::Offer> {
+    if caller.is_solver() {
+        offers.iter_mut().for_each(|offer| offer.client_reference.clear());
+    }
+    offers.iter().map(Into::into).collect()
+}
+
+fn resolve_page_size(page_size: u32) -> u32 {
+    if page_size == 0 { DEFAULT_PAGE_SIZE } else { page_size.min(MAX_PAGE_SIZE as u32) }
+}
+
+impl Service {
+    /// Linearizable.
+    pub async fn read_revision(&self) -> ApiResult<Revision> {
+        read_core!(let ReadResponse::Revision(revision) = self, ReadRequest::Revision);
+        Ok(revision)
+    }
+
+    pub async fn get_proposal(
+        &self,
+        caller: &Caller,
+        request: v1::GetProposalRequest,
+    ) -> ApiResult<v1::WriteResult> {
+        caller.check_proposal_access()?;
+        let v1::GetProposalRequest { proposal_id, solver } = request;
+        let subject = if solver.is_empty() { caller.subject.clone() } else { solver.into() };
+        if subject != caller.subject {
+            caller.check_admin_access()?;
+        }
+        if !(1..=MAX_REQUEST_ID_BYTES).contains(&proposal_id.len()) {
+            let length = proposal_id.len();
+            let message =
+                format!("proposal_id byte length {length} is outside the range 1 to {MAX_REQUEST_ID_BYTES}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        let request = ReadRequest::Proposal { subject, proposal_id: proposal_id.as_str().into() };
+        read_core!(let ReadResponse::Proposal(result) = self, request);
+        result.map(|result| (&*result).into()).ok_or_else(|| {
+            ApiError::new(
+                Reason::NotFound,
+                format!("nothing has committed under proposal_id {proposal_id:?} so far"),
+            )
+        })
+    }
+
+    pub async fn get_offers(
+        &self,
+        caller: &Caller,
+        request: v1::GetOffersRequest,
+    ) -> ApiResult<v1::OfferList> {
+        let id_count = request.offer_ids.len();
+        if id_count > MAX_PAGE_SIZE {
+            return Err(ApiError::invalid_argument(format!(
+                "offer_ids count {id_count} exceeds {MAX_PAGE_SIZE}"
+            )));
+        }
+        let mut seen_ids = std::collections::HashSet::new();
+        let offer_ids =
+            request.offer_ids.into_iter().filter(|id| seen_ids.insert(*id)).map(OfferId).collect();
+        let request = ReadRequest::Offers { offer_ids, revision: request.revision.map(Revision) };
+        read_core!(let ReadResponse::Offers { revision, offers } = self, request);
+        offers.iter().try_for_each(|offer| {
+            caller.check_offer_access(offer.member_id, format_args!("offer_id {}", offer.offer_id))
+        })?;
+        Ok(v1::OfferList { revision: revision.0, offers: encode_offers(caller, offers) })
+    }
+
+    pub async fn get_snapshot(
+        &self,
+        caller: &Caller,
+        request: v1::GetSnapshotRequest,
+    ) -> ApiResult<v1::OfferPage> {
+        caller.check_book_access()?;
+        let revision = request.revision.map(Revision);
+        Ok(self
+            .read_page(ScanTable::Offers, revision, request.page_size, &request.page_token)
+            .await?
+            .into_offer_page(caller))
+    }
+
+    pub async fn list_member_offers(
+        &self,
+        caller: &Caller,
+        request: v1::ListMemberRequest,
+    ) -> ApiResult<v1::OfferPage> {
+        let member_id = MemberId(request.member_id);
+        caller.check_offer_access(member_id, format_args!("the offers of member_id {member_id}"))?;
+        let table = ScanTable::MemberOffers(member_id);
+        Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_offer_page(caller))
+    }
+
+    pub async fn list_member_fills(
+        &self,
+        caller: &Caller,
+        request: v1::ListMemberRequest,
+    ) -> ApiResult<v1::FillPage> {
+        let member_id = MemberId(request.member_id);
+        caller.check_member_access(member_id)?;
+        let table = ScanTable::MemberFills(member_id);
+        Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_fill_page())
+    }
+
+    pub async fn list_fills(
+        &self,
+        caller: &Caller,
+        request: v1::ListFillsRequest,
+    ) -> ApiResult<v1::FillPage> {
+        caller.check_history_access()?;
+        Ok(self
+            .read_page(ScanTable::Fills, None, request.page_size, &request.page_token)
+            .await?
+            .into_fill_page())
+    }
+
+    pub async fn list_receipts(
+        &self,
+        caller: &Caller,
+        request: v1::ListReceiptsRequest,
+    ) -> ApiResult<v1::ReceiptPage> {
+        caller.check_history_access()?;
+        let limit = resolve_page_size(request.page_size);
+        let request = ReadRequest::Receipts { after_revision: Revision(request.after_revision), limit };
+        read_core!(let ReadResponse::Receipts { receipts, last_revision } = self, request);
+        Ok(v1::ReceiptPage {
+            receipts: receipts.iter().map(Into::into).collect(),
+            last_revision: last_revision.0,
+        })
+    }
+
+    async fn read_page(
+        &self,
+        table: ScanTable,
+        mut revision: Option<Revision>,
+        page_size: u32,
+        page_token: &str,
+    ) -> ApiResult<Page> {
+        let mut scan = Scan::new(table, resolve_page_size(page_size));
+        if !page_token.is_empty() {
+            let token = PageToken::decode(page_token, &scan)?;
+            if let Some(revision) = revision.filter(|revision| *revision != token.revision) {
+                let message =
+                    format!("revision {revision} differs from revision {} of page_token", token.revision);
+                return Err(ApiError::invalid_argument(message));
+            }
+            scan.cursor = token.cursor;
+            // A member's fills are only appended, so within a restore epoch their tokens need not expire.
+            let is_current_epoch = token.revision.epoch() == self.core.view.borrow().map.epoch;
+            revision =
+                (!is_current_epoch || !matches!(table, ScanTable::MemberFills(_))).then_some(token.revision);
+        }
+        read_core!(let ReadResponse::Scan { revision, items, next_cursor } = self, ReadRequest::Scan { scan, revision });
+        let next_page_token = next_cursor.map(|cursor| PageToken { table, revision, cursor }.encode());
+        Ok(Page { revision, items, next_page_token: next_page_token.unwrap_or_default() })
+    }
+}
