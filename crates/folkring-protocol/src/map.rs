@@ -159,6 +159,13 @@ impl ClusterMap {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(&node_id, _)| node_id)
     }
 
+    /// The slots that `shard_id` owns or is receiving.
+    pub fn collect_stored_slots(&self, shard_id: ShardId) -> SlotSet {
+        let owners = (0..).map(Slot).zip(&self.slot_owners);
+        let destinations = self.slot_moves.iter().map(|(&slot, destination)| (slot, destination));
+        owners.chain(destinations).filter(|&(_, &other)| other == shard_id).map(|(slot, _)| slot).collect()
+    }
+
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.shards.len() as u16).map(ShardId)
     }

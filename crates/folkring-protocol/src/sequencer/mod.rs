@@ -12,6 +12,8 @@ mod health;
 mod leader;
 mod log;
 mod membership;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use folkring_storage::Result;

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use folkring_book::{SLOT_COUNT, Slot};
 use folkring_storage::{LogPosition, Result, write_atomic_file};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +14,6 @@ use super::read::{EntryReader, append_slice};
 use super::{EntryLog, IndexPoint, Snapshot, Vote};
 use crate::batch::{CommittedBatch, Control};
 use crate::codec::encode_value;
-use crate::map::SlotSet;
 use crate::sequencer::Completion;
 use crate::stream::slice_batch;
 use crate::{ClusterMap, Context, DiskLane, Instant, Pacer, ShardId};
@@ -179,7 +177,7 @@ fn extend_slices(
         !slices.is_empty()
     });
     let list_slot_sets = |map: &ClusterMap| -> Vec<_> {
-        resume_indexes.keys().map(|&shard_id| collect_slots(map, shard_id)).collect()
+        resume_indexes.keys().map(|&shard_id| map.collect_stored_slots(shard_id)).collect()
     };
     let mut slot_sets = list_slot_sets(&reader.state.map);
     while reader.state.index() < end_index {
@@ -198,12 +196,4 @@ fn extend_slices(
         }
     }
     Ok(retained)
-}
-
-/// The slots that `shard_id` owns or is receiving.
-fn collect_slots(map: &ClusterMap, shard_id: ShardId) -> SlotSet {
-    let is_stored = |slot: &Slot| {
-        [map.slot_owners.get(slot.index()), map.slot_moves.get(slot)].contains(&Some(&shard_id))
-    };
-    (0..SLOT_COUNT as u16).map(Slot).filter(is_stored).collect()
 }

@@ -1,0 +1,6 @@
+mod candidates;
+mod certifier;
+mod durability;
+mod elections;
+pub(super) mod group;
+mod old_disks;
