@@ -21,7 +21,7 @@ use folkring_storage::Result;
 use self::consensus::Consensus;
 pub use self::consensus::SequencerMessage;
 use self::entry::{EntryHeader, LogEntry};
-use self::leader::Leader;
+use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
 use self::membership::RaftId;
 use crate::admin::AdminCommand;
@@ -38,6 +38,7 @@ enum Completion {
     Loaded { follower: RaftId, entries: Vec<LogEntry> },
     Fetched { to: NodeId, tag: u64, reply: FetchReply },
     Retention(RetentionCompletion),
+    Planned(Box<Plan>),
 }
 
 pub struct Sequencer {
@@ -180,6 +181,11 @@ impl RoleMachine for Sequencer {
             }
             Ok(Completion::Retention(completion)) => {
                 self.consensus.log_mut().finish_retention_job(context, completion)
+            }
+            Ok(Completion::Planned(plan)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.finish_controller_run(context, &mut self.consensus, *plan);
+                }
             }
             Err(error) => context.stop_node(format!("the sequencer's log failed: {error}")),
         }

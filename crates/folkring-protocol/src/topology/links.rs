@@ -87,8 +87,9 @@ pub fn assign_links(map: &mut ClusterMap) {
             if log_sources.len() < 2 && !matches!(role, Role::Proxy | Role::Sequencer) {
                 log_sources.push(LogSource::Leader);
                 // A relay that cannot reach the leader can still follow a peer of its tier.
-                let peers =
-                    node_ids.iter().filter(|&&peer| peer != node_id && matches!(role, Role::Relay(_)));
+                let peers = node_ids.iter().filter(|&&peer| {
+                    peer != node_id && is_serving(map, peer) && matches!(role, Role::Relay(_))
+                });
                 log_sources.extend(peers.take(REPLICA_COUNT - 1).copied().map(LogSource::Relay));
             }
             let validation_relay = match (role, tier) {

@@ -1,11 +1,10 @@
 //! After machines were added, raises each role's count to that of a new cluster of the same size.
 
-use super::placement::Placement;
-use crate::map::{REPLICA_COUNT, RelayTier};
+use super::placement::{Placement, STORAGE_RELAY};
+use crate::map::REPLICA_COUNT;
 use crate::topology::{MAX_SHARD_COUNT, RoleCounts, SHARDS_PER_GROUP, TopologyOptions, add_storage_group};
 use crate::{MachineId, Role};
 
-const STORAGE_RELAY: Role = Role::Relay(RelayTier::Machine);
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
 const MIN_RUNNING_PERCENT: usize = 90;
 
@@ -17,7 +16,7 @@ pub(super) fn add_roles(placement: &mut Placement) {
     placement.map.is_growth_pending = false;
     let counts = RoleCounts::new(machine_count, &TopologyOptions::default());
     let count_nodes = |placement: &Placement, role| placement.count_peers(role, None).iter().sum::<usize>();
-    for _ in count_nodes(placement, STORAGE_RELAY)..counts.storage_group_count {
+    for _ in count_nodes(placement, STORAGE_RELAY) / REPLICA_COUNT..counts.storage_group_count {
         let shard_count = SHARDS_PER_GROUP.min(MAX_SHARD_COUNT - placement.map.shards.len());
         let Some(hosts) = select_storage_hosts(placement).filter(|_| shard_count > 0) else { break };
         hosts.iter().for_each(|&host| {

@@ -5,12 +5,16 @@
 //! node looks dead. Nothing is removed before its successor has caught up.
 
 mod commands;
+mod companions;
 mod growth;
 mod placement;
 mod replacement;
 mod slots;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::commands::execute_command;
@@ -54,38 +58,54 @@ pub(super) struct Controller {
     previous_index: Option<u64>,
 }
 
-impl Controller {
-    /// Call it once per `health_interval`. The result still has the current version.
-    pub fn plan_map(&mut self, context: &mut Context, observations: Observations) -> Option<ClusterMap> {
-        let assessment = self.assess_cluster(context, &observations);
-        let current = &*observations.state.map;
-        let mut map = current.clone();
+/// The input of one run. Planning takes too long for the leader's thread in a large cluster.
+pub(super) struct ControllerRun {
+    map: Arc<ClusterMap>,
+    assessment: Assessment,
+    /// At the end of a `rebalance_interval`: the load of each slot, and the least load of a hot shard.
+    loads: Option<(Vec<u32>, u64)>,
+}
+
+impl ControllerRun {
+    /// The result still has the version from which it was derived.
+    pub fn plan_map(self) -> Option<ClusterMap> {
+        let Self { map: current, assessment, loads } = self;
+        let mut map = (*current).clone();
         replacement::finish_joins(&mut map, &assessment);
         let mut placement = Placement::new(&mut map, &assessment);
-        replacement::start_replacements(&mut placement, &assessment);
         growth::add_roles(&mut placement);
-        replacement::adjust_gateways(&mut map, &assessment);
+        replacement::start_replacements(&mut placement, &assessment);
+        companions::adjust_machine_relays(&mut map);
+        companions::adjust_gateways(&mut map, &assessment);
         slots::finish_moves(&mut map, &assessment);
         slots::fill_empty_shards(&mut map, &assessment);
-        self.load_duration += context.settings.health_interval();
-        if self.load_duration >= context.settings.rebalance_interval() || !current.slot_moves.is_empty() {
-            if current.slot_moves.is_empty() {
-                let min_load =
-                    context.settings.hot_shard_writes_per_s * self.load_duration.as_millis() as u64 / 1_000;
-                slots::relieve_shards(&mut map, &assessment, observations.slot_loads, min_load);
-            }
-            self.load_duration = Duration::ZERO;
-            observations.slot_loads.fill(0);
+        if let Some((slot_loads, min_hot_load)) = loads {
+            slots::relieve_shards(&mut map, &assessment, &slot_loads, min_hot_load);
         }
         if map.nodes != current.nodes || map.joining_nodes != current.joining_nodes {
             tracing::info!(joining_nodes = ?map.joining_nodes, "changing the placement of nodes");
-            context.count_event("controller_placement_changes");
             assign_links(&mut map);
         }
-        if map.slot_owners != current.slot_owners {
-            context.count_event("controller_slot_moves_finished");
-        }
         (map != *current).then_some(map)
+    }
+}
+
+impl Controller {
+    /// Call it once per `health_interval`.
+    pub fn prepare_run(&mut self, context: &Context, observations: Observations) -> ControllerRun {
+        let (map, settings) = (observations.state.map.clone(), &context.settings);
+        let mut run =
+            ControllerRun { map, assessment: self.assess_cluster(context, &observations), loads: None };
+        let is_moving = !run.map.slot_moves.is_empty();
+        self.load_duration += settings.health_interval();
+        if self.load_duration >= settings.rebalance_interval() || is_moving {
+            let min_hot_load =
+                settings.hot_shard_writes_per_s * self.load_duration.as_millis() as u64 / 1_000;
+            run.loads = (!is_moving).then(|| (observations.slot_loads.to_vec(), min_hot_load));
+            self.load_duration = Duration::ZERO;
+            observations.slot_loads.fill(0);
+        }
+        run
     }
 
     fn assess_cluster(&mut self, context: &Context, observations: &Observations) -> Assessment {
@@ -112,20 +132,20 @@ impl Controller {
             assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
         }
         assessment.dead_nodes =
-            select_dead_nodes(&state.map, &self.silences, context.settings.replacement_delay());
+            select_dead_nodes(&state.map, &mut self.silences, context.settings.replacement_delay());
         assessment
     }
 }
 
-/// When most machines are silent, the fault is more likely this leader's, and nothing is replaced.
+/// When most machines are silent, the cluster is starting or this leader is cut off, so the time does not count.
 fn select_dead_nodes(
     map: &ClusterMap,
-    silences: &BTreeMap<NodeId, Duration>,
+    silences: &mut BTreeMap<NodeId, Duration>,
     mut delay: Duration,
 ) -> BTreeSet<NodeId> {
     let silent_machines: BTreeSet<_> = silences.keys().map(|node_id| map.nodes[node_id].machine_id).collect();
     if silent_machines.len() * 2 > map.machines.len() {
-        return BTreeSet::new();
+        silences.clear();
     }
     if silent_machines.len() * 4 > map.machines.len() {
         delay *= LARGE_OUTAGE_DELAY_FACTOR;

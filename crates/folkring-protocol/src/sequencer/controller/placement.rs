@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::Assessment;
-use crate::map::REPLICA_COUNT;
+use crate::map::{REPLICA_COUNT, RelayTier};
 use crate::topology::add_node;
 use crate::{ClusterMap, MachineId, NodeId, Role};
+
+pub(super) const STORAGE_RELAY: Role = Role::Relay(RelayTier::Machine);
 
 pub(super) fn group_nodes_by_machine(map: &ClusterMap) -> BTreeMap<MachineId, Vec<NodeId>> {
     let mut groups: BTreeMap<_, _> =
@@ -55,23 +57,31 @@ impl<'a> Placement<'a> {
         counts
     }
 
-    /// Prefers the zone with the fewest nodes of `role`; then a machine that is receiving other nodes from the
+    /// Prefers the zone with the fewest nodes of `role`; then a machine that is receiving other shards from the
     /// predecessor's machine, so that a storage machine moves whole; then the least occupied machine.
     pub fn select_host(&self, role: Role, predecessor: Option<NodeId>) -> Option<MachineId> {
         let peer_counts = self.count_peers(role, predecessor);
         let get_machine = |node_id: NodeId| self.map.nodes[&node_id].machine_id;
         let source = predecessor.map(get_machine);
-        let sibling = self
-            .map
-            .joining_nodes
-            .iter()
-            .find(|(_, other)| source.is_some() && other.map(get_machine) == source);
+        let sibling = self.map.joining_nodes.iter().find(|(node_id, other)| {
+            matches!((role, self.map.nodes[node_id].role), (Role::Shard(_), Role::Shard(_)))
+                && other.map(get_machine) == source
+        });
         let sibling_host = sibling.map(|(&node_id, _)| get_machine(node_id));
-        let candidates = self.hosts.iter().filter(|(_, roles)| !roles.contains(&role));
+        // A retired machine must become empty even if every other one already runs its stateless role.
+        let may_repeat_role = !matches!(role, Role::Shard(_) | Role::Sequencer)
+            && source.is_some_and(|source| self.map.retired_machines.contains_key(&source));
+        let candidates = self.hosts.iter().filter(|(_, roles)| may_repeat_role || !roles.contains(&role));
         let host = candidates.min_by_key(|&(&host, roles)| {
             let zone_index = self.get_zone_index(host);
             let changes_zone = source.is_some_and(|source| self.get_zone_index(source) != zone_index);
-            (peer_counts[zone_index], changes_zone, Some(host) != sibling_host, roles.len())
+            (
+                roles.contains(&role),
+                peer_counts[zone_index],
+                changes_zone,
+                Some(host) != sibling_host,
+                roles.len(),
+            )
         });
         host.map(|(&host, _)| host)
     }

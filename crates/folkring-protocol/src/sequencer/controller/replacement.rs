@@ -1,19 +1,15 @@
-//! Moves nodes off dead and retired machines: a successor joins, catches up, and only then takes over.
+//! Moves nodes between machines: a successor joins, catches up, and only then takes over.
 
 use std::collections::BTreeSet;
 
 use super::Assessment;
-use super::placement::{Placement, group_nodes_by_machine};
-use crate::map::Retirement;
-use crate::topology::{DEDICATED_MACHINE_COUNT, add_node};
-use crate::{ClusterMap, NodeId, Role};
+use super::placement::{Placement, STORAGE_RELAY};
+use crate::topology::DEDICATED_MACHINE_COUNT;
+use crate::{ClusterMap, MachineId, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
 const MACHINES_PER_RECEIVER: usize = 8;
 const MIN_RECEIVER_COUNT: usize = 3;
-/// A machine with another role keeps its gateway unless this many healthy machines run only a gateway.
-const MIN_GATEWAY_MACHINE_COUNT: usize = 3;
-
 fn must_leave(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -> bool {
     assessment.dead_nodes.contains(&node_id)
         || map.retired_machines.contains_key(&map.nodes[&node_id].machine_id)
@@ -24,22 +20,13 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
     let max_receiver_count = (map.machines.len() / MACHINES_PER_RECEIVER).max(MIN_RECEIVER_COUNT);
     let mut receivers: BTreeSet<_> =
         map.joining_nodes.keys().map(|node_id| map.nodes[node_id].machine_id).collect();
-    let is_movable = |&(node_id, role): &(NodeId, Role)| {
-        role != Role::Gateway && map.is_node_in_service(node_id) && !map.joining_nodes.contains_key(&node_id)
-    };
-    let nodes: Vec<_> =
-        map.nodes.iter().map(|(&node_id, spec)| (node_id, spec.role)).filter(is_movable).collect();
-    for (node_id, role) in nodes {
-        let must_leave = must_leave(placement.map, assessment, node_id);
-        if !must_leave && !shares_zone(placement.map, node_id, role) {
-            continue;
-        }
-        let Some(host) = placement.select_host(role, Some(node_id)) else { continue };
-        // A node that left its zone during an outage returns when the zone has a usable machine again.
-        let peer_counts = placement.count_peers(role, Some(node_id));
-        let [new_count, old_count] = [host, placement.map.nodes[&node_id].machine_id]
-            .map(|machine_id| peer_counts[placement.get_zone_index(machine_id)]);
-        if (must_leave || new_count < old_count)
+    let mut node_ids: Vec<_> =
+        map.nodes.keys().copied().filter(|&node_id| is_movable(map, node_id)).collect();
+    node_ids.sort_by_key(|&node_id| !must_leave(map, assessment, node_id));
+    for node_id in node_ids {
+        let role = placement.map.nodes[&node_id].role;
+        if let Some(host) = placement.select_host(role, Some(node_id))
+            && (must_leave(placement.map, assessment, node_id) || is_better_host(placement, node_id, host))
             && (receivers.len() < max_receiver_count || receivers.contains(&host))
         {
             receivers.insert(host);
@@ -48,14 +35,29 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
     }
 }
 
-/// Whether the node holds data, and another copy of that data is in its zone.
-fn shares_zone(map: &ClusterMap, node_id: NodeId, role: Role) -> bool {
-    let is_in_same_zone = |peer| peer != node_id && map.get_zone(peer) == map.get_zone(node_id);
-    match role {
-        Role::Shard(shard_id) => map.get_replicas(shard_id).iter().copied().any(is_in_same_zone),
-        Role::Sequencer => map.list_nodes(role).any(is_in_same_zone),
-        Role::Gateway | Role::Proxy | Role::Relay(_) => false,
+fn is_movable(map: &ClusterMap, node_id: NodeId) -> bool {
+    ![Role::Gateway, STORAGE_RELAY].contains(&map.nodes[&node_id].role)
+        && map.is_node_in_service(node_id)
+        && !map.joining_nodes.contains_key(&node_id)
+}
+
+/// A healthy node returns to a zone that it left during an outage. In a cluster that has grown large, it also
+/// leaves a machine that it shares with another job.
+fn is_better_host(placement: &Placement, node_id: NodeId, host: MachineId) -> bool {
+    let (map, spec) = (&*placement.map, &placement.map.nodes[&node_id]);
+    if !placement.hosts.contains_key(&spec.machine_id) {
+        return false;
     }
+    let peer_counts = placement.count_peers(spec.role, Some(node_id));
+    let [new_count, old_count] =
+        [host, spec.machine_id].map(|machine_id| peer_counts[placement.get_zone_index(machine_id)]);
+    let gains_own_machine = map.machines.len() >= DEDICATED_MACHINE_COUNT
+        && !matches!(spec.role, Role::Shard(_))
+        && placement.hosts[&host].is_empty()
+        && map.nodes.iter().any(|(&other, other_spec)| {
+            other != node_id && other_spec.machine_id == spec.machine_id && is_movable(map, other)
+        });
+    new_count < old_count || (new_count == old_count && gains_own_machine)
 }
 
 /// Completes each join whose node has caught up, and abandons each one whose node has died or must leave.
@@ -79,41 +81,6 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
             }
         } else if !assessment.voters.contains(&node_id) {
             map.nodes.remove(&node_id);
-        }
-    }
-}
-
-/// Every machine without another role runs a gateway, through which it reports health and receives maps. In a
-/// large cluster, a machine that has taken another role stops its gateway.
-pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment) {
-    let is_healthy = |node_ids: &[NodeId]| {
-        !node_ids.is_empty() && node_ids.iter().all(|node_id| assessment.healthy_nodes.contains(node_id))
-    };
-    let machines: Vec<(_, (Vec<_>, Vec<_>))> = (group_nodes_by_machine(map).into_iter())
-        .map(|(machine_id, node_ids)| {
-            (machine_id, node_ids.into_iter().partition(|node_id| map.nodes[node_id].role == Role::Gateway))
-        })
-        .collect();
-    let gateway_machines = machines.iter().filter(|(machine_id, (gateways, others))| {
-        others.is_empty()
-            && !map.retired_machines.contains_key(machine_id)
-            && !gateways.iter().any(|node_id| assessment.dead_nodes.contains(node_id))
-    });
-    let has_too_few_gateways = gateway_machines.clone().next().is_none();
-    let has_spare_gateways = map.machines.len() >= DEDICATED_MACHINE_COUNT
-        && gateway_machines.filter(|(_, (gateways, _))| is_healthy(gateways)).count()
-            >= MIN_GATEWAY_MACHINE_COUNT;
-    for (machine_id, (gateways, others)) in machines {
-        let retirement = map.retired_machines.get(&machine_id).copied();
-        let is_removed = others.is_empty() && retirement == Some(Retirement::Remove);
-        if is_removed {
-            map.machines.remove(&machine_id);
-        }
-        if is_removed || (has_spare_gateways && is_healthy(&others)) {
-            gateways.iter().for_each(|gateway| drop(map.nodes.remove(gateway)));
-        } else if gateways.is_empty() && (others.is_empty() || (has_too_few_gateways && retirement.is_none()))
-        {
-            add_node(map, machine_id, Role::Gateway);
         }
     }
 }

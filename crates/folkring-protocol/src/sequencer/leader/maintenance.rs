@@ -8,14 +8,22 @@ use folkring_book::UnixMillis;
 use super::Leader;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
+use crate::sequencer::Completion;
 use crate::sequencer::consensus::Consensus;
 use crate::sequencer::controller::{self, Controller, Observations};
 use crate::sequencer::entry::EntryHeader;
-use crate::{ClusterMap, Context, Message, NodeId, Pacer};
+use crate::{ClusterMap, Context, DiskLane, Message, NodeId, Pacer};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
 /// The id horizon advances in steps of this fraction of `id_retention_ms`.
 const ID_HORIZON_STEP_COUNT: u64 = 64;
+
+/// The result of a controller run that observed the log at `term` and `index`.
+pub(in crate::sequencer) struct Plan {
+    term: u64,
+    index: u64,
+    map: Option<ClusterMap>,
+}
 
 #[derive(Default)]
 pub(super) struct Maintenance {
@@ -28,6 +36,7 @@ pub(super) struct Maintenance {
     /// Sent when `change_index` commits.
     replies: Vec<(NodeId, Message)>,
     controller: Controller,
+    is_planning: bool,
     check_pacer: Pacer,
     controller_pacer: Pacer,
     resume_index_pacer: Pacer,
@@ -57,7 +66,8 @@ impl Leader {
         let header = if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(&consensus.applied().map))
         } else if is_check_due {
-            plan_membership(context, consensus).or_else(|| self.run_controller(context, consensus))
+            self.start_controller_run(context, consensus);
+            plan_membership(context, consensus)
         } else {
             None
         };
@@ -108,17 +118,42 @@ impl Leader {
         if version == map.version { EntryHeader::default() } else { build_map_header(next) }
     }
 
-    fn run_controller(&mut self, context: &mut Context, consensus: &Consensus) -> Option<EntryHeader> {
-        if !self.maintenance.controller_pacer.try_acquire(context, context.settings.health_interval()) {
-            return None;
+    fn start_controller_run(&mut self, context: &mut Context, consensus: &Consensus) {
+        let maintenance = &mut self.maintenance;
+        if maintenance.is_planning
+            || !maintenance.controller_pacer.try_acquire(context, context.settings.health_interval())
+        {
+            return;
         }
+        maintenance.is_planning = true;
         let observations = Observations {
             state: consensus.applied(),
             health: &self.health,
             reports: self.durability.reports(),
             slot_loads: self.certifier.slot_loads_mut(),
         };
-        self.maintenance.controller.plan_map(context, observations).map(build_map_header)
+        let (run, term, index) = (
+            maintenance.controller.prepare_run(context, observations),
+            self.term,
+            consensus.applied().index(),
+        );
+        context.run_disk_job(DiskLane::Background, move || -> folkring_storage::Result<_> {
+            Ok(Completion::Planned(Box::new(Plan { term, index, map: run.plan_map() })))
+        });
+    }
+
+    /// Proposes the planned map, unless the map or the membership has changed since the run started.
+    pub fn finish_controller_run(&mut self, context: &mut Context, consensus: &mut Consensus, plan: Plan) {
+        if plan.term != self.term {
+            return;
+        }
+        self.maintenance.is_planning = false;
+        if let Some(map) =
+            plan.map.filter(|_| plan.index >= self.maintenance.change_index && consensus.can_propose())
+        {
+            context.count_event("controller_map_changes");
+            self.maintenance.change_index = self.propose_entry(context, consensus, build_map_header(map));
+        }
     }
 }
 

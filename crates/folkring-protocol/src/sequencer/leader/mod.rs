@@ -8,6 +8,7 @@ use folkring_book::{Refusal, Revision, UnixMillis};
 
 use self::durability::DurabilityTracker;
 use self::maintenance::Maintenance;
+pub(super) use self::maintenance::Plan;
 use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
 use super::certifier::{Certifier, Conditions, Output};
 use super::consensus::Consensus;
