@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router};
@@ -48,34 +48,53 @@ macro_rules! post_route {
     };
 }
 
-pub fn create_router(service: Arc<Service>) -> Router {
-    Router::new()
-        .route("/v1/offers", create_write_route(Operation::Post).merge(get_route!(get_offers)))
-        .route("/v1/offers/{offer_id}/edit", create_write_route(Operation::Edit))
-        .route("/v1/offers/{offer_id}/fill", create_write_route(Operation::Fill))
-        .route("/v1/offers/{offer_id}/cancel", create_write_route(Operation::Cancel))
-        .route("/v1/members/{member_id}/cancel-all", create_write_route(Operation::CancelAll))
-        .route("/v1/proposals", create_write_route(Operation::Propose))
-        .route("/v1/proposals/{*proposal_id}", get(get_proposal))
-        .route("/v1/snapshot", get_route!(get_snapshot))
-        .route("/v1/changes", get(stream_changes))
-        .route(
+/// A path, the schema's method that it serves, and its handler.
+type Route = (&'static str, &'static str, MethodRouter<Arc<Service>>);
+
+/// With `list_get_routes`, the source of both the router and the OpenAPI description.
+pub fn list_post_routes() -> Vec<Route> {
+    vec![
+        ("/v1/offers", "PostOffer", create_write_route(Operation::Post)),
+        ("/v1/offers/{offer_id}/edit", "EditOffer", create_write_route(Operation::Edit)),
+        ("/v1/offers/{offer_id}/fill", "FillOffer", create_write_route(Operation::Fill)),
+        ("/v1/offers/{offer_id}/cancel", "CancelOffer", create_write_route(Operation::Cancel)),
+        ("/v1/members/{member_id}/cancel-all", "CancelAllOffers", create_write_route(Operation::CancelAll)),
+        ("/v1/proposals", "SubmitProposal", create_write_route(Operation::Propose)),
+        ("/v1/cluster/commands", "RunAdminCommand", post_route!(run_admin_command)),
+        ("/v1/tokens/revoke", "RevokeToken", post_route!(revoke_token)),
+    ]
+}
+
+pub fn list_get_routes() -> Vec<Route> {
+    vec![
+        ("/v1/offers", "GetOffers", get_route!(get_offers)),
+        ("/v1/proposals/{*proposal_id}", "GetProposal", get(get_proposal)),
+        ("/v1/snapshot", "GetSnapshot", get_route!(get_snapshot)),
+        ("/v1/changes", "StreamFeed", get(stream_changes)),
+        (
             "/v1/members/{member_id}/offers",
+            "ListMemberOffers",
             get_route!(list_member_offers, v1::ListMemberRequest, member_id),
-        )
-        .route(
+        ),
+        (
             "/v1/members/{member_id}/fills",
+            "ListMemberFills",
             get_route!(list_member_fills, v1::ListMemberRequest, member_id),
-        )
-        .route("/v1/fills", get_route!(list_fills))
-        .route("/v1/receipts", get_route!(list_receipts))
-        .route("/v1/gateways", get_route!(list_gateways))
-        .route("/v1/identity", get_route!(get_identity))
-        .route("/v1/fleets", get_route!(get_fleet_statistics))
-        .route("/v1/activity", get_route!(get_activity))
-        .route("/v1/cluster", get_route!(get_cluster_status))
-        .route("/v1/cluster/commands", post_route!(run_admin_command))
-        .route("/v1/tokens/revoke", post_route!(revoke_token))
+        ),
+        ("/v1/fills", "ListFills", get_route!(list_fills)),
+        ("/v1/receipts", "ListReceipts", get_route!(list_receipts)),
+        ("/v1/gateways", "ListGateways", get_route!(list_gateways)),
+        ("/v1/identity", "GetIdentity", get_route!(get_identity)),
+        ("/v1/fleets", "GetFleetStatistics", get_route!(get_fleet_statistics)),
+        ("/v1/activity", "GetActivity", get_route!(get_activity)),
+        ("/v1/cluster", "GetClusterStatus", get_route!(get_cluster_status)),
+    ]
+}
+
+pub fn create_router(service: Arc<Service>) -> Router {
+    let routes = list_post_routes().into_iter().chain(list_get_routes());
+    routes
+        .fold(super::console::create_router(), |router, (path, _, handler)| router.route(path, handler))
         .route("/healthz", get(get_health))
         .route("/metrics", get(get_gateway_metrics))
         .route("/metrics/cluster", get(get_cluster_metrics))
@@ -207,7 +226,7 @@ async fn get_cluster_metrics(
 }
 
 async fn refuse_route(status: StatusCode, request: Request) -> Response {
-    let method: &Method = request.method();
+    let method = request.method();
     let message = format!("no route has method {method} and path {:?}", request.uri().path());
     let _ = read_body(request.into_body(), false).await;
     (status, ApiError::new(Reason::NotFound, message)).into_response()

@@ -10,6 +10,7 @@
 
 mod admin;
 mod auth;
+mod console;
 mod core_link;
 mod error;
 mod feed;
@@ -20,6 +21,8 @@ mod http;
 mod json;
 mod listener;
 mod metrics;
+#[cfg(test)]
+mod openapi;
 mod page_token;
 mod reads;
 mod snapshot;

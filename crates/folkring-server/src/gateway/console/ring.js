@@ -1,0 +1,39 @@
+// Draws a receipt as a ring: a circle per member, and an arrow per leg with its quantity and good.
+
+import { createElement, formatNumber } from "./elements.js";
+
+const RING_RADIUS = 80;
+const MEMBER_RADIUS = 23;
+// The angle between a member's center and the end of an arrow.
+const ARROW_MARGIN = (MEMBER_RADIUS + 2) / RING_RADIUS;
+const MAX_LABEL_LENGTH = 7;
+
+function computePoint(angle, radius = RING_RADIUS) {
+  return [radius * Math.sin(angle), -radius * Math.cos(angle)];
+}
+
+function createLegShapes(fill, angle, nextAngle) {
+  const [x, y] = computePoint(angle);
+  const endAngle = nextAngle - ARROW_MARGIN;
+  const [start, end] = [computePoint(angle + ARROW_MARGIN), computePoint(endAngle)];
+  const middleAngle = (angle + nextAngle) / 2;
+  const [labelX, labelY] = computePoint(middleAngle, RING_RADIUS + 22);
+  const memberId = fill.member_id;
+  const memberLabel = memberId.length > MAX_LABEL_LENGTH ? `…${memberId.slice(2 - MAX_LABEL_LENGTH)}` : memberId;
+  return [
+    createElement("path", { d: `M${start} A${RING_RADIUS},${RING_RADIUS} 0 0 1 ${end}` }),
+    createElement("path", { d: "M-5,-4 0,0 -5,4", transform: `translate(${end}) rotate(${(endAngle * 180) / Math.PI})` }),
+    createElement("circle", { cx: x, cy: y, r: MEMBER_RADIUS }),
+    createElement("text", { x, y }, memberLabel, createElement("title", {}, `member ${memberId}, offer ${fill.offer_id}`)),
+    createElement("text", { x: labelX + 32 * Math.sin(middleAngle), y: labelY },
+      `${formatNumber(fill.give_quantity)} × good ${fill.give_good}`),
+  ];
+}
+
+export function createRing(receipt) {
+  const step = (2 * Math.PI) / receipt.fills.length;
+  const shapes = receipt.fills.flatMap((fill, index) => createLegShapes(fill, index * step, (index + 1) * step));
+  return createElement("figure", { title: `proposal ${receipt.proposal_id}` },
+    createElement("svg", { viewBox: "-180 -112 360 224", role: "img" }, ...shapes),
+    createElement("figcaption", {}, `revision ${formatNumber(receipt.revision)} by ${receipt.solver}`));
+}
