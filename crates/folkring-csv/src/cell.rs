@@ -14,7 +14,8 @@ pub(crate) fn parse_integer(text: &str, delimiter: u8) -> Result<u64, &'static s
         return Ok(value);
     }
     if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
-        return Err("is in scientific notation, which drops digits; format the column as a plain number");
+        return parse_scientific(text)
+            .ok_or("may have lost digits in scientific notation; format the column as a plain number");
     }
     let text = text.strip_prefix(['+', '\'']).unwrap_or(text);
     let mut groups: Vec<&str> = text.split(GROUP_SEPARATORS).collect();
@@ -34,6 +35,14 @@ pub(crate) fn parse_integer(text: &str, delimiter: u8) -> Result<u64, &'static s
         }
     }
     groups.concat().parse().map_err(|_| "does not fit in 64 bits")
+}
+
+/// Accepts `1.234E+03`, in which every digit is present, but not `1.2E+03`, which may have been rounded.
+fn parse_scientific(text: &str) -> Option<u64> {
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+    let (digits, rest) = fraction.split_at_checked(exponent.parse().ok()?)?;
+    [whole, digits].concat().parse().ok().filter(|_| rest.bytes().all(|byte| byte == b'0'))
 }
 
 /// Accepts groups of three digits and the Indian form `12,34,567`.
@@ -76,6 +85,7 @@ mod tests {
             assert_eq!(parse_integer(text, b';'), Ok(1_234_567), "{text}");
         }
         assert_eq!(parse_integer("1,234", b','), Ok(1234));
+        assert_eq!(parse_integer("1.2340E+03", b','), Ok(1234));
         assert_eq!(parse_integer("12,0", b';'), Ok(12));
     }
 

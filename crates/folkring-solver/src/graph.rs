@@ -15,7 +15,7 @@ use crate::quantities::{LOG_TOLERANCE, compute_log_rate};
 use crate::valuation::{PriceSample, estimate_log_values};
 
 /// Margins are fixed-point numbers, rounded up so that no feasible cycle is pruned.
-const MARGIN_UNITS: f64 = (1 << 22) as f64;
+pub(crate) const MARGIN_UNITS: f64 = (1 << 22) as f64;
 /// Keeps every margin within `i32`: a rate's logarithm is below 44.
 const MAX_LOG_VALUE: f64 = 200.0;
 const PRICE_SAMPLE_SIZE: usize = 31;

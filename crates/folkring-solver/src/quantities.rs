@@ -51,9 +51,35 @@ impl LegLimits {
     }
 
     /// The smallest valid fill at or above `quantity`.
-    fn round_up(&self, quantity: u64) -> Option<u64> {
+    pub(crate) fn round_up(&self, quantity: u64) -> Option<u64> {
         let fill = quantity.max(self.get_lower_bound()).checked_next_multiple_of(self.lot_size.max(1))?;
         (fill <= self.remaining_quantity).then_some(fill)
+    }
+
+    /// Whether this leg accepts every trade of `other` that gives at most `max_quantity`.
+    pub(crate) fn can_replace(&self, other: &Self, max_quantity: u64) -> bool {
+        self.remaining_quantity >= max_quantity
+            && self.get_lower_bound() <= other.get_lower_bound()
+            && (self.lot_size <= 1 || self.lot_size == other.lot_size)
+            && self.want.accepts_price(other.want.limit_give, other.want.limit_receive)
+    }
+
+    /// The logarithm of the limit rate over the best ratio of integers that gives at most `max_give`. An offer of
+    /// 101 for 100 that can give only 90 trades at best 1 for 1.
+    pub(crate) fn compute_log_rate_loss(&self, max_give: u64) -> f64 {
+        // Continued fraction of the rate: `below` and `above` are (give, receive) ratios that enclose it.
+        let (mut numerator, mut denominator) = (self.want.limit_give, self.want.limit_receive);
+        let (mut below, mut above) = ((0, 1), (1, 0));
+        while numerator > 0 && above.0 <= max_give - below.0 {
+            let count = (numerator / denominator).min((max_give - below.0) / above.0);
+            below = (below.0 + count * above.0, below.1 + count * above.1);
+            numerator -= count * denominator;
+            // Subtracting 1 keeps `above` strictly above the rate, so that `below` can reach it.
+            let count = (denominator - 1).checked_div(numerator).unwrap_or(0);
+            above = (above.0 + count * below.0, above.1 + count * below.1);
+            denominator -= count * numerator;
+        }
+        (compute_log_rate(&self.want) - (below.0.max(1) as f64 / below.1 as f64).ln()).max(0.0)
     }
 
     /// The largest valid fill that `receive_quantity` pays for.
@@ -166,4 +192,22 @@ fn find_fair_solution(legs: &[LegLimits], greatest: &[u64], log_share: f64) -> O
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_loss_equals_that_of_the_best_integer_ratio() {
+        for code in 0..27_000 {
+            let [limit_give, limit_receive, max_give] = [1, 30, 900].map(|unit| code / unit % 30 + 1);
+            let want = Want { good: Default::default(), limit_give, limit_receive };
+            let leg = LegLimits { remaining_quantity: max_give, lot_size: 0, minimum_fill: 0, want };
+            let ratios =
+                (1..=max_give).map(|give| give as f64 / leg.compute_min_receive(give).unwrap() as f64);
+            let expected = compute_log_rate(&want) - ratios.fold(0.0, f64::max).ln();
+            assert!((leg.compute_log_rate_loss(max_give) - expected).abs() < LOG_TOLERANCE, "{leg:?}");
+        }
+    }
 }

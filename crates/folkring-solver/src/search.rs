@@ -18,7 +18,7 @@ use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::graph::{Edge, Graph, VertexIndex};
+use crate::graph::{Edge, Graph, MARGIN_UNITS, VertexIndex};
 use crate::{LegLimits, compute_quantities};
 
 #[derive(Debug, Clone, Copy)]
@@ -57,6 +57,33 @@ struct Transition {
 /// The last edge of a loop, and the seed's alternative that it pays.
 type ClosingEdges = FxHashMap<VertexIndex, SmallVec<[(Edge, Edge); 1]>>;
 
+/// The legs chosen so far, as the leg before them sees them.
+#[derive(Clone, Copy)]
+struct Suffix {
+    margin: i64,
+    /// The least payment that lets every leg trade.
+    min_quantity: u64,
+    /// A larger payment lets no leg give more.
+    max_quantity: u64,
+}
+
+impl Suffix {
+    fn prepend_leg(self, leg: &LegLimits, margin: i64) -> Option<Self> {
+        let max_give = self.max_quantity.min(leg.round_down(u128::MAX)?);
+        Some(Self {
+            margin: self.margin + margin,
+            min_quantity: leg.compute_min_receive(self.min_quantity)?,
+            max_quantity: leg.compute_min_receive(max_give).unwrap_or(u64::MAX),
+        })
+    }
+}
+
+/// Legs, with their source states, that led to no loop for a reason other than their member. A parallel
+/// offer that one of them can replace also leads to none. Without this, a book with hundreds of offers per
+/// pair of goods has too many paths to enumerate (journal/solver-search.md).
+type FailedLegs = Vec<(usize, LegLimits)>;
+const MAX_FAILED_LEG_COUNT: usize = 64;
+
 pub(crate) struct Search<'a> {
     book: &'a BookReplica,
     graph: &'a Graph,
@@ -67,6 +94,8 @@ pub(crate) struct Search<'a> {
     transitions: Vec<Transition>,
     /// The legs chosen so far, from the seed backward.
     path: Vec<(&'a ReplicaOffer, u32)>,
+    /// Whether the member of each leg in `path` has excluded an offer.
+    has_member_conflict: [bool; MAX_LEG_COUNT],
 }
 
 impl<'a> Search<'a> {
@@ -85,6 +114,7 @@ impl<'a> Search<'a> {
             states: Vec::new(),
             transitions: Vec::new(),
             path: Vec::new(),
+            has_member_conflict: [false; MAX_LEG_COUNT],
         }
     }
 
@@ -121,15 +151,9 @@ impl<'a> Search<'a> {
         for _ in 0..MAX_LEG_COUNT - 2 {
             layer = self.expand_layer(layer, seed.member_id, min_margin);
             for state_index in layer.clone() {
-                for &(edge, seed_edge) in
-                    closing_edges.get(&self.states[state_index].vertex).into_iter().flatten()
-                {
-                    self.path.clear();
-                    self.path.push((seed, seed_edge.want_index));
-                    if let Some(quantity) =
-                        LegLimits::new(seed, seed_edge.want_index as usize).compute_min_receive(1)
-                        && let Some(legs) = self.extend_path(edge, state_index, seed_edge.margin(), quantity)
-                    {
+                let Some(edges) = closing_edges.get(&self.states[state_index].vertex) else { continue };
+                for parallel_edges in edges.chunk_by(|left, right| left.1 == right.1) {
+                    if let Some(legs) = self.close_loop(seed, parallel_edges, state_index) {
                         return Some(legs);
                     }
                 }
@@ -142,6 +166,16 @@ impl<'a> Search<'a> {
     fn count_steps(&mut self, count: usize) -> bool {
         self.step_count += count;
         self.step_count <= self.limits.max_step_count
+    }
+
+    /// The part of a leg's margin that quantities up to `max_quantity` cannot realize. Only sweeps, which must
+    /// prove that no loop exists, compute it.
+    fn compute_rounding_loss(&self, leg: &LegLimits, max_quantity: u64) -> i64 {
+        if self.limits.prunes_prefixes {
+            (leg.compute_log_rate_loss(max_quantity) * MARGIN_UNITS) as i64
+        } else {
+            0
+        }
     }
 
     fn get_available_offer(&self, edge: &Edge, seed_member: MemberId) -> Option<&'a ReplicaOffer> {
@@ -179,10 +213,13 @@ impl<'a> Search<'a> {
                     break;
                 }
                 if let Some(offer) = self.get_available_offer(&edge, seed_member)
-                    && let Some(max_quantity) =
-                        LegLimits::new(offer, edge.want_index as usize).compute_max_give(source.max_quantity)
+                    && let leg = LegLimits::new(offer, edge.want_index as usize)
+                    && let Some(max_quantity) = leg.compute_max_give(source.max_quantity)
                 {
-                    self.transitions.push(Transition { edge, source_state, max_margin, max_quantity });
+                    let max_margin = max_margin - self.compute_rounding_loss(&leg, max_quantity);
+                    if max_margin >= min_margin {
+                        self.transitions.push(Transition { edge, source_state, max_margin, max_quantity });
+                    }
                 }
             }
         }
@@ -206,38 +243,87 @@ impl<'a> Search<'a> {
         first_state..self.states.len()
     }
 
-    /// Prepends `edge`, which leaves state `state_index` and must give at least `give_quantity`, to a path
-    /// whose margins sum to `path_margin`.
+    /// Searches backward from closing edges that pay one alternative of the seed.
+    fn close_loop(
+        &mut self,
+        seed: &'a ReplicaOffer,
+        edges: &[(Edge, Edge)],
+        state_index: usize,
+    ) -> Option<Vec<Leg>> {
+        let seed_edge = edges[0].1;
+        self.path.clear();
+        self.path.push((seed, seed_edge.want_index));
+        let empty = Suffix { margin: 0, min_quantity: 1, max_quantity: u64::MAX };
+        let leg = LegLimits::new(seed, seed_edge.want_index as usize);
+        let margin = seed_edge.margin() - self.compute_rounding_loss(&leg, leg.remaining_quantity);
+        let suffix = empty.prepend_leg(&leg, margin)?;
+        let mut failed_legs = FailedLegs::new();
+        edges.iter().find_map(|&(edge, _)| self.extend_path(edge, state_index, suffix, &mut failed_legs))
+    }
+
+    /// Prepends `edge`, which leaves state `state_index`, to the path and searches on from there.
     fn extend_path(
         &mut self,
         edge: Edge,
         state_index: usize,
-        path_margin: i64,
-        give_quantity: u64,
+        suffix: Suffix,
+        failed_legs: &mut FailedLegs,
     ) -> Option<Vec<Leg>> {
         let state = self.states[state_index].clone();
-        let path_margin = path_margin + edge.margin();
-        if !self.count_steps(1) || state.max_margin + path_margin < 0 {
+        if !self.count_steps(1) || state.max_margin + edge.margin() + suffix.margin < 0 {
             return None;
         }
         let offer = self.get_available_offer(&edge, self.path[0].0.member_id)?;
-        if self.path.iter().any(|(other, _)| other.member_id == offer.member_id) {
+        let leg = LegLimits::new(offer, edge.want_index as usize);
+        let mut extended = suffix
+            .prepend_leg(&leg, edge.margin())
+            .filter(|extended| extended.min_quantity <= state.max_quantity)?;
+        let usable_quantity = leg
+            .compute_max_give(state.max_quantity)?
+            .min(leg.round_up(suffix.max_quantity).unwrap_or(u64::MAX));
+        if failed_legs
+            .iter()
+            .any(|(index, failed)| *index == state_index && failed.can_replace(&leg, usable_quantity))
+        {
             return None;
         }
-        let receive_quantity = LegLimits::new(offer, edge.want_index as usize)
-            .compute_min_receive(give_quantity)
-            .filter(|&quantity| quantity <= state.max_quantity)?;
+        extended.margin -= self.compute_rounding_loss(&leg, usable_quantity);
+        if state.max_margin + extended.margin < 0 {
+            return None;
+        }
+        if let Some(depth) = self.path.iter().position(|(other, _)| other.member_id == offer.member_id) {
+            self.has_member_conflict[depth] = true;
+            return None;
+        }
+        let depth = self.path.len();
+        self.has_member_conflict[depth] = false;
         self.path.push((offer, edge.want_index));
-        let mut legs = if state.transitions.is_empty() { self.build_legs() } else { None };
-        for index in state.transitions {
-            let transition = self.transitions[index];
-            if legs.is_some() || transition.max_margin + path_margin < 0 || !self.count_steps(0) {
+        let legs = if state.transitions.is_empty() {
+            self.build_legs()
+        } else {
+            self.follow_transitions(state.transitions, extended)
+        };
+        self.path.pop();
+        if !self.has_member_conflict[depth] && failed_legs.len() < MAX_FAILED_LEG_COUNT {
+            failed_legs.push((state_index, leg));
+        }
+        legs
+    }
+
+    fn follow_transitions(&mut self, transitions: Range<usize>, suffix: Suffix) -> Option<Vec<Leg>> {
+        let mut failed_legs = FailedLegs::new();
+        for index in transitions {
+            let Transition { edge, source_state, max_margin, max_quantity } = self.transitions[index];
+            if max_margin + suffix.margin < 0 || !self.count_steps(0) {
                 break;
             }
-            legs = self.extend_path(transition.edge, transition.source_state, path_margin, receive_quantity);
+            if max_quantity >= suffix.min_quantity
+                && let Some(legs) = self.extend_path(edge, source_state, suffix, &mut failed_legs)
+            {
+                return Some(legs);
+            }
         }
-        self.path.pop();
-        legs
+        None
     }
 
     fn build_legs(&mut self) -> Option<Vec<Leg>> {

@@ -144,17 +144,19 @@ fn solve_until_idle(solver: &mut Solver) -> Vec<usize> {
 #[test]
 fn leaves_no_loop_after_random_posts_and_edits() {
     let mut leg_counts = std::collections::BTreeSet::new();
-    for seed in 0..400 {
+    for seed in 0..200 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut solver = Solver::new(BookReplica::default(), random.random());
-        let good_count = random.random_range(8..24);
+        // Few goods give many parallel offers and repeated members; many goods give long loops.
+        let good_count = random.random_range(if seed % 2 == 0 { 2..5 } else { 8..24 });
+        let (offer_count, member_count) = if seed % 2 == 0 { (12, 5) } else { (24, 20) };
         for round in 0..300 {
             let LegLimits { remaining_quantity: quantity, lot_size, minimum_fill, .. } =
                 generate_leg(&mut random);
             let version = solver.book().revision().next();
             let offer = Offer {
-                offer_id: OfferId(random.random_range(0..24)),
-                member_id: MemberId(random.random_range(0..20)),
+                offer_id: OfferId(random.random_range(0..offer_count)),
+                member_id: MemberId(random.random_range(0..member_count)),
                 give_good: Good(random.random_range(0..good_count)),
                 wants: (0..random.random_range(1..3))
                     .map(|_| Want {
