@@ -107,7 +107,7 @@ pub struct LiveBook {
 }
 
 impl LiveBook {
-    /// Returns when the first snapshot is loaded.
+    /// Returns when the replica contains every write acknowledged before the call.
     pub async fn open(client: &Client) -> Result<Self> {
         let replica = Arc::new(RwLock::new(BookReplica::default()));
         let (status_sender, status) = watch::channel(None);
@@ -119,7 +119,7 @@ impl LiveBook {
             }
         });
         let book = Self { replica, status, _task: task };
-        book.wait_for_revision(Revision(0)).await?;
+        book.wait_for_revision(Revision(client.get_revision().await?)).await?;
         Ok(book)
     }
 

@@ -1,0 +1,100 @@
+"""Builds the native calls that the synchronous and the asyncio client share."""
+
+import os
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Generic, TypedDict, TypeVar
+
+import msgspec
+
+from ._models import FillPage, FleetStatistics, OfferPage, ReceiptPage, WriteResult
+from ._native import Call, Connection
+from ._operations import Operation
+
+T = TypeVar("T")
+
+
+class ConnectOptions(TypedDict, total=False):
+    token: str
+    token_file: str | Path
+    ca_file: str | Path
+    request_timeout_s: float
+
+
+def prepare_connection(endpoints: str | Sequence[str] | None, options: ConnectOptions) -> Call[Connection]:
+    if unknown_names := options.keys() - ConnectOptions.__optional_keys__:
+        raise TypeError(f"unknown options: {sorted(unknown_names)}")
+    endpoints = endpoints or os.environ.get("FOLKRING_ENDPOINT")
+    if not endpoints:
+        raise ValueError("pass endpoints or set FOLKRING_ENDPOINT; `folkring cluster status` lists them")
+    token = options.get("token")
+    if token is None:
+        token_file = options.get("token_file") or os.environ.get("FOLKRING_TOKEN_FILE")
+        if not token_file:
+            raise ValueError("pass token or token_file, or set FOLKRING_TOKEN_FILE")
+        token = Path(token_file).read_text()
+    ca_file = options.get("ca_file") or os.environ.get("FOLKRING_CA_FILE")
+    return Connection.connect(
+        endpoints.split(",") if isinstance(endpoints, str) else list(endpoints),
+        token,
+        Path(ca_file).read_text() if ca_file else None,
+        options.get("request_timeout_s", 30.0),
+    )
+
+
+@dataclass
+class JsonCall(Generic[T]):
+    call: Call[bytes]
+    response_type: Any
+
+    def _decode_response(self, response: bytes) -> T:
+        # strict=False accepts the JSON mapping's 64-bit integers, which are strings.
+        value: T = msgspec.json.decode(response, type=self.response_type, strict=False)
+        return value
+
+    def run_blocking(self) -> T:
+        return self._decode_response(self.call.run_blocking())
+
+    async def run_async(self) -> T:
+        return self._decode_response(await self.call.run_async())
+
+
+@dataclass
+class CallFactory:
+    connection: Connection
+
+    def _prepare_read(self, name: str, request: object, response_type: Any) -> JsonCall[Any]:
+        return JsonCall(self.connection.call_method(name, msgspec.json.encode(request)), response_type)
+
+    def write_batch(self, operations: Iterable[Operation]) -> JsonCall[list[WriteResult]]:
+        writes = [{operation.operation_name: operation} for operation in operations]
+        return JsonCall(
+            self.connection.write_batch(msgspec.json.encode({"writes": writes})), list[WriteResult]
+        )
+
+    def get_offers(self, offer_ids: Iterable[int], revision: int | None) -> JsonCall[OfferPage]:
+        return self._prepare_read(
+            "get_offers", {"offer_ids": list(offer_ids), "revision": revision}, OfferPage
+        )
+
+    def get_snapshot(self, revision: int | None, page_size: int, page_token: str) -> JsonCall[OfferPage]:
+        request = {"revision": revision, "page_size": page_size, "page_token": page_token}
+        return self._prepare_read("get_snapshot", request, OfferPage)
+
+    def list_member_offers(self, member_id: int, page_size: int, page_token: str) -> JsonCall[OfferPage]:
+        request = {"member_id": member_id, "page_size": page_size, "page_token": page_token}
+        return self._prepare_read("list_member_offers", request, OfferPage)
+
+    def list_member_fills(self, member_id: int, page_size: int, page_token: str) -> JsonCall[FillPage]:
+        request = {"member_id": member_id, "page_size": page_size, "page_token": page_token}
+        return self._prepare_read("list_member_fills", request, FillPage)
+
+    def get_proposal(self, proposal_id: str) -> JsonCall[WriteResult | None]:
+        return self._prepare_read("get_proposal", proposal_id, WriteResult | None)
+
+    def get_fleet_statistics(self) -> JsonCall[list[FleetStatistics]]:
+        return self._prepare_read("get_fleet_statistics", None, list[FleetStatistics])
+
+    def wait_for_receipts(self, after_revision: int) -> JsonCall[ReceiptPage]:
+        return self._prepare_read("wait_for_receipts", after_revision, ReceiptPage)

@@ -1,0 +1,142 @@
+"""The values that the cluster returns."""
+
+from datetime import datetime
+from enum import StrEnum
+from typing import Self
+
+from msgspec import Struct
+
+from ._errors import RefusedError, RejectedError, UnknownOutcomeError
+
+
+class Outcome(StrEnum):
+    COMMITTED = "COMMITTED"
+    REJECTED = "REJECTED"
+    REFUSED = "REFUSED"
+    UNKNOWN = "UNKNOWN"
+    VALID = "VALID"
+
+
+class OfferStatus(StrEnum):
+    OPEN = "OPEN"
+    FILLED = "FILLED"
+    CANCELLED = "CANCELLED"
+    EXPIRED = "EXPIRED"
+
+
+class Want(Struct, frozen=True):
+    """At least `limit_receive` of `good` for each `limit_give` given."""
+
+    good: int
+    limit_give: int
+    limit_receive: int
+
+
+class Offer(Struct, frozen=True):
+    offer_id: int
+    version: int
+    member_id: int
+    give_good: int
+    quantity: int
+    filled_quantity: int
+    wants: tuple[Want, ...]
+    lot_size: int
+    minimum_fill: int
+    client_reference: str
+    status: OfferStatus
+    expires_at: datetime | None = None
+
+    @property
+    def remaining_quantity(self) -> int:
+        """The quantity that can still be given: 0 for a closed offer."""
+        return self.quantity - self.filled_quantity if self.status is OfferStatus.OPEN else 0
+
+
+class Fill(Struct, frozen=True):
+    offer_id: int
+    version: int
+    member_id: int
+    give_good: int
+    give_quantity: int
+    receive_good: int
+    receive_quantity: int
+
+
+class FillRecord(Fill, frozen=True):
+    """A fill with its transaction. An owner's fill has `receive_quantity` 0."""
+
+    revision: int
+    proposal_id: str
+    committed_at: datetime
+
+
+class Receipt(Struct, frozen=True):
+    proposal_id: str
+    revision: int
+    fills: tuple[Fill, ...]
+    solver: str
+    committed_at: datetime
+
+
+class WriteResult(Struct, frozen=True):
+    """After a rejection, `current_version` and `remaining_quantity` describe the offer of `leg_index`."""
+
+    outcome: Outcome
+    reason: str
+    message: str
+    revision: int
+    offer: Offer | None = None
+    receipt: Receipt | None = None
+    leg_index: int | None = None
+    current_version: int | None = None
+    remaining_quantity: int | None = None
+
+    def raise_for_outcome(self) -> Self:
+        """Return self if the outcome is COMMITTED or VALID; otherwise raise the outcome's exception."""
+        errors = {
+            Outcome.REJECTED: RejectedError,
+            Outcome.REFUSED: RefusedError,
+            Outcome.UNKNOWN: UnknownOutcomeError,
+        }
+        if self.outcome in errors:
+            raise errors[self.outcome](self.reason, self.message)
+        return self
+
+    def get_offer(self) -> Offer:
+        """Return the offer after a committed post, edit, fill or cancel, or raise."""
+        offer = self.raise_for_outcome().offer
+        if offer is None:
+            raise TypeError("the result of a proposal or a cancel-all has no offer")
+        return offer
+
+
+class OfferPage(Struct, frozen=True):
+    """Offers at one revision. `next_page_token` is empty on the last page."""
+
+    revision: int
+    offers: tuple[Offer, ...]
+    next_page_token: str = ""
+
+
+class FillPage(Struct, frozen=True):
+    fills: tuple[FillRecord, ...]
+    next_page_token: str
+
+
+class ReceiptPage(Struct, frozen=True):
+    """Every receipt after the requested revision, up to and including `last_revision`."""
+
+    receipts: tuple[Receipt, ...]
+    last_revision: int
+
+
+class FleetStatistics(Struct, frozen=True):
+    """Counters of one token subject, summed over the reachable gateways since each started."""
+
+    subject: str
+    proposal_count: int
+    cleared_count: int
+    win_rate: float
+    reason_counts: dict[str, int]
+    feed_lag_revisions: int
+    feed_stream_count: int

@@ -1,0 +1,82 @@
+//! A Rust future that Python can either block on or await, so each operation is bound once.
+
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3_async_runtimes::tokio::{future_into_py, get_runtime};
+
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+pyo3::import_exception!(folkring._errors, FolkringError);
+
+pub fn convert_error(error: folkring_client::Error) -> PyErr {
+    FolkringError::new_err((error.reason.as_str_name(), error.message))
+}
+
+/// A result that is converted later, so that no runtime worker waits for the interpreter lock.
+struct Output(Box<Conversion>);
+type Conversion = dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send;
+
+impl<'py> IntoPyObject<'py> for Output {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, python: Python<'py>) -> PyResult<Self::Output> {
+        Ok(self.0(python)?.into_bound(python))
+    }
+}
+
+#[pyclass(frozen, generic)]
+pub struct Call(Mutex<Option<BoxFuture<'static, PyResult<Output>>>>);
+
+impl Call {
+    pub fn new<T>(future: impl Future<Output = folkring_client::Result<T>> + Send + 'static) -> Self
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+    {
+        let future = future.map(|result| {
+            let value = result.map_err(convert_error)?;
+            Ok(Output(Box::new(|python| value.into_py_any(python))))
+        });
+        Self(Mutex::new(Some(future.boxed())))
+    }
+
+    fn take_future(&self) -> PyResult<BoxFuture<'static, PyResult<Output>>> {
+        // A forked child has none of the runtime's threads, so its calls would never complete.
+        static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
+        if *RUNTIME_PROCESS_ID.get_or_init(std::process::id) != std::process::id() {
+            return Err(PyRuntimeError::new_err(
+                "the parent process connected before fork(); connect only after forking, or use the spawn start method",
+            ));
+        }
+        self.0
+            .lock()
+            .ok()
+            .and_then(|mut future| future.take())
+            .ok_or_else(|| PyRuntimeError::new_err("the call has already run"))
+    }
+}
+
+#[pymethods]
+impl Call {
+    fn run_blocking(&self, python: Python<'_>) -> PyResult<Output> {
+        let mut future = self.take_future()?;
+        loop {
+            let slice = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
+            match python.detach(|| get_runtime().block_on(slice)) {
+                Ok(output) => return output,
+                Err(_) => python.check_signals()?,
+            }
+        }
+    }
+
+    fn run_async<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        future_into_py(python, self.take_future()?)
+    }
+}

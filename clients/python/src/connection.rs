@@ -1,0 +1,94 @@
+//! Binds the client's writes and reads.
+
+use folkring_client::v1::{self, Reason};
+use folkring_client::{Client, ClientOptions, Error, LiveBook};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::book::Replica;
+use crate::call::Call;
+
+#[pyclass(frozen)]
+pub struct Connection(Client);
+
+fn decode_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> PyResult<T> {
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_slice(json)).map_err(|error| {
+        PyValueError::new_err(format!(
+            "{} has the wrong type or is out of range: {}",
+            error.path(),
+            error.inner()
+        ))
+    })
+}
+
+fn encode_json(value: impl serde::Serialize) -> folkring_client::Result<Vec<u8>> {
+    serde_json::to_vec(&value).map_err(|error| Error::new(Reason::InvalidArgument, error))
+}
+
+#[pymethods]
+impl Connection {
+    #[staticmethod]
+    fn connect(
+        endpoints: Vec<String>,
+        token: String,
+        ca_certificate_pem: Option<String>,
+        request_timeout_s: f64,
+    ) -> Call {
+        let mut options = ClientOptions::new(endpoints, token, ca_certificate_pem);
+        options.retry.request_timeout_us = (request_timeout_s * 1e6) as u64;
+        Call::new(async { Ok(Self(Client::connect(options).await?)) })
+    }
+
+    /// Takes a `WriteBatch` and returns a list of `WriteResult` in the same order.
+    fn write_batch(&self, batch: &[u8]) -> PyResult<Call> {
+        let (client, batch) = (self.0.clone(), decode_json::<v1::WriteBatch>(batch)?);
+        Ok(Call::new(async move {
+            let (mut pending, mut results) = (Vec::new(), Vec::new());
+            for write in batch.writes {
+                let operation = write
+                    .operation
+                    .ok_or_else(|| Error::new(Reason::InvalidArgument, "a write has no operation"))?;
+                pending.push(client.submit(operation).await);
+            }
+            for result in pending {
+                results.push(result.await);
+            }
+            encode_json(results)
+        }))
+    }
+
+    fn call_method(&self, name: &str, request: &[u8]) -> PyResult<Call> {
+        let client = self.0.clone();
+        macro_rules! dispatch_reads {
+            ($($method:ident),*) => {$(
+                if name == stringify!($method) {
+                    let request = decode_json(request)?;
+                    return Ok(Call::new(async move { encode_json(client.$method(request).await?) }));
+                }
+            )*};
+        }
+        dispatch_reads!(get_offers, get_snapshot, list_member_offers, list_member_fills);
+        Ok(match name {
+            "get_proposal" => {
+                let proposal_id: String = decode_json(request)?;
+                Call::new(async move { encode_json(client.get_proposal(&proposal_id).await?) })
+            }
+            "get_fleet_statistics" => {
+                Call::new(async move { encode_json(client.get_fleet_statistics().await?.fleets) })
+            }
+            "wait_for_receipts" => {
+                let mut follower = client.follow_receipts(decode_json(request)?);
+                Call::new(async move {
+                    let receipts = follower.next_page().await?;
+                    encode_json(v1::ReceiptPage { receipts, last_revision: follower.position() })
+                })
+            }
+            _ => return Err(PyValueError::new_err(format!("unknown method {name:?}"))),
+        })
+    }
+
+    fn open_replica(&self) -> Call {
+        let client = self.0.clone();
+        Call::new(async move { Ok(Replica(LiveBook::open(&client).await?.into())) })
+    }
+}

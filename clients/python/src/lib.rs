@@ -1,0 +1,23 @@
+//! The native module of the Python package. Retries, batching, failover and the replica stay in Rust.
+//! Requests and responses cross the boundary in the API's JSON mapping.
+
+mod book;
+mod call;
+mod connection;
+mod cycle;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        book::{BookOffer, Replica},
+        call::Call,
+        connection::Connection,
+        cycle::compute_fills,
+    };
+
+    #[pyo3::pyfunction]
+    fn generate_request_id() -> String {
+        folkring_client::generate_request_id()
+    }
+}

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Builds the Python package in a virtual environment, lints it and tests it against a real cluster.
+# Usage: test.sh FOLKRING_BINARY [PYTEST_ARGUMENT...]
+set -euo pipefail
+PATH="$(cd "$(dirname "$1")" && pwd):$PATH"
+shift
+unset "${!FOLKRING_@}"
+cd "$(dirname "$0")"
+[ -d .venv ] || python3 -m venv .venv
+source .venv/bin/activate
+pip install --quiet --disable-pip-version-check maturin
+maturin develop --quiet --extras test
+ruff check . ../../tools/recount.py
+ruff format --check . ../../tools/recount.py
+mypy python tests examples ../../tools/recount.py
+pytest --quiet "$@"

@@ -1,0 +1,91 @@
+"""Runs the manual's examples, the example solver, and the commands against the independent recount."""
+
+import os
+import random
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import run_command
+
+from folkring import Client, Post, Want
+
+REPOSITORY = Path(__file__).parents[3]
+
+
+def read_examples(page: str, language: str) -> str:
+    blocks = re.findall(rf"```{language}\n(.*?)```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL)
+    assert blocks
+    return "\n".join(blocks)
+
+
+@pytest.mark.usefixtures("client")
+def test_python_manual() -> None:
+    output = subprocess.check_output(
+        [sys.executable, "-c", read_examples("python.md", "python")], timeout=120
+    )
+    assert b"3 owes 2 of good 30" in output
+
+
+@pytest.mark.usefixtures("client")
+def test_command_line_manual() -> None:
+    output = subprocess.check_output(
+        ["bash", "-eo", "pipefail", "-c", read_examples("cli.md", "sh")], timeout=120
+    )
+    assert b"Cleared 1 of 1" in output
+
+
+def test_example_solver_clears_rings_of_every_length(client: Client) -> None:
+    client.write_batch(
+        Post(
+            member_id=index,
+            give_good=10 * size + index,
+            quantity=3,
+            wants=[Want(10 * size + (index + 1) % size, 1, 1)],
+        )
+        for size in range(3, 9)
+        for index in range(size)
+    )
+    subprocess.run(
+        [sys.executable, REPOSITORY / "clients/python/examples/solver.py", "--until-idle"],
+        check=True,
+        timeout=120,
+    )
+    assert client.get_snapshot().offers == ()
+
+
+def write_market(path: Path) -> None:
+    generator = random.Random(1)
+    rows = ["offer_ref,member_id,give_good,quantity,lot_size,want_good,limit_give,limit_receive"]
+    for index in range(200):
+        terms = f"={index},{generator.randrange(150)},{generator.randrange(80)},{generator.randint(1, 50)},{index % 3}"
+        rows += [f"{terms},{generator.randrange(80)},{generator.randint(5, 13)},10" for _ in range(2)]
+    path.write_text("\n".join(rows) + "\n")
+
+
+def test_recount_confirms_an_imported_and_solved_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    write_market(Path("market.csv"))
+    Path("invalid.csv").write_text(Path("market.csv").read_text() + "=0,999,1,1,1,1,1,1\n")
+    try:
+        run_command("cluster", "start", "--shards", 2)
+        status = run_command("cluster", "status")
+        recount = [sys.executable, os.fspath(REPOSITORY / "tools/recount.py"), "market.csv"]
+        recount += ["--endpoint", status["endpoints"][0], "--token-file", status["token_file"]]
+        with pytest.raises(subprocess.CalledProcessError):
+            run_command("import", "invalid.csv")
+        assert run_command("import", "market.csv")["added_count"] == 200
+        assert run_command("export", "export.csv") == {"offer_count": 200}
+        assert run_command("import", "export.csv")["added_count"] == 0
+        assert b"a loop remains" in subprocess.run(recount, capture_output=True, timeout=120).stderr
+        cleared_count = run_command("solve", "--until-idle")["cleared_count"]
+        assert run_command("import", "market.csv")["added_count"] == 0
+        assert subprocess.check_output(recount, text=True, timeout=120).startswith(
+            f"{cleared_count} receipts are valid"
+        )
+    finally:
+        run_command("cluster", "stop")
