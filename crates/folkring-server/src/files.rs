@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -16,6 +16,12 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
     (DirBuilder::new().recursive(true).mode(0o700).create(path))
         .with_context(|| format!("cannot create the directory {}", path.display()))?;
     path.ancestors().take(missing_count).try_for_each(sync_parent_directory)
+}
+
+/// Opens `path` for appending, and creates it with mode 0600 if it is missing.
+pub fn open_private_file(path: &Path) -> Result<File> {
+    (File::options().create(true).append(true).mode(0o600).open(path))
+        .with_context(|| format!("cannot open {}", path.display()))
 }
 
 pub fn read_text(path: &Path) -> Result<String> {

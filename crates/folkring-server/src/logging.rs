@@ -3,14 +3,15 @@
 //! Each process writes its own file, so no node can block on a pipe to a paused supervisor. A failed
 //! write loses the line and nothing else: a full disk must not stop a node that needs no disk.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow};
 use tracing::Level;
+
+use crate::files::open_private_file;
 
 /// At this size `NAME.log` replaces `NAME.log.1`, so a process's logs never exceed twice the size.
 const MAX_LOG_FILE_BYTES: u64 = 4 << 20;
@@ -48,7 +49,7 @@ impl Write for RotatingFile {
         let (mut file, length) = match self.file.take() {
             Some(open) => open,
             None => {
-                let file = OpenOptions::new().create(true).append(true).mode(0o600).open(&self.path)?;
+                let file = open_private_file(&self.path).map_err(io::Error::other)?;
                 let length = file.metadata()?.len();
                 (file, length)
             }

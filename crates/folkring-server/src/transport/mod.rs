@@ -20,6 +20,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use folkring_protocol::{Channel, NodeId};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,19 +31,12 @@ pub use self::handshake::Identity;
 use self::handshake::{HandshakeEvent, Handshaker};
 use self::impairment::{Impairments, Transmission};
 use self::link::Link;
+pub(crate) use self::socket::register_descriptor;
 pub use self::socket::{Address, Listener, bind_tcp};
 use crate::tls::MachineCredentials;
 
-//SHIM
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, serde::Deserialize)]
-pub struct NodeId(pub u32);
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, serde::Deserialize)]
-pub enum Channel {
-    Clearing,
-    Bulk,
-}
-//END
-
+/// Node ids from this one upward belong to command-line tools, which connect once and do not listen.
+pub const FIRST_OPERATOR_ID: NodeId = NodeId(1 << 31);
 /// A bulk link, or a link without a connection, is removed after this time without use.
 const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_QUEUED_HANDSHAKES: usize = 64;
@@ -89,7 +83,7 @@ impl FailedPeers {
             && !link.has_unflushed_output()
             && now - link.last_used_at > IDLE_LINK_TIMEOUT / 2;
         link.reset(now);
-        if is_idle {
+        if is_idle || key.peer >= FIRST_OPERATOR_ID {
             return;
         }
         if link.failure_count.is_power_of_two() {
@@ -140,13 +134,13 @@ impl Transport {
         // A failure is reported before any message of the connection that replaces the failed one.
         self.failed_peers.0.drain(..).for_each(|peer| handle_event(Event::LinkDown { peer }));
         let mut has_more_input = false;
-        for (&key, link) in &mut self.links {
-            match link.read_messages(now, |message| handle_event(Event::Message { from: key.peer, message }))
-            {
+        self.links.retain(|&key, link| {
+            match link.read_messages(now, |message| handle_event(Event::Message { from: key.peer, message })) {
                 Ok(has_more) => has_more_input |= has_more,
                 Err(error) => self.failed_peers.fail_link(key, link, error, now),
             }
-        }
+            key.peer < FIRST_OPERATOR_ID || link.is_connected()
+        });
         self.failed_peers.0.drain(..).for_each(|peer| handle_event(Event::LinkDown { peer }));
         if now >= self.next_cleanup_at {
             self.remove_idle_links();

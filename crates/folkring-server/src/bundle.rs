@@ -1,0 +1,135 @@
+//! The bundle: the files that every machine of a cluster needs, and no signing key.
+//!
+//! ```text
+//! cluster.json    identity, settings and the public keys of tokens
+//! map             a cluster map from which a machine finds its peers; it may be outdated
+//! ca.pem          the trusted certificate authorities
+//! machine-N.pem   the certificate and key of machine N
+//! ```
+
+use std::fs;
+use std::sync::Arc;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use folkring_protocol::{ClusterMap, MachineId, Settings};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::files::{open_private_file, read_json, read_text, write_file, write_json};
+use crate::tls::MachineCredentials;
+use crate::transport::frame::{FrameWriter, decode_frames};
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub cluster_id: Uuid,
+    /// Overrides of the default [`Settings`].
+    pub settings: serde_json::Map<String, serde_json::Value>,
+    /// The newest key is last.
+    pub token_public_keys: Vec<String>,
+    /// Gateways use TLS on loopback addresses too.
+    pub loopback_tls: bool,
+    /// Nodes keep unsynced writes in their own memory, so that SIGKILL emulates a power loss. It is off by
+    /// default because it copies every write; turn it on for fault tests. See `journal/local-faults.md`.
+    pub fault_injection: bool,
+}
+
+impl ClusterConfig {
+    /// Applies `name=value` assignments. An empty value restores the default.
+    pub fn assign_settings(&mut self, assignments: &[String]) -> Result<()> {
+        for assignment in assignments {
+            let (name, text) = (assignment.split_once('='))
+                .with_context(|| format!("setting {assignment:?} does not have the form name=value"))?;
+            if text.is_empty() && self.settings.remove(name).is_some() {
+                continue;
+            }
+            let value = serde_json::from_str(text).unwrap_or_else(|_| serde_json::Value::from(text));
+            serde_json::from_value::<Settings>(serde_json::json!({ name: value }))
+                .with_context(|| format!("invalid setting {assignment:?}"))?;
+            self.settings.insert(name.to_owned(), value);
+        }
+        Ok(())
+    }
+
+    pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
+        let defaults = if map.is_local { Settings::default() } else { Settings::for_network(map.machines.len()) };
+        let mut settings = serde_json::to_value(defaults)?;
+        for (name, value) in &self.settings {
+            settings[name] = value.clone();
+        }
+        serde_json::from_value(settings).context("invalid settings in cluster.json")
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Bundle {
+    pub path: PathBuf,
+}
+
+impl Bundle {
+    pub fn exists(&self) -> bool {
+        self.config_file().exists()
+    }
+
+    pub fn read_config(&self) -> Result<ClusterConfig> {
+        read_json(&self.config_file())
+    }
+
+    pub fn write_config(&self, config: &ClusterConfig) -> Result<()> {
+        write_json(&self.config_file(), config)
+    }
+
+    pub fn read_credentials(&self, machine_id: MachineId) -> Result<MachineCredentials> {
+        let path = self.machine_certificate_file(machine_id);
+        MachineCredentials::from_pem(&read_text(&self.ca_certificate_file())?, &read_text(&path)?)
+            .with_context(|| format!("invalid certificate in {} or ca.pem", path.display()))
+    }
+
+    pub fn ca_certificate_file(&self) -> PathBuf {
+        self.path.join("ca.pem")
+    }
+
+    pub fn machine_certificate_file(&self, machine_id: MachineId) -> PathBuf {
+        self.path.join(format!("machine-{machine_id}.pem"))
+    }
+
+    fn config_file(&self) -> PathBuf {
+        self.path.join("cluster.json")
+    }
+}
+
+/// The contents of the file `map` in a bundle or a data directory, stored as one checksummed frame.
+#[derive(Deserialize, Serialize)]
+pub struct SavedMap {
+    pub cluster_id: Uuid,
+    pub map: Arc<ClusterMap>,
+}
+
+impl SavedMap {
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join("map");
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut saved = None;
+        decode_frames(&bytes, |value| saved = Some(value))
+            .with_context(|| format!("invalid file {}", path.display()))?;
+        saved.with_context(|| format!("{} is truncated", path.display()))
+    }
+
+    /// Stores this map unless `directory` holds one that is as new. Returns whether it was stored.
+    pub fn write_if_newer(&self, directory: &Path) -> Result<bool> {
+        let is_newer = || Self::read(directory).ok().is_none_or(|old| old.map.version < self.map.version);
+        if !is_newer() {
+            return Ok(false);
+        }
+        let lock = open_private_file(&directory.join("map.lock"))?;
+        lock.lock()?;
+        if !is_newer() {
+            return Ok(false);
+        }
+        let mut writer = FrameWriter::default();
+        writer.push_message(self)?;
+        write_file(&directory.join("map"), writer.get_unwritten_bytes())?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,154 @@
+//! Creating, starting and stopping the machines of a local cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use folkring_protocol::MachineId;
+use folkring_protocol::map::{MachineAddress, REPLICA_COUNT};
+use folkring_protocol::topology::{MAX_MACHINE_COUNT, TopologyError, TopologyOptions, plan_cluster};
+use rustix::process::{Signal, kill_process, kill_process_group};
+
+use super::{LocalCluster, LocalClusterOptions};
+use crate::bundle::ClusterConfig;
+use crate::directory::ClusterDirectory;
+use crate::files::remove_file;
+use crate::machine::Machine;
+
+/// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped gateway.
+const CLIENT_PORTS: Range<u16> = 16_384..32_768;
+/// Covers the recovery of a large book on a slow disk.
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a start waits for the remaining nodes once the cluster serves.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A start fails early when a node has exited this many times in a row.
+const MAX_START_FAILURE_COUNT: u32 = 6;
+const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Creates the cluster's files, or applies the settings in `options` to an existing cluster.
+pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOptions) -> Result<()> {
+    let bundle = directory.get_bundle();
+    let mut config = if bundle.exists() { bundle.read_config()? } else { ClusterConfig::default() };
+    config.assign_settings(&options.settings)?;
+    config.fault_injection |= options.fault_injection;
+    if !bundle.exists() {
+        let shard_count = Some(options.shard_count as usize);
+        let topology = TopologyOptions { is_local: true, shard_count, ..TopologyOptions::default() };
+        let addresses = allocate_addresses(&[], options.machine_count as usize)?;
+        return directory.create_cluster(plan_cluster(addresses, &topology)?, config);
+    }
+    let is_changed = options.fault_injection || !options.settings.is_empty();
+    if is_changed && directory.read_map()?.is_local { bundle.write_config(&config) } else { Ok(()) }
+}
+
+/// Addresses with free client ports for `machine_count` machines, in addition to those in `existing`.
+pub fn allocate_addresses(existing: &[MachineAddress], machine_count: usize) -> Result<Vec<MachineAddress>> {
+    ensure!(machine_count <= MAX_MACHINE_COUNT, TopologyError::MachineCount(machine_count));
+    let mut used_ports: BTreeSet<u16> = existing.iter().map(|address| address.client_port).collect();
+    let free_ports = (CLIENT_PORTS.map(|_| rand::random_range(CLIENT_PORTS)))
+        .filter(|&port| used_ports.insert(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let build_address = |(index, client_port)| MachineAddress {
+        host: Ipv4Addr::LOCALHOST.to_string(),
+        base_port: 0,
+        client_port,
+        failure_domain: format!("zone-{}", index % REPLICA_COUNT),
+    };
+    let addresses: Vec<_> = (existing.len()..).zip(free_ports.take(machine_count)).map(build_address).collect();
+    ensure!(addresses.len() == machine_count, "fewer than {machine_count} ports in {CLIENT_PORTS:?} are free");
+    Ok(addresses)
+}
+
+impl LocalCluster {
+    pub(super) fn start_machines(&self) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        let mut serving_since = None;
+        let mut supervisors = BTreeMap::<MachineId, JoinHandle<String>>::new();
+        loop {
+            let iteration_start = Instant::now();
+            // This repeats because a supervisor that was just killed can still hold its lock.
+            for &machine_id in self.directory.read_map()?.machines.keys() {
+                let machine = self.directory.get_machine(machine_id);
+                if !supervisors.contains_key(&machine_id) && machine.find_supervisor().is_none() {
+                    remove_file(&machine.faults_file())?;
+                    supervisors.insert(machine_id, self.spawn_supervisor(&machine)?);
+                }
+            }
+            if let Some((machine_id, exited)) = supervisors.extract_if(.., |_, thread| thread.is_finished()).next() {
+                bail!("the supervisor of machine {machine_id} exited: {}", exited.join().unwrap_or_default());
+            }
+            let status = self.get_status()?;
+            let is_settled = status.is_serving()
+                && (status.is_healthy() || serving_since.get_or_insert(iteration_start).elapsed() > CATCH_UP_TIMEOUT);
+            if is_settled {
+                return Ok(());
+            }
+            let has_failed = !status.is_serving()
+                && status.list_nodes().any(|node| node.pid.is_none() && node.failure_count >= MAX_START_FAILURE_COUNT);
+            ensure!(
+                !has_failed && Instant::now() < deadline,
+                "the cluster does not serve; its processes keep trying until `folkring cluster stop`\n{}",
+                status.describe_problems(40)
+            );
+            // A large cluster's status is expensive, so polling takes at most half of the time.
+            thread::sleep(POLL_INTERVAL.max(iteration_start.elapsed()).min(10 * POLL_INTERVAL));
+        }
+    }
+
+    /// Returns a thread that reaps the supervisor and yields its standard error.
+    pub(super) fn spawn_supervisor(&self, machine: &Machine) -> Result<JoinHandle<String>> {
+        let mut command = build_detached_command(&self.executable);
+        command.arg("machine").args(machine.to_arguments()).stderr(Stdio::piped());
+        let child = command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))?;
+        Ok(thread::spawn(move || match child.wait_with_output() {
+            Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+            Err(error) => error.to_string(),
+        }))
+    }
+}
+
+/// A command that runs in a new session, without the caller's terminal and standard streams.
+pub fn build_detached_command(executable: &Path) -> Command {
+    let mut command = Command::new(executable);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    // SAFETY: `setsid` is async-signal-safe, and the closure does not allocate.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+    command
+}
+
+/// Stops `machines`, paused ones included, and returns how many were running.
+pub fn stop_machines(machines: &[Machine]) -> Result<usize> {
+    let supervisors: Vec<_> = machines.iter().filter_map(Machine::find_supervisor).collect();
+    for &pid in &supervisors {
+        let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+    }
+    if wait_for_supervisors(machines, false).is_err() {
+        signal_machines(machines, Signal::KILL);
+        wait_for_supervisors(machines, false)?;
+    }
+    Ok(supervisors.len())
+}
+
+/// Sends `signal` to the supervisor and the nodes of each running machine.
+pub fn signal_machines(machines: &[Machine], signal: Signal) {
+    for pid in machines.iter().filter_map(Machine::find_supervisor) {
+        // A supervisor that was started by hand may not lead a process group.
+        let _ = kill_process_group(pid, signal).or_else(|_| kill_process(pid, signal));
+    }
+}
+
+pub fn wait_for_supervisors(machines: &[Machine], is_running: bool) -> Result<()> {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while let Some(machine) = machines.iter().find(|machine| machine.find_supervisor().is_some() != is_running) {
+        let (machine_id, action) = (machine.machine_id, if is_running { "start" } else { "stop" });
+        ensure!(Instant::now() < deadline, "machine {machine_id} did not {action} within {STOP_TIMEOUT:?}");
+        thread::sleep(POLL_INTERVAL / 5);
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! Disk lanes: one thread each, started on first use, so a role without a disk has no second thread.
+//!
+//! The queues need no bound of their own, because each role limits its outstanding jobs.
+
+use std::io;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::task::{Context, Poll};
+
+use folkring_protocol::{DiskCompletion, DiskJob, DiskLane};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// About a tenth of a contended core. At 19 a saturated machine would never finish a checkpoint.
+const BACKGROUND_NICENESS: i32 = 10;
+
+pub struct DiskLanes {
+    job_senders: [Option<Sender<DiskJob>>; 3],
+    completion_sender: UnboundedSender<DiskCompletion>,
+    completions: UnboundedReceiver<DiskCompletion>,
+}
+
+impl DiskLanes {
+    pub fn new() -> Self {
+        let (completion_sender, completions) = unbounded_channel();
+        Self { job_senders: Default::default(), completion_sender, completions }
+    }
+
+    pub fn submit_job(&mut self, lane: DiskLane, job: DiskJob) -> io::Result<()> {
+        let sender = match &mut self.job_senders[lane as usize] {
+            Some(sender) => sender,
+            vacant => {
+                let ((sender, jobs), completions) = (channel(), self.completion_sender.clone());
+                let name = format!("disk-{lane:?}").to_lowercase();
+                std::thread::Builder::new().name(name).spawn(move || run_lane(lane, jobs, completions))?;
+                vacant.insert(sender)
+            }
+        };
+        sender.send(job).map_err(|_| io::Error::other(format!("the thread of lane {lane:?} has exited")))
+    }
+
+    pub fn poll_completion(&mut self, task: &mut Context) -> Poll<Option<DiskCompletion>> {
+        self.completions.poll_recv(task)
+    }
+}
+
+fn run_lane(lane: DiskLane, jobs: Receiver<DiskJob>, completions: UnboundedSender<DiskCompletion>) {
+    if lane == DiskLane::Background {
+        // On Linux this affects only the calling thread.
+        let _ = rustix::process::nice(BACKGROUND_NICENESS);
+    }
+    let _ = jobs.into_iter().try_for_each(|job| completions.send(job()));
+}

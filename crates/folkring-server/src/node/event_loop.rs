@@ -1,0 +1,186 @@
+//! The task that drives a [`Node`].
+//!
+//! A turn takes all available input, polls the node once, and then writes once per link. Under load more
+//! input accumulates between turns, so the system calls per message fall as the load rises. An idle node
+//! sleeps until its next deadline.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, bail};
+use folkring_protocol::gateway::Gateway;
+use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
+use rustix::process::{Signal, getppid, kill_process};
+use uuid::Uuid;
+
+use super::FrontEnd;
+use super::disk::DiskLanes;
+use super::faults::FaultInjector;
+use super::timer::DeadlineTimer;
+use crate::addresses::resolve_node_address;
+use crate::bundle::SavedMap;
+use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
+use crate::operator::{Envelope, NodeReport};
+use crate::transport::{Event, Transport};
+
+pub struct EventLoop {
+    node: Node,
+    machine: Machine,
+    cluster_id: Uuid,
+    transport: Transport,
+    front_end: Option<Box<dyn FrontEnd<Gateway>>>,
+    faults: FaultInjector,
+    disk_lanes: DiskLanes,
+    timer: DeadlineTimer,
+    /// The origin of the node's monotonic clock.
+    started_at: Instant,
+    /// What the node sent to itself in the previous turn.
+    own_messages: Vec<Message>,
+}
+
+impl EventLoop {
+    pub fn new(
+        node: Node,
+        machine: Machine,
+        cluster_id: Uuid,
+        transport: Transport,
+        front_end: Option<Box<dyn FrontEnd<Gateway>>>,
+        faults: FaultInjector,
+    ) -> Result<Self> {
+        Ok(Self {
+            node,
+            machine,
+            cluster_id,
+            transport,
+            front_end,
+            faults,
+            disk_lanes: DiskLanes::new(),
+            timer: DeadlineTimer::new()?,
+            started_at: Instant::now(),
+            own_messages: Vec::new(),
+        })
+    }
+
+    /// Runs until the node stops, and then exits the process, so that nothing else runs after the error.
+    pub async fn run(mut self) {
+        loop {
+            if let Err(error) = poll_fn(|task| self.run_turn(task)).await {
+                tracing::error!(error = format!("{error:#}"), "node stopped");
+                eprintln!("{error:#}");
+                std::process::exit(1);
+            }
+            // The runtime collects socket readiness only while no task is running.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Is ready if the next turn is due at once.
+    fn run_turn(&mut self, task: &mut Context) -> Poll<Result<()>> {
+        self.faults.poll_faults(task, self.node.context.map(), &mut self.transport);
+        let has_more_input = self.deliver_input(task);
+        let node_deadline = self.poll_node(task);
+        self.execute_actions()?;
+
+        let (cluster_id, machine_id) = (self.cluster_id.as_u128(), Some(self.machine.machine_id));
+        let map = self.node.context.map();
+        let transport_deadline =
+            self.transport.poll_flush(task, |peer| resolve_node_address(cluster_id, map, machine_id, peer));
+        if has_more_input || !self.own_messages.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        match node_deadline.into_iter().chain(transport_deadline).min() {
+            Some(deadline) => self.timer.poll_deadline(task, deadline).map_err(Into::into),
+            None => Poll::Pending,
+        }
+    }
+
+    fn update_clock(&mut self) -> Instant {
+        let now = Instant::now();
+        let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.node.set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
+        now
+    }
+
+    /// Returns whether input remains for the next turn.
+    fn deliver_input(&mut self, task: &mut Context) -> bool {
+        let now = self.update_clock();
+        for message in self.own_messages.drain(..) {
+            self.node.handle_message(self.node.context.node_id, message);
+        }
+        while let Poll::Ready(Some(completion)) = self.disk_lanes.poll_completion(task) {
+            self.node.handle_disk_completion(completion);
+        }
+        let mut operator_requests = Vec::new();
+        let has_more_input = self.transport.poll_receive(task, now, |event| match event {
+            Event::Message { from, message: Envelope::Protocol(message) } => self.node.handle_message(from, message),
+            Event::Message { from, message } => operator_requests.push((from, message)),
+            Event::LinkDown { peer } => self.node.handle_link_down(peer),
+        });
+        for (operator, request) in operator_requests {
+            self.answer_operator(operator, request);
+        }
+        has_more_input
+    }
+
+    fn poll_node(&mut self, task: &mut Context) -> Option<Instant> {
+        self.update_clock();
+        if let Some((front_end, (core, context))) = self.front_end.as_mut().zip(self.node.as_gateway()) {
+            front_end.poll_input(task, core, context);
+        }
+        let deadline = self.node.poll();
+        if let Some((front_end, (core, context))) = self.front_end.as_mut().zip(self.node.as_gateway()) {
+            front_end.drain_output(core, context);
+        }
+        self.started_at.checked_add(Duration::from_micros(deadline.0))
+    }
+
+    fn execute_actions(&mut self) -> Result<()> {
+        let node_id = self.node.context.node_id;
+        for action in self.node.context.drain_actions() {
+            match action {
+                Action::Send { to, message } if to == node_id => self.own_messages.push(message),
+                Action::Send { to, message } => {
+                    self.transport.send_message(to, message.channel(), &Envelope::Protocol(message));
+                }
+                Action::RunDiskJob { lane, job } => self.disk_lanes.submit_job(lane, job)?,
+                Action::SaveMap(map) => save_map(&self.machine, self.cluster_id, map),
+                Action::Stop { reason } => bail!(reason),
+            }
+        }
+        Ok(())
+    }
+
+    fn answer_operator(&mut self, operator: NodeId, request: Envelope) {
+        let reply = match request {
+            Envelope::GetMap { known_version } => {
+                Envelope::Map(Some(self.node.context.map().clone()).filter(|map| map.version > known_version))
+            }
+            Envelope::GetReport => Envelope::Report(Box::new(NodeReport {
+                incarnation: self.node.context.incarnation,
+                status: self.node.get_status(),
+            })),
+            Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
+            Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) => return,
+        };
+        self.transport.send_message(operator, Channel::Bulk, &reply);
+    }
+}
+
+/// Stores `map` outside the disk lanes, so that it neither delays the log nor waits behind a checkpoint.
+fn save_map(machine: &Machine, cluster_id: Uuid, map: Arc<ClusterMap>) {
+    tracing::info!(map_version = map.version, "new cluster map");
+    let directory = machine.data_directory.clone();
+    tokio::task::spawn_blocking(move || match (SavedMap { cluster_id, map }).write_if_newer(&directory) {
+        Ok(true) => signal_supervisor(RELOAD_SIGNAL),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot save the cluster map"),
+    });
+}
+
+fn signal_supervisor(signal: Signal) {
+    if let Some(supervisor) = getppid() {
+        let _ = kill_process(supervisor, signal);
+    }
+}
