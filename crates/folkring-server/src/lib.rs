@@ -18,3 +18,5 @@ pub mod node;
 pub mod operator;
 pub mod status;
 pub mod supervisor;
+pub mod deployment;
+mod process_usage;

@@ -6,7 +6,7 @@
 //! data_directory/logs/
 //! run_directory/supervisor.lock  locked by the running supervisor
 //! run_directory/processes.json   the supervisor's view of its nodes
-//! run_directory/first-start-N    present until node N of a new cluster has initialized its state
+//! run_directory/first-start-N    present until sequencer N of a new cluster has initialized its state
 //! ```
 
 use std::collections::BTreeMap;
@@ -63,6 +63,12 @@ impl Machine {
         Ok(std::cmp::max_by_key(initial, saved, |candidate| candidate.map.version))
     }
 
+    pub(crate) fn check_membership(&self, map: &ClusterMap) -> Result<()> {
+        let machine_id = self.machine_id;
+        ensure!(map.machines.contains_key(&machine_id), "machine_id {machine_id} is not in the cluster map");
+        Ok(())
+    }
+
     pub fn list_nodes<'a>(&self, map: &'a ClusterMap) -> impl Iterator<Item = (NodeId, Role)> + use<'a> {
         let machine_id = self.machine_id;
         (map.nodes.iter())
@@ -84,11 +90,11 @@ impl Machine {
         }
     }
 
-    /// Permits this machine's durable nodes to start from an empty state once.
+    /// Permits this machine's sequencer to start from an empty state once.
     pub(crate) fn mark_first_start(&self, map: &ClusterMap) -> Result<()> {
         create_private_directory(&self.run_directory)?;
         (self.list_nodes(map))
-            .filter(|(_, role)| matches!(role, Role::Sequencer | Role::Shard(_)))
+            .filter(|(_, role)| *role == Role::Sequencer)
             .try_for_each(|(node_id, _)| write_file(&self.first_start_file(node_id), ""))
     }
 

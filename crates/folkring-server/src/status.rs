@@ -17,7 +17,7 @@ use crate::directory::ClusterDirectory;
 use crate::machine::ProcessState;
 use crate::operator::Operator;
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ClusterStatus {
     pub endpoints: Vec<String>,
     pub token_file: PathBuf,
@@ -29,7 +29,7 @@ pub struct ClusterStatus {
     pub machines: Vec<MachineStatus>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct MachineStatus {
     pub machine_id: u32,
     pub host: String,
@@ -43,7 +43,7 @@ pub struct MachineStatus {
     pub nodes: Vec<NodeStatus>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct NodeStatus {
     pub node_id: u32,
     pub role: String,

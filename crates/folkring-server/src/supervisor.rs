@@ -42,11 +42,7 @@ const MAX_ERROR_BYTES: u64 = 16 << 10;
 pub fn run_supervisor(machine: &Machine) -> Result<()> {
     let executable = std::env::current_exe()?;
     let saved = machine.read_map()?;
-    ensure!(
-        saved.map.machines.contains_key(&machine.machine_id),
-        "machine_id {} is not in the cluster map",
-        machine.machine_id
-    );
+    machine.check_membership(&saved.map)?;
     create_private_directory(&machine.run_directory)?;
     create_private_directory(&machine.log_directory())?;
     let _locks = lock_machine(machine)?;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::files::read_text;
 use serde::Serialize;
@@ -46,12 +46,23 @@ impl Globals {
         ClusterDirectory::new(self.directory.clone().unwrap_or_else(|| DEFAULT_DIRECTORY.into()))
     }
 
+    /// The directory for a command that no gateway can execute, and that must not silently act on the default
+    /// directory when the user named another cluster.
+    pub fn require_cluster_directory(&self) -> Result<ClusterDirectory> {
+        ensure!(self.uses_directory(), "this command needs the cluster's --directory; --endpoint is not enough");
+        Ok(self.get_cluster_directory())
+    }
+
+    fn uses_directory(&self) -> bool {
+        self.directory.is_some() || self.endpoints.is_empty()
+    }
+
     /// Resolves the options to endpoints, a token and a certificate authority. An explicit option overrides
     /// the cluster's directory. The default directory's admin token is never sent to an `--endpoint`,
     /// which may belong to another cluster.
     pub fn resolve_access(&self) -> Result<ClientAccess> {
         let directory = self.get_cluster_directory();
-        let uses_directory = self.directory.is_some() || self.endpoints.is_empty();
+        let uses_directory = self.uses_directory();
         let endpoints =
             if self.endpoints.is_empty() { directory.read_endpoints()? } else { self.endpoints.clone() };
         let token_file = (self.token_file.clone())

@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::LocalCluster;
+use crate::process_usage::read_process_usage;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeUsage {
@@ -25,30 +26,17 @@ impl LocalCluster {
         let processes = self.directory.list_machines().into_iter().flat_map(|machine| machine.read_processes());
         let usage = processes.filter_map(|(node_id, process)| {
             let (spec, pid) = (map.nodes.get(&node_id)?, process.pid?);
-            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+            let usage = read_process_usage(pid)?;
             Some(NodeUsage {
                 machine_id: spec.machine_id.0,
                 node_id: node_id.0,
                 role: spec.role.as_str().to_owned(),
                 pid,
-                cpu_seconds: read_cpu_seconds(pid)?,
-                resident_bytes: parse_size_field(&status, "VmRSS:")?,
-                peak_resident_bytes: parse_size_field(&status, "VmHWM:")?,
+                cpu_seconds: usage.cpu_us as f64 / 1e6,
+                resident_bytes: usage.resident_bytes,
+                peak_resident_bytes: usage.peak_resident_bytes,
             })
         });
         Ok(usage.collect())
     }
-}
-
-fn read_cpu_seconds(pid: u32) -> Option<f64> {
-    let statistics = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // `utime` and `stime` are fields 14 and 15. Field 2, the name in parentheses, may contain spaces.
-    let fields = statistics.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
-    Some(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64)
-}
-
-fn parse_size_field(status: &str, name: &str) -> Option<u64> {
-    let value = status.lines().find_map(|line| line.strip_prefix(name))?;
-    Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }

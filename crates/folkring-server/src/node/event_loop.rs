@@ -23,6 +23,7 @@ use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::operator::{Envelope, NodeReport};
+use crate::process_usage::read_process_usage;
 use crate::transport::{Event, Transport};
 
 pub struct EventLoop {
@@ -38,6 +39,8 @@ pub struct EventLoop {
     started_at: Instant,
     /// What the node sent to itself in the previous turn.
     own_messages: Vec<Message>,
+    turn_count: u64,
+    next_counter_update_at: Instant,
 }
 
 impl EventLoop {
@@ -60,6 +63,7 @@ impl EventLoop {
             timer: DeadlineTimer::new()?,
             started_at: Instant::now(),
             own_messages: Vec::new(),
+ turn_count: 0, next_counter_update_at: Instant::now(),
         })
     }
 
@@ -106,6 +110,10 @@ impl EventLoop {
     /// Returns whether input remains for the next turn.
     fn deliver_input(&mut self, task: &mut Context) -> bool {
         let now = self.update_clock();
+        self.turn_count += 1;
+        if now >= self.next_counter_update_at {
+ self.update_counters();
+}
         for message in self.own_messages.drain(..) {
             self.node.handle_message(self.node.context.node_id, message);
         }
@@ -152,15 +160,31 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Publishes what only the process knows, for health reports and metrics.
+    fn update_counters(&mut self) {
+        let (context, traffic) = (&mut self.node.context, self.transport.traffic());
+        self.next_counter_update_at = Instant::now() + context.settings.health_interval();
+        context.set_gauge("uptime_us", context.now.0);
+        context.set_gauge("event_loop_turns", self.turn_count);
+        context.set_gauge("link_writes", traffic.write_count);
+        context.set_gauge("link_sent_bytes", traffic.sent_bytes);
+        if let Some(usage) = read_process_usage(std::process::id()) {
+            context.set_gauge("cpu_us", usage.cpu_us);
+            context.set_gauge("resident_bytes", usage.resident_bytes);
+            context.set_gauge("peak_resident_bytes", usage.peak_resident_bytes);
+        }
+    }
+
     fn answer_operator(&mut self, operator: NodeId, request: Envelope) {
         let reply = match request {
             Envelope::GetMap { known_version } => {
                 Envelope::Map(Some(self.node.context.map().clone()).filter(|map| map.version > known_version))
             }
-            Envelope::GetReport => Envelope::Report(Box::new(NodeReport {
-                incarnation: self.node.context.incarnation,
-                status: self.node.get_status(),
-            })),
+            Envelope::GetReport => {
+self.update_counters();
+let (incarnation, status) = (self.node.context.incarnation, self.node.get_status());
+Envelope::Report(Box::new(NodeReport { incarnation, status }))
+}
             Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
             Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) => return,
         };

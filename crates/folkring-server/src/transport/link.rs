@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::Traffic;
 use super::frame::{FrameWriter, MAX_RETAINED_BUFFER_BYTES, decode_frames};
 use super::handshake::Established;
 use super::socket::Stream;
@@ -149,7 +150,7 @@ impl Link {
     }
 
     /// Writes as much queued output as the socket accepts.
-    pub fn write_output(&mut self, task: &mut Context) -> Result<()> {
+    pub fn write_output(&mut self, task: &mut Context, traffic: &mut Traffic) -> Result<()> {
         let Some(Connection { stream, .. }) = self.connections.first_mut() else { return Ok(()) };
         while self.output.queued_bytes() > 0 {
             let Poll::Ready(byte_count) =
@@ -159,6 +160,8 @@ impl Link {
             };
             ensure!(byte_count > 0, "the connection accepts no more data");
             self.output.advance(byte_count);
+traffic.write_count += 1;
+traffic.sent_bytes += byte_count as u64;
         }
         self.has_unflushed_output = stream.as_mut().poll_flush(task)?.is_pending();
         Ok(())

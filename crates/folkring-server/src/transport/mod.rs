@@ -59,7 +59,15 @@ struct LinkKey {
     channel: Channel,
 }
 
+/// Totals since the transport started.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub write_count: u64,
+    pub sent_bytes: u64,
+}
+
 pub struct Transport {
+    traffic: Traffic,
     links: FxHashMap<LinkKey, Link>,
     failed_peers: FailedPeers,
     handshaker: Arc<Handshaker>,
@@ -108,7 +116,7 @@ impl Transport {
         let tasks = listeners.into_iter().map(|listener| handshaker.clone().accept_connections(listener));
         let now = Instant::now();
         Self {
-            tasks: tasks.collect(),
+            tasks: tasks.collect(), traffic: Traffic::default(),
             links: FxHashMap::default(),
             failed_peers: FailedPeers::default(),
             handshaker,
@@ -176,7 +184,7 @@ impl Transport {
                     wake_at(time);
                     Ok(())
                 }
-                Transmission::Proceed if link.is_connected() || link.is_dialing => link.write_output(task),
+                Transmission::Proceed if link.is_connected() || link.is_dialing => link.write_output(task, &mut self.traffic),
                 Transmission::Proceed if self.now < link.next_dial_at => {
                     wake_at(link.next_dial_at);
                     Ok(())
@@ -193,6 +201,10 @@ impl Transport {
         }
         if self.failed_peers.0.is_empty() { deadline } else { Some(self.now) }
     }
+
+    pub fn traffic(&self) -> Traffic {
+ self.traffic
+}
 
     /// Replaces the emulated loss probability of writes to each peer.
     pub fn set_loss_probabilities(&mut self, loss_probabilities: FxHashMap<NodeId, f64>) {

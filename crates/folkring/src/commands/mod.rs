@@ -9,6 +9,9 @@ mod offer;
 mod propose;
 mod receipts;
 mod solve;
+mod cluster;
+mod machine;
+mod node;
 mod token;
 mod watch;
 
@@ -45,8 +48,18 @@ pub enum Command {
     Check(check::Arguments),
 
     // Operations.
+    /// Start, inspect, change and stop a cluster
+    Cluster(cluster::Arguments),
+    /// Run the supervisor of one machine
+    Machine(machine::Arguments),
     /// Create and revoke access tokens
     Token(token::Arguments),
+    /// Run one node; only a supervisor uses this command
+    #[command(hide = true)]
+    Node(node::Arguments),
+    /// Remove a temporary cluster when standard input ends
+    #[command(hide = true)]
+    CleanupGuard,
 }
 
 impl Command {
@@ -69,7 +82,11 @@ impl Command {
             Self::Check(arguments) => check::run(arguments, globals),
 
             // Operations.
+            Self::Cluster(arguments) => cluster::run(arguments, globals),
+            Self::Machine(arguments) => machine::run(arguments, globals),
             Self::Token(arguments) => token::run(arguments, globals),
+            Self::Node(arguments) => node::run(arguments, globals),
+            Self::CleanupGuard => folkring_server::local::run_cleanup_guard(),
         }
     }
 }

@@ -1,12 +1,77 @@
 //! `folkring token`: access tokens.
 
-use anyhow::{Result, bail};
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
+use folkring_client::v1;
+use folkring_server::token::Role;
+use serde_json::json;
+
+use crate::connection::run_with_client;
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
 
-pub fn run(_arguments: Arguments, _globals: &Globals) -> Result<()> {
-    bail!("not implemented yet")
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Sign a token with the key in the cluster's directory, and print it
+    Create {
+        /// admin, trader or solver
+        #[arg(long)]
+        role: Role,
+        /// The token's owner, and the scope of its request ids
+        #[arg(long, value_name = "NAME")]
+        subject: String,
+        /// Restrict a trader to this member
+        #[arg(long, value_name = "N")]
+        member_id: Option<u64>,
+        /// The token's lifetime, such as 30s, 12h or 90d
+        #[arg(long, default_value = "90d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+    },
+    /// Revoke one token, or every token issued to a subject so far
+    #[group(required = true, multiple = false)]
+    Revoke {
+        /// The id that `folkring token create` printed
+        #[arg(long, value_name = "ID")]
+        token_id: Option<String>,
+        /// The subject whose tokens to revoke
+        #[arg(long, value_name = "NAME")]
+        subject: Option<String>,
+    },
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    match arguments.command {
+        Command::Create { role, subject, member_id, expires_in } => {
+            let issued = globals.require_cluster_directory()?.create_token(role, &subject, member_id, expires_in)?;
+            if !globals.json {
+                eprintln!("token_id {}, valid for {}", issued.token_id, format_lifetime(expires_in));
+            }
+            let result = json!({ "token": issued.token, "token_id": issued.token_id });
+            globals.print_result(&result, || issued.token.clone())
+        }
+        Command::Revoke { token_id, subject } => {
+            let request =
+                v1::RevokeTokenRequest { token_id: token_id.unwrap_or_default(), subject: subject.unwrap_or_default() };
+            let is_token_id = request.token_id.len() == 32 && request.token_id.bytes().all(|byte| byte.is_ascii_hexdigit());
+            // A mistyped id would otherwise be recorded as revoked while the token stays valid.
+            ensure!(is_token_id || !request.subject.is_empty(), "--token-id must have 32 hexadecimal digits");
+            let result = run_with_client(globals, async |client| {
+                Ok(client.call_with_retry(request, async |mut stub, request| stub.revoke_token(request).await).await?)
+            })?;
+            globals.print_result(&result, || format!("Revoked in map version {}.", result.map_version))
+        }
+    }
+}
+
+fn format_lifetime(lifetime: Duration) -> String {
+    match lifetime.as_secs() / (24 * 60 * 60) {
+        0 | 1 => humantime::format_duration(lifetime).to_string(),
+        day_count => format!("{day_count} days"),
+    }
 }

@@ -1,0 +1,30 @@
+//! The explicit first start of a machine.
+//!
+//! A sequencer with an empty disk is either new or has lost its votes and its log. Only the operator knows
+//! which, so founding a cluster is a command that runs once and exits. A flag on the supervisor would stay
+//! in a service file, and a marker in the bundle would be copied again to a replacement disk.
+
+use anyhow::Result;
+use folkring_protocol::Role;
+
+use crate::bundle::SavedMap;
+use crate::machine::Machine;
+use crate::operator::Operator;
+
+/// Lets the sequencer of `machine`, if it has one, found the cluster. Returns false and changes nothing if
+/// the machine has run before or a reachable sequencer shows that the cluster already has state.
+pub fn initialize_machine(machine: &Machine) -> Result<bool> {
+    let map = machine.read_map()?.map;
+    machine.check_membership(&map)?;
+    if map.version > 1 || SavedMap::read(&machine.data_directory).is_ok() || machine.log_directory().exists() {
+        return Ok(false);
+    }
+    if machine.list_nodes(&map).any(|(_, role)| role == Role::Sequencer) {
+        let reports = Operator::new(&machine.bundle, map.clone())?.fetch_reports(map.list_nodes(Role::Sequencer))?;
+        if reports.values().any(|report| report.status.role.revision.0 > 0 || report.status.map_version > 1) {
+            return Ok(false);
+        }
+    }
+    machine.mark_first_start(&map)?;
+    Ok(true)
+}

@@ -1,0 +1,28 @@
+//! A process's CPU time and memory, from `/proc`.
+
+pub struct ProcessUsage {
+    /// User and system time since the process started.
+    pub cpu_us: u64,
+    /// Includes the pages of the binary, which all nodes of a host share.
+    pub resident_bytes: u64,
+    pub peak_resident_bytes: u64,
+}
+
+/// `None` if the process has exited.
+pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let parse_size = |name: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    };
+    let (resident_bytes, peak_resident_bytes) = (parse_size("VmRSS:")?, parse_size("VmHWM:")?);
+    Some(ProcessUsage { cpu_us: read_cpu_us(pid)?, resident_bytes, peak_resident_bytes })
+}
+
+fn read_cpu_us(pid: u32) -> Option<u64> {
+    let statistics = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // `utime` and `stime` are fields 14 and 15. Field 2, the name in parentheses, may contain spaces.
+    let fields = statistics.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
+}

@@ -1,0 +1,100 @@
+//! The `folkring cluster` commands that act on the bundle or directly on nodes.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use folkring_protocol::MachineId;
+use folkring_server::deployment::{RotationStep, restart_machines, rotate_keys};
+use folkring_server::directory::ClusterDirectory;
+use folkring_server::operator::Operator;
+use serde_json::json;
+
+use crate::display::{create_progress_bar, format_table};
+use crate::globals::Globals;
+
+const RELOAD_ADVICE: &str = "Copy the bundle to every host, if any, and run `folkring cluster restart`.";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Restart the machines one at a time, which loads a new binary, bundle or settings
+    Restart {
+        /// The machines to restart [default: all]
+        machine_ids: Vec<u32>,
+        /// How long to wait for the cluster to become healthy before and after each restart
+        #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+    /// Show or change the settings in the bundle
+    Settings {
+        /// Override a setting; an empty value restores its default
+        #[arg(long = "set", value_name = "NAME=VALUE")]
+        assignments: Vec<String>,
+    },
+    /// Replace the certificate authority, the certificates and the token key, in three steps
+    RotateKeys { step: Step },
+    /// Let the running sequencers elect a leader although too few are certain of their logs
+    AcceptSurvivingDisks {
+        /// Confirm that no running sequencer's disk was rolled back; otherwise committed writes can be lost
+        #[arg(long)]
+        confirm: bool,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Step {
+    /// Create new keys and trust them beside the old ones
+    Prepare,
+    /// Sign with the new keys
+    Activate,
+    /// Stop trusting the old keys, and the tokens that they signed
+    Finish,
+}
+
+pub fn run(command: Command, globals: &Globals) -> Result<()> {
+    let directory = globals.require_cluster_directory()?;
+    match command {
+        Command::Restart { machine_ids, timeout } => {
+            let machine_ids: Vec<_> = machine_ids.into_iter().map(MachineId).collect();
+            let progress = create_progress_bar(0, "{spinner} {pos} machines restarted {elapsed}");
+            restart_machines(&directory, &machine_ids, timeout, |_| progress.inc(1))?;
+            let machine_count = progress.position();
+            drop(progress);
+            let result = json!({ "restarted_machine_count": machine_count });
+            globals.print_result(&result, || format!("Restarted {machine_count} machines."))
+        }
+        Command::Settings { assignments } => update_settings(&directory, &assignments, globals),
+        Command::RotateKeys { step } => {
+            let (step, next_action) = match step {
+                Step::Prepare => (RotationStep::Prepare, "give clients the new ca.pem, and run the step `activate`"),
+                Step::Activate => (RotationStep::Activate, "give clients new tokens, and run the step `finish`"),
+                Step::Finish => (RotationStep::Finish, "the rotation is complete"),
+            };
+            rotate_keys(&directory, step)?;
+            let result = json!({ "bundle": directory.get_bundle().path });
+            globals.print_result(&result, || format!("{RELOAD_ADVICE} Then {next_action}."))
+        }
+        Command::AcceptSurvivingDisks { confirm } => {
+            ensure!(confirm, "committed writes can be lost if a running sequencer has an old disk; add --confirm");
+            let node_ids: Vec<_> = Operator::open(&directory)?.accept_surviving_disks()?.iter().map(|id| id.0).collect();
+            let result = json!({ "node_ids": node_ids });
+            globals.print_result(&result, || format!("Accepted the disks of sequencers {node_ids:?}."))
+        }
+    }
+}
+
+fn update_settings(directory: &ClusterDirectory, assignments: &[String], globals: &Globals) -> Result<()> {
+    let map = directory.read_map()?;
+    let _lock = directory.acquire_lock()?;
+    let mut config = directory.read_config()?;
+    if !assignments.is_empty() {
+        config.assign_settings(assignments)?;
+        directory.get_bundle().write_config(&config)?;
+    }
+    let settings = serde_json::to_value(config.build_settings(&map)?)?;
+    globals.print_result(&settings, || {
+        let rows = settings.as_object().into_iter().flatten().map(|(name, value)| {
+            format!("{name}\t{value}\t{}", if config.settings.contains_key(name) { "override" } else { "default" })
+        });
+        format_table("SETTING\tVALUE\tSOURCE", rows) + if assignments.is_empty() { "" } else { RELOAD_ADVICE }
+    })
+}

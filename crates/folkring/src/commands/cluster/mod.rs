@@ -1,0 +1,44 @@
+//! `folkring cluster`: the life cycle of a cluster.
+
+mod admin;
+mod init;
+mod maintenance;
+mod start;
+mod status;
+
+use anyhow::Result;
+
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a local cluster, or whatever is stopped of it, and return when it serves
+    Start(start::Arguments),
+    /// Show the machines, the nodes and their health
+    Status,
+    /// Stop every process of a local cluster
+    Stop,
+    /// Prepare a cluster of several hosts
+    Init(init::Arguments),
+    #[command(flatten)]
+    Admin(admin::Command),
+    #[command(flatten)]
+    Maintenance(maintenance::Command),
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    match arguments.command {
+        Command::Start(arguments) => start::start_cluster(arguments, globals),
+        Command::Status => status::run(globals),
+        Command::Stop => start::stop_cluster(globals),
+        Command::Init(arguments) => init::run(arguments, globals),
+        Command::Admin(command) => admin::run(command, globals),
+        Command::Maintenance(command) => maintenance::run(command, globals),
+    }
+}

@@ -1,0 +1,84 @@
+//! `folkring machine`: the supervisor of one machine.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use folkring_protocol::MachineId;
+use folkring_server::bundle::{Bundle, SavedMap};
+use folkring_server::deployment::initialize_machine;
+use folkring_server::directory::ClusterDirectory;
+use folkring_server::machine::Machine;
+use folkring_server::supervisor::run_supervisor;
+use serde_json::json;
+
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    machine: MachineOptions,
+    /// Prepare this machine for the first start of a new cluster, and exit. Run it once, and never for a
+    /// replacement disk
+    #[arg(long)]
+    initialize: bool,
+}
+
+#[derive(clap::Args)]
+pub struct MachineOptions {
+    /// The machine's id, which is its index in the host list
+    #[arg(long, value_name = "N", required_unless_present = "host", conflicts_with = "host")]
+    machine_id: Option<u32>,
+    /// The machine's name in the host list
+    #[arg(long)]
+    host: Option<String>,
+    /// The bundle that `folkring cluster init` wrote [default: the one in the cluster's directory]
+    #[arg(long, value_name = "DIR", requires = "data_directory")]
+    bundle: Option<PathBuf>,
+    /// Where the machine stores its data and logs [default: machine-N in the cluster's directory]
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// A local cluster keeps locks and first-start markers outside the data directory
+    #[arg(long, hide = true, requires = "data_directory")]
+    run_directory: Option<PathBuf>,
+}
+
+impl MachineOptions {
+    pub fn resolve_machine(self, globals: &Globals) -> Result<Machine> {
+        let directory = self.bundle.map_or_else(|| globals.get_cluster_directory(), ClusterDirectory::new);
+        directory.read_config()?;
+        let machine_id = match self.machine_id {
+            Some(index) => MachineId(index),
+            None => find_machine(&directory.get_bundle(), &self.host.unwrap_or_default())?,
+        };
+        let mut machine = directory.get_machine(machine_id);
+        if let Some(data_directory) = self.data_directory {
+            machine.run_directory = self.run_directory.unwrap_or_else(|| data_directory.join("run"));
+            machine.data_directory = data_directory;
+        }
+        Ok(machine)
+    }
+}
+
+fn find_machine(bundle: &Bundle, host: &str) -> Result<MachineId> {
+    let map = SavedMap::read(&bundle.path)?.map;
+    let mut matches = map.machines.iter().filter(|(_, machine)| machine.address.host.eq_ignore_ascii_case(host));
+    match (matches.next(), matches.next()) {
+        (Some((&machine_id, _)), None) => Ok(machine_id),
+        (None, _) => bail!("host {host:?} is not in the bundle's host list; pass --machine-id"),
+        (Some(_), Some(_)) => bail!("host {host:?} has several machines; pass --machine-id"),
+    }
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    let machine = arguments.machine.resolve_machine(globals)?;
+    let machine_id = machine.machine_id;
+    if !arguments.initialize {
+        run_supervisor(&machine)?;
+        return globals.print_result(&json!({ "machine_id": machine_id }), || format!("Machine {machine_id} stopped."));
+    }
+    let is_initialized = initialize_machine(&machine)?;
+    globals.print_result(&json!({ "machine_id": machine_id, "initialized": is_initialized }), || {
+        let outcome = if is_initialized { "is initialized" } else { "belongs to a cluster that has already started" };
+        format!("Machine {machine_id} {outcome}. Start it with the same command without --initialize.")
+    })
+}

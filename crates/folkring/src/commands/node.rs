@@ -1,0 +1,24 @@
+//! `folkring node`: the process that a supervisor starts for each of its nodes.
+
+use anyhow::Result;
+use folkring_protocol::NodeId;
+
+use super::machine::MachineOptions;
+use crate::globals::Globals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Labels the process in listings; the cluster map decides the role
+    #[arg(value_name = "ROLE")]
+    _role: String,
+    node_id: u32,
+    #[arg(long)]
+    supervisor_pid: i32,
+    #[command(flatten)]
+    machine: MachineOptions,
+}
+
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    let machine = arguments.machine.resolve_machine(globals)?;
+    folkring_server::node::run_node(machine, NodeId(arguments.node_id), arguments.supervisor_pid)
+}
