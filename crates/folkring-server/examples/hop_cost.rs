@@ -10,9 +10,9 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use folkring_protocol::{Channel, NodeId};
 use folkring_server::tls::{CertificateAuthority, MachineCredentials};
 use folkring_server::transport::{Address, Event, Identity, Listener, Transport, bind_tcp};
-use folkring_protocol::{Channel, NodeId};
 
 const NODE_COUNT: usize = 3;
 const ROUND_COUNT: usize = 20_000;

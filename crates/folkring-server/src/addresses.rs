@@ -35,7 +35,11 @@ pub fn list_endpoints(config: &ClusterConfig, map: &ClusterMap) -> Vec<String> {
         let address = &map.machines[&map.nodes[&gateway].machine_id].address;
         let (host, port) = (&address.host, address.client_port);
         let scheme = if uses_client_tls(config, host) { "https" } else { "http" };
-        if host.contains(':') { format!("{scheme}://[{host}]:{port}") } else { format!("{scheme}://{host}:{port}") }
+        if host.contains(':') {
+            format!("{scheme}://[{host}]:{port}")
+        } else {
+            format!("{scheme}://{host}:{port}")
+        }
     };
     map.list_nodes(Role::Gateway).map(format_endpoint).collect()
 }

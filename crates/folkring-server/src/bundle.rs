@@ -8,10 +8,10 @@
 //! ```
 
 use std::fs;
-use std::sync::Arc;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use folkring_protocol::{ClusterMap, MachineId, Settings};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -53,7 +53,8 @@ impl ClusterConfig {
     }
 
     pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
-        let defaults = if map.is_local { Settings::default() } else { Settings::for_network(map.machines.len()) };
+        let defaults =
+            if map.is_local { Settings::default() } else { Settings::for_network(map.machines.len()) };
         let mut settings = serde_json::to_value(defaults)?;
         for (name, value) in &self.settings {
             settings[name] = value.clone();

@@ -95,15 +95,19 @@ impl ClusterDirectory {
     pub fn read_map(&self) -> Result<Arc<ClusterMap>> {
         self.check_existence()?;
         let bundle_map = SavedMap::read(&self.get_bundle().path)?.map;
-        let saved_maps =
-            self.list_machines().into_iter().filter_map(|machine| SavedMap::read(&machine.data_directory).ok());
-        Ok(saved_maps.fold(bundle_map, |newest, saved| std::cmp::max_by_key(saved.map, newest, |map| map.version)))
+        let saved_maps = self
+            .list_machines()
+            .into_iter()
+            .filter_map(|machine| SavedMap::read(&machine.data_directory).ok());
+        Ok(saved_maps
+            .fold(bundle_map, |newest, saved| std::cmp::max_by_key(saved.map, newest, |map| map.version)))
     }
 
     /// The machines that run or have run from this directory, including those that left the map.
     pub fn list_machines(&self) -> Vec<Machine> {
         let entries = self.run_directory().read_dir().into_iter().flatten().flatten();
-        let indexes = entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("machine-")?.parse().ok());
+        let indexes =
+            entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("machine-")?.parse().ok());
         indexes.map(|index| self.get_machine(MachineId(index))).collect()
     }
 
@@ -140,7 +144,8 @@ impl ClusterDirectory {
     /// Writes a new cluster with a new identity and new keys. The caller holds the directory's lock.
     pub fn create_cluster(&self, map: ClusterMap, mut config: ClusterConfig) -> Result<()> {
         let bundle = self.get_bundle();
-        let has_data = map.machines.keys().any(|&machine_id| self.get_machine(machine_id).data_directory.exists());
+        let has_data =
+            map.machines.keys().any(|&machine_id| self.get_machine(machine_id).data_directory.exists());
         ensure!(!bundle.exists() && !has_data, "{} already contains a cluster", self.path.display());
         create_private_directory(&bundle.path)?;
         create_private_directory(&self.secret_file(""))?;
@@ -153,7 +158,9 @@ impl ClusterDirectory {
         write_file(&bundle.ca_certificate_file(), authority.issue_root_certificate()?)?;
         self.issue_certificates(&map, |_| true)?;
         if map.is_local {
-            map.machines.keys().try_for_each(|&machine_id| self.get_machine(machine_id).mark_first_start(&map))?;
+            map.machines
+                .keys()
+                .try_for_each(|&machine_id| self.get_machine(machine_id).mark_first_start(&map))?;
         }
 
         config.cluster_id = Uuid::from_u128(rand::random());

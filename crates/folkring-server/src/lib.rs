@@ -3,20 +3,20 @@
 //! The roles in `folkring-protocol` are state machines without I/O. This crate runs each of them as a
 //! process, and one supervisor per machine keeps those processes running.
 
+mod addresses;
+pub mod bundle;
+pub mod deployment;
 pub mod directory;
 pub mod files;
 pub mod gateway;
-pub mod logging;
-pub mod tls;
-pub mod token;
-pub mod transport;
-mod addresses;
-pub mod bundle;
 pub mod local;
+pub mod logging;
 pub mod machine;
 pub mod node;
 pub mod operator;
+mod process_usage;
 pub mod status;
 pub mod supervisor;
-pub mod deployment;
-mod process_usage;
+pub mod tls;
+pub mod token;
+pub mod transport;

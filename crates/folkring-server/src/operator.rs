@@ -30,7 +30,9 @@ const MAP_SAMPLE_SIZE: usize = 8;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Envelope {
     Protocol(Message),
-    GetMap { known_version: u64 },
+    GetMap {
+        known_version: u64,
+    },
     /// `None` if the node has no map newer than `known_version`.
     Map(Option<Arc<ClusterMap>>),
     GetReport,
@@ -88,21 +90,22 @@ impl Operator {
     pub fn fetch_map(&mut self, recipients: Vec<NodeId>) -> Result<bool> {
         let request = Envelope::GetMap { known_version: self.map.version };
         let replies = self.exchange_messages(recipients, &request, |_, _| false)?;
-        let maps = replies.into_values().filter_map(|reply| if let Envelope::Map(map) = reply { map } else { None });
+        let maps =
+            replies.into_values().filter_map(|reply| if let Envelope::Map(map) = reply { map } else { None });
         let Some(newest) = maps.max_by_key(|map| map.version) else { return Ok(false) };
         self.map = newest.clone();
         // The bundle's map is only a hint for the next command, and the bundle may be read-only.
-        let _ = SavedMap { cluster_id: self.config.cluster_id, map: newest }.write_if_newer(&self.bundle.path);
+        let _ =
+            SavedMap { cluster_id: self.config.cluster_id, map: newest }.write_if_newer(&self.bundle.path);
         Ok(true)
     }
 
     /// The views of the sequencers that answer no later than the leader.
     pub fn fetch_sequencer_views(&self) -> Result<BTreeMap<NodeId, ClusterStatus>> {
-        let is_from_leader = |sender, reply: &Envelope| {
-            matches!(reply, Envelope::Protocol(Message::Status { status, .. }) if status.leader == Some(sender))
-        };
+        let is_from_leader = |sender, reply: &Envelope| matches!(reply, Envelope::Protocol(Message::Status { status, .. }) if status.leader == Some(sender));
         let request = Envelope::Protocol(Message::GetStatus { tag: 0 });
-        let replies = self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, is_from_leader)?;
+        let replies =
+            self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, is_from_leader)?;
         let views = replies.into_iter().filter_map(|(sender, reply)| match reply {
             Envelope::Protocol(Message::Status { status, .. }) => Some((sender, *status)),
             _ => None,
@@ -110,7 +113,10 @@ impl Operator {
         Ok(views.collect())
     }
 
-    pub fn fetch_reports(&self, nodes: impl IntoIterator<Item = NodeId>) -> Result<BTreeMap<NodeId, NodeReport>> {
+    pub fn fetch_reports(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<BTreeMap<NodeId, NodeReport>> {
         let replies = self.exchange_messages(nodes, &Envelope::GetReport, |_, _| false)?;
         let reports = replies.into_iter().filter_map(|(sender, reply)| match reply {
             Envelope::Report(report) => Some((sender, *report)),
@@ -121,14 +127,17 @@ impl Operator {
 
     /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer, and returns those that executed it.
     pub fn accept_surviving_disks(&self) -> Result<Vec<NodeId>> {
-        let request = Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
+        let request =
+            Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
         let replies = self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, |_, _| false)?;
         let mut error = anyhow!("no sequencer answered");
         let mut sequencers = Vec::new();
         for (sender, reply) in replies {
             match reply {
                 Envelope::Protocol(Message::AdminReply { result: Ok(_), .. }) => sequencers.push(sender),
-                Envelope::Protocol(Message::AdminReply { result: Err(reason), .. }) => error = anyhow!(reason),
+                Envelope::Protocol(Message::AdminReply { result: Err(reason), .. }) => {
+                    error = anyhow!(reason)
+                }
                 _ => {}
             }
         }
@@ -167,8 +176,8 @@ impl Operator {
                         replies.insert(from, message);
                     }
                 });
-                let deadline =
-                    transport.poll_flush(task, |peer| resolve_node_address(cluster_id, &self.map, None, peer));
+                let deadline = transport
+                    .poll_flush(task, |peer| resolve_node_address(cluster_id, &self.map, None, peer));
                 if has_more_input || deadline.is_some() {
                     task.waker().wake_by_ref();
                 }
@@ -177,9 +186,14 @@ impl Operator {
             let _ = tokio::time::timeout(REPLY_TIMEOUT, completion).await;
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
-        let run_exchange =
-            || tokio::runtime::Builder::new_current_thread().enable_all().build().map(|runtime| runtime.block_on(exchange));
-        std::thread::scope(|scope| scope.spawn(run_exchange).join()).map_err(|_| anyhow!("the request panicked"))??;
+        let run_exchange = || {
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .map(|runtime| runtime.block_on(exchange))
+        };
+        std::thread::scope(|scope| scope.spawn(run_exchange).join())
+            .map_err(|_| anyhow!("the request panicked"))??;
         Ok(replies)
     }
 }
@@ -207,6 +221,9 @@ mod tests {
             let result = decode_frames::<Envelope>(writer.get_unwritten_bytes(), |_| message_count += 1);
             error_count += usize::from(result.is_err());
         }
-        assert!(message_count > 10_000 && error_count > 10_000, "{message_count} messages, {error_count} errors");
+        assert!(
+            message_count > 10_000 && error_count > 10_000,
+            "{message_count} messages, {error_count} errors"
+        );
     }
 }

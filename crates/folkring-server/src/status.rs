@@ -88,7 +88,8 @@ impl ClusterStatus {
     pub fn describe_problems(&self, max_line_count: usize) -> String {
         let mut lines = self.problems.clone();
         for machine in &self.machines {
-            for NodeStatus { role, node_id, detail, .. } in machine.nodes.iter().filter(|node| !node.healthy) {
+            for NodeStatus { role, node_id, detail, .. } in machine.nodes.iter().filter(|node| !node.healthy)
+            {
                 lines.push(format!("{role} {node_id} on machine {}: {detail}", machine.machine_id));
             }
         }
@@ -108,14 +109,23 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
         let reports = operator.fetch_reports(map.nodes.keys().copied())?;
         reports.into_iter().map(|(node_id, report)| (node_id, report.status)).collect()
     } else {
-        views.iter().flat_map(|view| &view.nodes).map(|health| (health.node_id, health.decode_status())).collect()
+        views
+            .iter()
+            .flat_map(|view| &view.nodes)
+            .map(|health| (health.node_id, health.decode_status()))
+            .collect()
     };
     let machines = map.machines.iter().map(|(&machine_id, spec)| {
         let machine = directory.get_machine(machine_id);
         let mut processes = machine.read_processes();
         let nodes = machine.list_nodes(map).map(|(node_id, _)| NodeStatus {
             is_leader: leader == Some(node_id),
-            ..summarize_node(node_id, &map.nodes[&node_id], processes.remove(&node_id), reports.remove(&node_id))
+            ..summarize_node(
+                node_id,
+                &map.nodes[&node_id],
+                processes.remove(&node_id),
+                reports.remove(&node_id),
+            )
         });
         MachineStatus {
             machine_id: machine_id.0,
@@ -150,7 +160,9 @@ fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Vec<p
         let mut views = operator.fetch_sequencer_views()?;
         let newest = views.iter().max_by_key(|(_, view)| view.map_version);
         let has_newer_map = match newest {
-            Some((&sender, view)) => view.map_version > operator.map().version && operator.fetch_map(vec![sender])?,
+            Some((&sender, view)) => {
+                view.map_version > operator.map().version && operator.fetch_map(vec![sender])?
+            }
             None => operator.refresh_map()?,
         };
         let leader = views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender));
@@ -169,7 +181,8 @@ fn summarize_node(
 ) -> NodeStatus {
     let ProcessState { pid, failure_count, last_error } = process.unwrap_or_default();
     let (status, counters) = report.map(|report| (report.role, report.counters)).unwrap_or_else(|| {
-        let detail = last_error.as_ref().map_or("no report".to_owned(), |error| format!("no report; {error}"));
+        let detail =
+            last_error.as_ref().map_or("no report".to_owned(), |error| format!("no report; {error}"));
         (protocol::RoleStatus { detail, ..Default::default() }, Vec::new())
     });
     NodeStatus {

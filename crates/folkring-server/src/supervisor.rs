@@ -69,11 +69,17 @@ pub fn raise_descriptor_limit() {
 
 /// The lock on the data directory excludes other supervisors; the record lock publishes the process id.
 fn lock_machine(machine: &Machine) -> Result<[File; 2]> {
-    let (directory, lock_file) = (File::open(&machine.data_directory)?, open_private_file(&machine.lock_file())?);
+    let (directory, lock_file) =
+        (File::open(&machine.data_directory)?, open_private_file(&machine.lock_file())?);
     let deadline = Instant::now() + LOCK_TIMEOUT;
-    while directory.try_lock().is_err() || fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive).is_err()
+    while directory.try_lock().is_err()
+        || fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive).is_err()
     {
-        ensure!(Instant::now() < deadline, "another supervisor is using {}", machine.data_directory.display());
+        ensure!(
+            Instant::now() < deadline,
+            "another supervisor is using {}",
+            machine.data_directory.display()
+        );
         std::thread::sleep(LOCK_TIMEOUT / 50);
     }
     Ok([directory, lock_file])
@@ -90,11 +96,16 @@ async fn supervise_machine(machine: &Machine) -> Result<Shutdown> {
     let mut reload = signal(RELOAD_SIGNAL.as_raw().into())?;
     let mut restart = signal(RESTART_SIGNAL.as_raw().into())?;
     let (state_sender, mut state_updates) = mpsc::unbounded_channel();
-    let mut supervisor = Supervisor { machine, nodes: BTreeMap::new(), removed_at: BTreeMap::new(), state_sender };
+    let mut supervisor =
+        Supervisor { machine, nodes: BTreeMap::new(), removed_at: BTreeMap::new(), state_sender };
     let mut map_poll = tokio::time::interval(MAP_POLL_INTERVAL);
     map_poll.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut updates = Vec::new();
-    tracing::info!(machine_id = machine.machine_id.0, version = env!("CARGO_PKG_VERSION"), "supervisor started");
+    tracing::info!(
+        machine_id = machine.machine_id.0,
+        version = env!("CARGO_PKG_VERSION"),
+        "supervisor started"
+    );
     let shutdown = loop {
         tokio::select! {
             _ = terminate.recv() => break Shutdown::Exit,
@@ -163,9 +174,11 @@ impl Supervisor<'_> {
 
     fn delete_removed_data(&mut self, is_removed: impl Fn(NodeId) -> bool) -> Result<()> {
         let entries = self.machine.data_directory.read_dir()?.flatten();
-        let indexes = entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("node-")?.parse().ok());
+        let indexes =
+            entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("node-")?.parse().ok());
         for node_id in indexes.map(NodeId).filter(|&node_id| is_removed(node_id)) {
-            if self.removed_at.entry(node_id).or_insert_with(Instant::now).elapsed() > REMOVED_NODE_RETENTION {
+            if self.removed_at.entry(node_id).or_insert_with(Instant::now).elapsed() > REMOVED_NODE_RETENTION
+            {
                 remove_directory(&self.machine.node_directory(node_id))?;
                 self.removed_at.remove(&node_id);
                 tracing::info!(node_id = node_id.0, "deleted the data of a removed node");
@@ -196,7 +209,12 @@ fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Command
 }
 
 /// Restarts one node with exponential backoff until `cancellation`.
-async fn supervise_node(node_id: NodeId, mut command: Command, cancellation: CancellationToken, states: StateSender) {
+async fn supervise_node(
+    node_id: NodeId,
+    mut command: Command,
+    cancellation: CancellationToken,
+    states: StateSender,
+) {
     let mut state = ProcessState::default();
     loop {
         let started_at = Instant::now();
@@ -212,7 +230,8 @@ async fn supervise_node(node_id: NodeId, mut command: Command, cancellation: Can
             }
         };
         tracing::error!(node_id = node_id.0, error, "node exited");
-        let failure_count = if started_at.elapsed() > STABLE_RUN_DURATION { 1 } else { state.failure_count + 1 };
+        let failure_count =
+            if started_at.elapsed() > STABLE_RUN_DURATION { 1 } else { state.failure_count + 1 };
         state = ProcessState { pid: None, failure_count, last_error: Some(error) };
         let _ = states.send((node_id, state.clone()));
         let delay = MAX_RESTART_DELAY.min(MIN_RESTART_DELAY * (1 << (failure_count - 1).min(16)));

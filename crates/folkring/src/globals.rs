@@ -49,7 +49,10 @@ impl Globals {
     /// The directory for a command that no gateway can execute, and that must not silently act on the default
     /// directory when the user named another cluster.
     pub fn require_cluster_directory(&self) -> Result<ClusterDirectory> {
-        ensure!(self.uses_directory(), "this command needs the cluster's --directory; --endpoint is not enough");
+        ensure!(
+            self.uses_directory(),
+            "this command needs the cluster's --directory; --endpoint is not enough"
+        );
         Ok(self.get_cluster_directory())
     }
 

@@ -51,6 +51,8 @@ pub fn estimate_capacity(map: &ClusterMap) -> Capacity {
 
 fn find_max_machine_cost(map: &ClusterMap, get_node_cost: impl Fn(Role) -> f64) -> f64 {
     let mut costs = BTreeMap::<MachineId, f64>::new();
-    map.nodes.values().for_each(|node| *costs.entry(node.machine_id).or_default() += get_node_cost(node.role));
+    map.nodes
+        .values()
+        .for_each(|node| *costs.entry(node.machine_id).or_default() += get_node_cost(node.role));
     costs.into_values().fold(0.0, f64::max)
 }

@@ -16,11 +16,13 @@ use crate::operator::Operator;
 pub fn initialize_machine(machine: &Machine) -> Result<bool> {
     let map = machine.read_map()?.map;
     machine.check_membership(&map)?;
-    if map.version > 1 || SavedMap::read(&machine.data_directory).is_ok() || machine.log_directory().exists() {
+    if map.version > 1 || SavedMap::read(&machine.data_directory).is_ok() || machine.log_directory().exists()
+    {
         return Ok(false);
     }
     if machine.list_nodes(&map).any(|(_, role)| role == Role::Sequencer) {
-        let reports = Operator::new(&machine.bundle, map.clone())?.fetch_reports(map.list_nodes(Role::Sequencer))?;
+        let reports =
+            Operator::new(&machine.bundle, map.clone())?.fetch_reports(map.list_nodes(Role::Sequencer))?;
         if reports.values().any(|report| report.status.role.revision.0 > 0 || report.status.map_version > 1) {
             return Ok(false);
         }

@@ -35,7 +35,12 @@ fn parse_host(entry: &str, default_base_port: u16) -> Result<MachineAddress> {
     ensure!((1..=max_port).contains(&port), "base port {port} is outside the range 1 to {max_port}");
     let host = host.trim_start_matches('[').trim_end_matches(']').to_lowercase();
     ensure!(ServerName::try_from(host.as_str()).is_ok(), "{host:?} is neither a host name nor an IP address");
-    Ok(MachineAddress { host, client_port: port, base_port: port + 1, failure_domain: failure_domain.trim().into() })
+    Ok(MachineAddress {
+        host,
+        client_port: port,
+        base_port: port + 1,
+        failure_domain: failure_domain.trim().into(),
+    })
 }
 
 /// Checks that the machines of `map` and the `added` ones can reach each other and have ports of their own.
@@ -45,7 +50,9 @@ pub fn check_addresses(map: &ClusterMap, added: &[MachineAddress]) -> Result<()>
     let existing = (map.machines.iter())
         .map(|(machine_id, machine)| (&machine.address, port_counts.get(machine_id).copied().unwrap_or(0)));
     let mut port_ranges: Vec<_> = (existing.chain(added.iter().map(|address| (address, 0))))
-        .map(|(address, count)| (address.host.as_str(), u32::from(address.client_port), MIN_PORT_COUNT.max(count)))
+        .map(|(address, count)| {
+            (address.host.as_str(), u32::from(address.client_port), MIN_PORT_COUNT.max(count))
+        })
         .collect();
     port_ranges.sort_unstable();
     for &[(host, port, port_count), (next_host, next_port, _)] in port_ranges.array_windows() {
@@ -72,7 +79,12 @@ mod tests {
         let actual: Vec<_> = (addresses.iter())
             .map(|address| (address.host.as_str(), address.client_port, address.failure_domain.as_str()))
             .collect();
-        let expected = [("a.example", 7400, ""), ("b.example", 9000, "rack 1"), ("::1", 7400, "east"), ("::1", 9100, "")];
+        let expected = [
+            ("a.example", 7400, ""),
+            ("b.example", 9000, "rack 1"),
+            ("::1", 7400, "east"),
+            ("::1", 9100, ""),
+        ];
         assert_eq!(actual, expected);
     }
 
@@ -85,7 +97,8 @@ mod tests {
 
     #[test]
     fn rejects_overlapping_ports_and_unreachable_hosts() {
-        let check_hosts = |text| check_addresses(&ClusterMap::default(), &parse_host_list(text, 7400).unwrap());
+        let check_hosts =
+            |text| check_addresses(&ClusterMap::default(), &parse_host_list(text, 7400).unwrap());
         assert!(check_hosts("a.example\nb.example\na.example:7500").is_ok());
         assert!(check_hosts("a.example\nb.example\na.example:7499").is_err());
         assert!(check_hosts("a.example\nlocalhost").is_err());

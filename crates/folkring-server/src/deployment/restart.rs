@@ -22,16 +22,22 @@ pub fn restart_machines(
     let wait_for_cluster = || {
         wait_until(timeout, || {
             let status = fetch_cluster_status(directory)?;
-            Ok((!status.is_healthy()).then(|| format!("the cluster is not healthy\n{}", status.describe_problems(20))))
+            Ok((!status.is_healthy())
+                .then(|| format!("the cluster is not healthy\n{}", status.describe_problems(20))))
         })
     };
     wait_for_cluster()?;
     let map = directory.read_map()?;
-    machine_ids.iter().try_for_each(|&machine_id| directory.get_machine(machine_id).check_membership(&map))?;
+    machine_ids
+        .iter()
+        .try_for_each(|&machine_id| directory.get_machine(machine_id).check_membership(&map))?;
     for &machine_id in map.machines.keys().filter(|id| machine_ids.is_empty() || machine_ids.contains(id)) {
         let operator = Operator::open(directory)?;
-        let node_ids: Vec<_> =
-            directory.get_machine(machine_id).list_nodes(operator.map()).map(|(node_id, _)| node_id).collect();
+        let node_ids: Vec<_> = directory
+            .get_machine(machine_id)
+            .list_nodes(operator.map())
+            .map(|(node_id, _)| node_id)
+            .collect();
         let Some(&recipient) = node_ids.first() else { continue };
         let Some(previous) = operator.fetch_reports([recipient])?.remove(&recipient) else {
             bail!("node {recipient} on machine {machine_id} does not answer");
@@ -40,7 +46,9 @@ pub fn restart_machines(
         // The leader's view could still show the old processes as healthy, so the nodes are asked directly.
         wait_until(timeout, || {
             let reports = operator.fetch_reports(node_ids.iter().copied())?;
-            let is_restarted = reports.get(&recipient).is_some_and(|report| report.incarnation != previous.incarnation)
+            let is_restarted = reports
+                .get(&recipient)
+                .is_some_and(|report| report.incarnation != previous.incarnation)
                 && reports.values().filter(|report| report.status.role.is_healthy).count() == node_ids.len();
             Ok((!is_restarted).then(|| format!("machine {machine_id} has not recovered from its restart")))
         })?;

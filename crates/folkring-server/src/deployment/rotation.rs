@@ -50,7 +50,10 @@ pub fn rotate_keys(directory: &ClusterDirectory, step: RotationStep) -> Result<(
             remove_file(&directory.secret_file("token.next.key"))
         }
         RotationStep::Finish => {
-            ensure!(!is_prepared, "the new keys are not in use; run `folkring cluster rotate-keys activate` first");
+            ensure!(
+                !is_prepared,
+                "the new keys are not in use; run `folkring cluster rotate-keys activate` first"
+            );
             write_file(&bundle.ca_certificate_file(), current_authority.issue_root_certificate()?)?;
             config.token_public_keys = config.token_public_keys.pop().into_iter().collect();
             bundle.write_config(&config)

@@ -70,7 +70,9 @@ impl LocalCluster {
         let machines = self.select_machines(machine_ids)?;
         let mut faults = self.faults.lock().unwrap_or_else(PoisonError::into_inner);
         let mut frozen = machines.clone();
-        frozen.retain(|machine| matches!(faults.remove(&machine.machine_id), Some(Fault::PowerLoss | Fault::Destroy)));
+        frozen.retain(|machine| {
+            matches!(faults.remove(&machine.machine_id), Some(Fault::PowerLoss | Fault::Destroy))
+        });
         kill_machines(&frozen)?;
         self.publish_faults(&faults)?;
         signal_machines(&machines, Signal::CONT);

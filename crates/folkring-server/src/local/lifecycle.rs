@@ -60,8 +60,12 @@ pub fn allocate_addresses(existing: &[MachineAddress], machine_count: usize) -> 
         client_port,
         failure_domain: format!("zone-{}", index % REPLICA_COUNT),
     };
-    let addresses: Vec<_> = (existing.len()..).zip(free_ports.take(machine_count)).map(build_address).collect();
-    ensure!(addresses.len() == machine_count, "fewer than {machine_count} ports in {CLIENT_PORTS:?} are free");
+    let addresses: Vec<_> =
+        (existing.len()..).zip(free_ports.take(machine_count)).map(build_address).collect();
+    ensure!(
+        addresses.len() == machine_count,
+        "fewer than {machine_count} ports in {CLIENT_PORTS:?} are free"
+    );
     Ok(addresses)
 }
 
@@ -80,17 +84,22 @@ impl LocalCluster {
                     supervisors.insert(machine_id, self.spawn_supervisor(&machine)?);
                 }
             }
-            if let Some((machine_id, exited)) = supervisors.extract_if(.., |_, thread| thread.is_finished()).next() {
+            if let Some((machine_id, exited)) =
+                supervisors.extract_if(.., |_, thread| thread.is_finished()).next()
+            {
                 bail!("the supervisor of machine {machine_id} exited: {}", exited.join().unwrap_or_default());
             }
             let status = self.get_status()?;
             let is_settled = status.is_serving()
-                && (status.is_healthy() || serving_since.get_or_insert(iteration_start).elapsed() > CATCH_UP_TIMEOUT);
+                && (status.is_healthy()
+                    || serving_since.get_or_insert(iteration_start).elapsed() > CATCH_UP_TIMEOUT);
             if is_settled {
                 return Ok(());
             }
             let has_failed = !status.is_serving()
-                && status.list_nodes().any(|node| node.pid.is_none() && node.failure_count >= MAX_START_FAILURE_COUNT);
+                && status
+                    .list_nodes()
+                    .any(|node| node.pid.is_none() && node.failure_count >= MAX_START_FAILURE_COUNT);
             ensure!(
                 !has_failed && Instant::now() < deadline,
                 "the cluster does not serve; its processes keep trying until `folkring cluster stop`\n{}",
@@ -145,7 +154,9 @@ pub fn signal_machines(machines: &[Machine], signal: Signal) {
 
 pub fn wait_for_supervisors(machines: &[Machine], is_running: bool) -> Result<()> {
     let deadline = Instant::now() + STOP_TIMEOUT;
-    while let Some(machine) = machines.iter().find(|machine| machine.find_supervisor().is_some() != is_running) {
+    while let Some(machine) =
+        machines.iter().find(|machine| machine.find_supervisor().is_some() != is_running)
+    {
         let (machine_id, action) = (machine.machine_id, if is_running { "start" } else { "stop" });
         ensure!(Instant::now() < deadline, "machine {machine_id} did not {action} within {STOP_TIMEOUT:?}");
         thread::sleep(POLL_INTERVAL / 5);

@@ -23,7 +23,8 @@ impl LocalCluster {
     /// The usage of each running node. It sends no message, so it also covers paused nodes.
     pub fn get_usage(&self) -> Result<Vec<NodeUsage>> {
         let map = self.directory.read_map()?;
-        let processes = self.directory.list_machines().into_iter().flat_map(|machine| machine.read_processes());
+        let processes =
+            self.directory.list_machines().into_iter().flat_map(|machine| machine.read_processes());
         let usage = processes.filter_map(|(node_id, process)| {
             let (spec, pid) = (map.nodes.get(&node_id)?, process.pid?);
             let usage = read_process_usage(pid)?;

@@ -10,17 +10,16 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
-use folkring_protocol::gateway::Gateway;
 use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
 use uuid::Uuid;
 
-use super::FrontEnd;
 use super::disk::DiskLanes;
 use super::faults::FaultInjector;
 use super::timer::DeadlineTimer;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
+use crate::gateway::FrontEnd;
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::operator::{Envelope, NodeReport};
 use crate::process_usage::read_process_usage;
@@ -31,7 +30,7 @@ pub struct EventLoop {
     machine: Machine,
     cluster_id: Uuid,
     transport: Transport,
-    front_end: Option<Box<dyn FrontEnd<Gateway>>>,
+    front_end: Option<FrontEnd>,
     faults: FaultInjector,
     disk_lanes: DiskLanes,
     timer: DeadlineTimer,
@@ -49,7 +48,7 @@ impl EventLoop {
         machine: Machine,
         cluster_id: Uuid,
         transport: Transport,
-        front_end: Option<Box<dyn FrontEnd<Gateway>>>,
+        front_end: Option<FrontEnd>,
         faults: FaultInjector,
     ) -> Result<Self> {
         Ok(Self {
@@ -63,7 +62,8 @@ impl EventLoop {
             timer: DeadlineTimer::new()?,
             started_at: Instant::now(),
             own_messages: Vec::new(),
- turn_count: 0, next_counter_update_at: Instant::now(),
+            turn_count: 0,
+            next_counter_update_at: Instant::now(),
         })
     }
 
@@ -103,7 +103,8 @@ impl EventLoop {
     fn update_clock(&mut self) -> Instant {
         let now = Instant::now();
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.node.set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
+        self.node
+            .set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
         now
     }
 
@@ -112,8 +113,8 @@ impl EventLoop {
         let now = self.update_clock();
         self.turn_count += 1;
         if now >= self.next_counter_update_at {
- self.update_counters();
-}
+            self.update_counters();
+        }
         for message in self.own_messages.drain(..) {
             self.node.handle_message(self.node.context.node_id, message);
         }
@@ -122,7 +123,9 @@ impl EventLoop {
         }
         let mut operator_requests = Vec::new();
         let has_more_input = self.transport.poll_receive(task, now, |event| match event {
-            Event::Message { from, message: Envelope::Protocol(message) } => self.node.handle_message(from, message),
+            Event::Message { from, message: Envelope::Protocol(message) } => {
+                self.node.handle_message(from, message)
+            }
             Event::Message { from, message } => operator_requests.push((from, message)),
             Event::LinkDown { peer } => self.node.handle_link_down(peer),
         });
@@ -181,10 +184,10 @@ impl EventLoop {
                 Envelope::Map(Some(self.node.context.map().clone()).filter(|map| map.version > known_version))
             }
             Envelope::GetReport => {
-self.update_counters();
-let (incarnation, status) = (self.node.context.incarnation, self.node.get_status());
-Envelope::Report(Box::new(NodeReport { incarnation, status }))
-}
+                self.update_counters();
+                let (incarnation, status) = (self.node.context.incarnation, self.node.get_status());
+                Envelope::Report(Box::new(NodeReport { incarnation, status }))
+            }
             Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
             Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) => return,
         };

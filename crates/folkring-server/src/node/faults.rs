@@ -45,7 +45,8 @@ impl FaultInjector {
         let own_machine = self.machine.machine_id;
         let probabilities = (map.nodes.iter())
             .map(|(&node_id, node)| (node_id, get_loss_probability(&faults, own_machine, node.machine_id)));
-        transport.set_loss_probabilities(probabilities.filter(|&(_, probability)| probability > 0.0).collect());
+        transport
+            .set_loss_probabilities(probabilities.filter(|&(_, probability)| probability > 0.0).collect());
         if let Some(file_system) = &self.file_system {
             file_system.set_sync_delay(match faults.get(&own_machine) {
                 Some(&Fault::SlowDisk { iops }) => Duration::from_secs(OPERATIONS_PER_SYNC) / iops.max(1),

@@ -9,10 +9,9 @@ use std::ffi::CString;
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context as _, Result, ensure};
-use folkring_protocol::gateway::Gateway;
+use anyhow::{Context, Result, ensure};
 use folkring_protocol::map::MachineAddress;
-use folkring_protocol::{ClusterMap, Context, Node, NodeConfig, NodeId, Role};
+use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
@@ -21,21 +20,13 @@ use self::faults::FaultInjector;
 use crate::addresses::{bind_host_port, format_socket_name, uses_client_tls};
 use crate::bundle::ClusterConfig;
 use crate::files::remove_file;
+use crate::gateway::{FrontEnd, FrontEndConfig, start_front_end};
 use crate::logging::start_logging;
 use crate::machine::Machine;
 use crate::tls::MachineCredentials;
 use crate::transport::{Identity, Listener, Transport};
 
 const MAX_GATEWAY_WORKER_COUNT: usize = 4;
-
-/// Connects a role to work that does not come from other nodes. Each turn of the event loop delivers peer
-/// messages, calls `poll_input`, polls the role, calls `drain_output`, and then writes to the links.
-pub trait FrontEnd<N>: Send {
-    /// Submits the pending input to `core`, and arranges for further input to wake `task`.
-    fn poll_input(&mut self, task: &mut std::task::Context, core: &mut N, context: &mut Context);
-
-    fn drain_output(&mut self, core: &mut N, context: &mut Context);
-}
 
 /// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
 pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Result<()> {
@@ -48,8 +39,9 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
     start_logging(&machine.log_directory().join(format!("{}-{node_id}.log", role.as_str())))?;
 
     let directory = machine.node_directory(node_id);
-    let real_file_system: Arc<dyn FileSystem> =
-        Arc::new(RealFileSystem::open(&directory).with_context(|| format!("cannot open {}", directory.display()))?);
+    let real_file_system: Arc<dyn FileSystem> = Arc::new(
+        RealFileSystem::open(&directory).with_context(|| format!("cannot open {}", directory.display()))?,
+    );
     // A killed predecessor holds this lock until its last write has returned.
     let directory_lock = File::open(&directory)?;
     directory_lock.lock()?;
@@ -80,14 +72,20 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
 }
 
 /// Binds the node's listeners. This follows recovery, so that peers are refused rather than kept waiting.
-fn connect_node(node: Node, machine: Machine, config: &ClusterConfig, faults: FaultInjector) -> Result<EventLoop> {
+fn connect_node(
+    node: Node,
+    machine: Machine,
+    config: &ClusterConfig,
+    faults: FaultInjector,
+) -> Result<EventLoop> {
     let (node_id, map) = (node.context.node_id, node.context.map().clone());
     let (spec, address) = (&map.nodes[&node_id], &map.machines[&machine.machine_id].address);
     let cluster_id = config.cluster_id.as_u128();
     let local_listener = Listener::bind_local(&format_socket_name(cluster_id, node_id))
         .with_context(|| format!("another process on this host is node {node_id} of this cluster"))?;
     let mut listeners = vec![local_listener];
-    let credentials = (!map.is_local).then(|| machine.bundle.read_credentials(machine.machine_id)).transpose()?;
+    let credentials =
+        (!map.is_local).then(|| machine.bundle.read_credentials(machine.machine_id)).transpose()?;
     if let Some(credentials) = &credentials {
         let port = (address.base_port.checked_add(spec.port_index))
             .with_context(|| format!("base_port {} + {} is no port", address.base_port, spec.port_index))?;
@@ -106,19 +104,20 @@ fn start_gateway_front_end(
     map: &ClusterMap,
     address: &MachineAddress,
     credentials: Option<&MachineCredentials>,
-) -> Result<Box<dyn FrontEnd<Gateway>>> {
+) -> Result<FrontEnd> {
     let tls = match uses_client_tls(config, &address.host) {
         true => Some(credentials.context("the gateway needs a certificate")?.gateway_config()),
         false => None,
     };
-    let is_on_this_host = |gateway: &NodeId| map.machines[&map.nodes[gateway].machine_id].address.host == address.host;
+    let is_on_this_host =
+        |gateway: &NodeId| map.machines[&map.nodes[gateway].machine_id].address.host == address.host;
     let gateway_count = map.list_nodes(Role::Gateway).filter(is_on_this_host).count();
     // Gateways get a third of a host's cores for their connections, so a small host has no such thread.
     let worker_thread_count = std::thread::available_parallelism()?.get() / gateway_count / 3;
-    Ok(Box::new(crate::gateway::start_front_end(crate::gateway::FrontEndConfig {
+    start_front_end(FrontEndConfig {
         listener: bind_host_port(&address.host, address.client_port)?,
         tls,
         token_public_keys: config.token_public_keys.clone(),
         worker_thread_count: worker_thread_count.min(MAX_GATEWAY_WORKER_COUNT),
-    })?))
+    })
 }

@@ -23,7 +23,8 @@ pub struct DeadlineTimer {
 
 impl DeadlineTimer {
     pub fn new() -> io::Result<Self> {
-        let descriptor = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let descriptor =
+            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         Ok(Self { descriptor: register_descriptor(descriptor, Interest::READABLE)?, armed_deadline: None })
     }
 

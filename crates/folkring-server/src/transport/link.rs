@@ -160,8 +160,8 @@ impl Link {
             };
             ensure!(byte_count > 0, "the connection accepts no more data");
             self.output.advance(byte_count);
-traffic.write_count += 1;
-traffic.sent_bytes += byte_count as u64;
+            traffic.write_count += 1;
+            traffic.sent_bytes += byte_count as u64;
         }
         self.has_unflushed_output = stream.as_mut().poll_flush(task)?.is_pending();
         Ok(())

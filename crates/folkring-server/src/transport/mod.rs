@@ -116,7 +116,8 @@ impl Transport {
         let tasks = listeners.into_iter().map(|listener| handshaker.clone().accept_connections(listener));
         let now = Instant::now();
         Self {
-            tasks: tasks.collect(), traffic: Traffic::default(),
+            tasks: tasks.collect(),
+            traffic: Traffic::default(),
             links: FxHashMap::default(),
             failed_peers: FailedPeers::default(),
             handshaker,
@@ -143,7 +144,8 @@ impl Transport {
         self.failed_peers.0.drain(..).for_each(|peer| handle_event(Event::LinkDown { peer }));
         let mut has_more_input = false;
         self.links.retain(|&key, link| {
-            match link.read_messages(now, |message| handle_event(Event::Message { from: key.peer, message })) {
+            match link.read_messages(now, |message| handle_event(Event::Message { from: key.peer, message }))
+            {
                 Ok(has_more) => has_more_input |= has_more,
                 Err(error) => self.failed_peers.fail_link(key, link, error, now),
             }
@@ -184,7 +186,9 @@ impl Transport {
                     wake_at(time);
                     Ok(())
                 }
-                Transmission::Proceed if link.is_connected() || link.is_dialing => link.write_output(task, &mut self.traffic),
+                Transmission::Proceed if link.is_connected() || link.is_dialing => {
+                    link.write_output(task, &mut self.traffic)
+                }
                 Transmission::Proceed if self.now < link.next_dial_at => {
                     wake_at(link.next_dial_at);
                     Ok(())
@@ -203,8 +207,8 @@ impl Transport {
     }
 
     pub fn traffic(&self) -> Traffic {
- self.traffic
-}
+        self.traffic
+    }
 
     /// Replaces the emulated loss probability of writes to each peer.
     pub fn set_loss_probabilities(&mut self, loss_probabilities: FxHashMap<NodeId, f64>) {

@@ -61,7 +61,8 @@ impl MachineOptions {
 
 fn find_machine(bundle: &Bundle, host: &str) -> Result<MachineId> {
     let map = SavedMap::read(&bundle.path)?.map;
-    let mut matches = map.machines.iter().filter(|(_, machine)| machine.address.host.eq_ignore_ascii_case(host));
+    let mut matches =
+        map.machines.iter().filter(|(_, machine)| machine.address.host.eq_ignore_ascii_case(host));
     match (matches.next(), matches.next()) {
         (Some((&machine_id, _)), None) => Ok(machine_id),
         (None, _) => bail!("host {host:?} is not in the bundle's host list; pass --machine-id"),
@@ -74,11 +75,13 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let machine_id = machine.machine_id;
     if !arguments.initialize {
         run_supervisor(&machine)?;
-        return globals.print_result(&json!({ "machine_id": machine_id }), || format!("Machine {machine_id} stopped."));
+        return globals
+            .print_result(&json!({ "machine_id": machine_id }), || format!("Machine {machine_id} stopped."));
     }
     let is_initialized = initialize_machine(&machine)?;
     globals.print_result(&json!({ "machine_id": machine_id, "initialized": is_initialized }), || {
-        let outcome = if is_initialized { "is initialized" } else { "belongs to a cluster that has already started" };
+        let outcome =
+            if is_initialized { "is initialized" } else { "belongs to a cluster that has already started" };
         format!("Machine {machine_id} {outcome}. Start it with the same command without --initialize.")
     })
 }

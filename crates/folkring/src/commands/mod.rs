@@ -1,17 +1,17 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
 mod check;
+mod cluster;
 mod completions;
 mod export;
 mod fleets;
 mod import;
+mod machine;
+mod node;
 mod offer;
 mod propose;
 mod receipts;
 mod solve;
-mod cluster;
-mod machine;
-mod node;
 mod token;
 mod watch;
 

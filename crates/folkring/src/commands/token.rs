@@ -48,7 +48,8 @@ enum Command {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     match arguments.command {
         Command::Create { role, subject, member_id, expires_in } => {
-            let issued = globals.require_cluster_directory()?.create_token(role, &subject, member_id, expires_in)?;
+            let issued =
+                globals.require_cluster_directory()?.create_token(role, &subject, member_id, expires_in)?;
             if !globals.json {
                 eprintln!("token_id {}, valid for {}", issued.token_id, format_lifetime(expires_in));
             }
@@ -56,13 +57,19 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             globals.print_result(&result, || issued.token.clone())
         }
         Command::Revoke { token_id, subject } => {
-            let request =
-                v1::RevokeTokenRequest { token_id: token_id.unwrap_or_default(), subject: subject.unwrap_or_default() };
-            let is_token_id = request.token_id.len() == 32 && request.token_id.bytes().all(|byte| byte.is_ascii_hexdigit());
+            let request = v1::RevokeTokenRequest {
+                token_id: token_id.unwrap_or_default(),
+                subject: subject.unwrap_or_default(),
+                expires_at: None,
+            };
+            let is_token_id =
+                request.token_id.len() == 32 && request.token_id.bytes().all(|byte| byte.is_ascii_hexdigit());
             // A mistyped id would otherwise be recorded as revoked while the token stays valid.
             ensure!(is_token_id || !request.subject.is_empty(), "--token-id must have 32 hexadecimal digits");
             let result = run_with_client(globals, async |client| {
-                Ok(client.call_with_retry(request, async |mut stub, request| stub.revoke_token(request).await).await?)
+                Ok(client
+                    .call_with_retry(request, async |mut stub, request| stub.revoke_token(request).await)
+                    .await?)
             })?;
             globals.print_result(&result, || format!("Revoked in map version {}.", result.map_version))
         }

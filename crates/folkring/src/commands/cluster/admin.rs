@@ -45,9 +45,15 @@ pub enum Command {
 pub fn run(command: Command, globals: &Globals) -> Result<()> {
     let command = match command {
         Command::AddMachines { hosts, count } => return add_machines(&hosts, count, globals),
-        Command::DrainMachine { machine_id } => AdminCommand::DrainMachine { machine_id: MachineId(machine_id) },
-        Command::ResumeMachine { machine_id } => AdminCommand::ResumeMachine { machine_id: MachineId(machine_id) },
-        Command::RemoveMachine { machine_id } => AdminCommand::RemoveMachine { machine_id: MachineId(machine_id) },
+        Command::DrainMachine { machine_id } => {
+            AdminCommand::DrainMachine { machine_id: MachineId(machine_id) }
+        }
+        Command::ResumeMachine { machine_id } => {
+            AdminCommand::ResumeMachine { machine_id: MachineId(machine_id) }
+        }
+        Command::RemoveMachine { machine_id } => {
+            AdminCommand::RemoveMachine { machine_id: MachineId(machine_id) }
+        }
         Command::MoveSlots { first_slot, last_slot, shard_id } => AdminCommand::MoveSlots {
             first_slot: Slot(first_slot),
             last_slot: Slot(last_slot),
@@ -64,7 +70,8 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
 fn submit_command(command: &AdminCommand, globals: &Globals) -> Result<u64> {
     let request = v1::AdminCommand { command_json: serde_json::to_string(command)? };
     run_with_client(globals, async |client| {
-        let call = client.call_with_retry(request, async |mut stub, request| stub.run_admin_command(request).await);
+        let call =
+            client.call_with_retry(request, async |mut stub, request| stub.run_admin_command(request).await);
         Ok(call.await?.map_version)
     })
 }
@@ -75,8 +82,13 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     operator.refresh_map()?;
     let is_local = operator.map().is_local;
     let existing: Vec<_> = operator.map().machines.values().map(|machine| machine.address.clone()).collect();
-    let addresses = if is_local { allocate_addresses(&existing, count.unwrap_or(0))? } else { hosts.read_addresses()? };
-    ensure!(!addresses.is_empty(), "{}", if is_local { "a local cluster needs --count N" } else { "name a host" });
+    let addresses =
+        if is_local { allocate_addresses(&existing, count.unwrap_or(0))? } else { hosts.read_addresses()? };
+    ensure!(
+        !addresses.is_empty(),
+        "{}",
+        if is_local { "a local cluster needs --count N" } else { "name a host" }
+    );
     if !is_local {
         let added: Vec<_> = addresses.iter().filter(|address| !existing.contains(address)).cloned().collect();
         check_addresses(operator.map(), &added)?;
@@ -84,7 +96,10 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     let map_version = submit_command(&AdminCommand::AddMachines { addresses: addresses.clone() }, globals)?;
     operator.refresh_map()?;
     let map = operator.map();
-    ensure!(map.version >= map_version, "the machines were added, but no node sent map version {map_version}");
+    ensure!(
+        map.version >= map_version,
+        "the machines were added, but no node sent map version {map_version}"
+    );
     directory.issue_certificates(map, |path| !path.exists())?;
     let advice = if is_local {
         LocalCluster::start(directory, &LocalClusterOptions::default())?;
@@ -92,8 +107,12 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     } else {
         "Copy the bundle to their hosts and run `folkring machine` there, without --initialize."
     };
-    let machine_ids: Vec<_> =
-        map.machines.iter().filter(|(_, machine)| addresses.contains(&machine.address)).map(|(id, _)| id.0).collect();
+    let machine_ids: Vec<_> = map
+        .machines
+        .iter()
+        .filter(|(_, machine)| addresses.contains(&machine.address))
+        .map(|(id, _)| id.0)
+        .collect();
     let result = json!({ "map_version": map_version, "machine_ids": machine_ids });
     globals.print_result(&result, || format!("Added machines {machine_ids:?}. {advice}"))
 }

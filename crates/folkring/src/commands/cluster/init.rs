@@ -69,7 +69,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map.clone(), config)?;
 
-    let (bundle, endpoints, capacity) = (directory.get_bundle().path, directory.read_endpoints()?, estimate_capacity(&map));
+    let (bundle, endpoints, capacity) =
+        (directory.get_bundle().path, directory.read_endpoints()?, estimate_capacity(&map));
     let result = json!({
         "bundle": bundle,
         "endpoints": endpoints,

@@ -65,8 +65,12 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         Command::Settings { assignments } => update_settings(&directory, &assignments, globals),
         Command::RotateKeys { step } => {
             let (step, next_action) = match step {
-                Step::Prepare => (RotationStep::Prepare, "give clients the new ca.pem, and run the step `activate`"),
-                Step::Activate => (RotationStep::Activate, "give clients new tokens, and run the step `finish`"),
+                Step::Prepare => {
+                    (RotationStep::Prepare, "give clients the new ca.pem, and run the step `activate`")
+                }
+                Step::Activate => {
+                    (RotationStep::Activate, "give clients new tokens, and run the step `finish`")
+                }
                 Step::Finish => (RotationStep::Finish, "the rotation is complete"),
             };
             rotate_keys(&directory, step)?;
@@ -74,8 +78,12 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
             globals.print_result(&result, || format!("{RELOAD_ADVICE} Then {next_action}."))
         }
         Command::AcceptSurvivingDisks { confirm } => {
-            ensure!(confirm, "committed writes can be lost if a running sequencer has an old disk; add --confirm");
-            let node_ids: Vec<_> = Operator::open(&directory)?.accept_surviving_disks()?.iter().map(|id| id.0).collect();
+            ensure!(
+                confirm,
+                "committed writes can be lost if a running sequencer has an old disk; add --confirm"
+            );
+            let node_ids: Vec<_> =
+                Operator::open(&directory)?.accept_surviving_disks()?.iter().map(|id| id.0).collect();
             let result = json!({ "node_ids": node_ids });
             globals.print_result(&result, || format!("Accepted the disks of sequencers {node_ids:?}."))
         }
@@ -93,7 +101,10 @@ fn update_settings(directory: &ClusterDirectory, assignments: &[String], globals
     let settings = serde_json::to_value(config.build_settings(&map)?)?;
     globals.print_result(&settings, || {
         let rows = settings.as_object().into_iter().flatten().map(|(name, value)| {
-            format!("{name}\t{value}\t{}", if config.settings.contains_key(name) { "override" } else { "default" })
+            format!(
+                "{name}\t{value}\t{}",
+                if config.settings.contains_key(name) { "override" } else { "default" }
+            )
         });
         format_table("SETTING\tVALUE\tSOURCE", rows) + if assignments.is_empty() { "" } else { RELOAD_ADVICE }
     })

@@ -27,8 +27,10 @@ pub struct Arguments {
 pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     if let Ok(map) = directory.read_map() {
-        let counts =
-            [("machines", arguments.machine_count, map.machines.len()), ("shards", arguments.shard_count, map.shards.len())];
+        let counts = [
+            ("machines", arguments.machine_count, map.machines.len()),
+            ("shards", arguments.shard_count, map.shards.len()),
+        ];
         for (name, requested, actual) in counts {
             ensure!(
                 requested.is_none_or(|requested| requested as usize == actual),

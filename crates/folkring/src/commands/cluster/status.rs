@@ -19,14 +19,26 @@ pub fn run(globals: &Globals) -> Result<()> {
     if globals.endpoints.is_empty() {
         return print_status(globals, &fetch_cluster_status(&globals.get_cluster_directory())?);
     }
-    let status = run_with_client(globals, async |client| Ok(client.get_cluster_status(Default::default()).await?))?;
+    let status =
+        run_with_client(globals, async |client| Ok(client.get_cluster_status(Default::default()).await?))?;
     print_status(globals, &convert_status(status, globals))
 }
 
 fn convert_status(status: v1::ClusterStatus, globals: &Globals) -> ClusterStatus {
     let convert_node = |node| {
-        let v1::NodeStatus { node_id, role, shard_id, is_leader, healthy, .. } = node;
-        NodeStatus { node_id, role, shard_id, is_leader, healthy, ..NodeStatus::default() }
+        let v1::NodeStatus { node_id, role, shard_id, is_leader, healthy, revision, detail, counters } = node;
+        let counters = counters.into_iter().collect();
+        NodeStatus {
+            node_id,
+            role,
+            shard_id,
+            is_leader,
+            healthy,
+            revision,
+            detail,
+            counters,
+            ..NodeStatus::default()
+        }
     };
     let convert_machine = |machine| {
         let v1::MachineStatus { machine_id, host, failure_domain, nodes, .. } = machine;
@@ -35,10 +47,13 @@ fn convert_status(status: v1::ClusterStatus, globals: &Globals) -> ClusterStatus
     };
     ClusterStatus {
         endpoints: status.endpoints,
-        token_file: globals.token_file.clone().unwrap_or_else(|| globals.get_cluster_directory().admin_token_file()),
+        token_file: globals
+            .token_file
+            .clone()
+            .unwrap_or_else(|| globals.get_cluster_directory().admin_token_file()),
         revision: status.revision,
         map_version: status.map_version,
-        problems: Vec::new(),
+        problems: status.problems,
         machines: status.machines.into_iter().map(convert_machine).collect(),
     }
 }
@@ -74,7 +89,9 @@ pub fn format_endpoints(endpoints: &[String]) -> String {
 
 fn format_machines(machines: &[MachineStatus]) -> String {
     let format_machine_roles = |machine: &MachineStatus| {
-        format_roles(machine.nodes.iter().map(|node| if node.is_leader { "sequencer (leader)" } else { &node.role }))
+        format_roles(
+            machine.nodes.iter().map(|node| if node.is_leader { "sequencer (leader)" } else { &node.role }),
+        )
     };
     if machines.len() > MAX_MACHINE_ROW_COUNT {
         return format_role_summary(machines.iter().map(format_machine_roles));
@@ -95,7 +112,8 @@ fn format_machines(machines: &[MachineStatus]) -> String {
 
 /// For example `gateway, 8 shards`.
 pub fn format_roles<'a>(roles: impl Iterator<Item = &'a str>) -> String {
-    let format_role = |(role, count): (&str, usize)| if count == 1 { role.to_owned() } else { format!("{count} {role}s") };
+    let format_role =
+        |(role, count): (&str, usize)| if count == 1 { role.to_owned() } else { format!("{count} {role}s") };
     count_values(roles).into_iter().map(format_role).collect::<Vec<_>>().join(", ")
 }
 
