@@ -63,12 +63,12 @@ pub struct CheckpointScan {
 }
 
 impl CheckpointScan {
-    /// The caller keeps the state's current revision readable, and sets the summary's manifest.
+    /// The caller keeps the state's current revision readable, and updates the manifest after a flush.
     pub fn new(state: &ShardState, log_position: LogPosition) -> Self {
         let summary = CheckpointSummary {
             metadata: state.metadata.clone(),
             oldest_revision: state.offers.oldest_revision(),
-            manifest: HistoryManifest::default(),
+            manifest: state.history.get_manifest(),
             log_position,
         };
         Self { summary, scan: Scan::new(ScanTable::Offers, u32::MAX) }

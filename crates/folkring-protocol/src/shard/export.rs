@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::{EntryStamp, TABLE_BITS, Table, is_loop_result, parse_id_time, parse_key};
 use super::query::{QueryPlan, get_slot_start};
-use super::state::ShardState;
+use super::state::{ShardState, StateMetadata};
 use crate::DiskLane;
 use crate::codec::{append_value, decode_value, decode_values};
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
@@ -27,7 +27,18 @@ const HISTORY_BYTES_PER_ITEM: usize = 256;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SlotRecord<'a> {
     OpenOffer(StoredOffer),
-    History { table: Table, key: (u64, u64), id_time: Option<UnixMillis>, value: &'a [u8] },
+    History {
+        table: Table,
+        key: (u64, u64),
+        id_time: Option<UnixMillis>,
+        value: &'a [u8],
+    },
+    /// What the source may already have deleted. It can be ahead of the scan's revision.
+    Horizons {
+        log_time: UnixMillis,
+        id_horizon: UnixMillis,
+        receipt_horizon: Revision,
+    },
 }
 
 fn encode_cursor(key: HistoryKey) -> ScanCursor {
@@ -66,6 +77,13 @@ impl ShardState {
         if end_cursor.slot == scan.cursor.slot {
             return QueryPlan::Reply(build_reply(chunks, end_cursor));
         }
+        let StateMetadata { log_time, id_horizon, receipt_horizon, .. } = self.metadata;
+        for slot in (scan.cursor.slot.0..end_cursor.slot.0).map(Slot) {
+            append_value(
+                chunks.entry(slot).or_default(),
+                &SlotRecord::Horizons { log_time, id_horizon, receipt_horizon },
+            );
+        }
         let last_key = Table::Fills.build_key(Slot(end_cursor.slot.0 - 1), u64::MAX, u64::MAX);
         self.plan_read(DiskLane::Background, move |history| {
             let mut scanned_bytes = 0;
@@ -91,6 +109,11 @@ impl ShardState {
         for record in decode_values(chunk) {
             match record {
                 SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
+                SlotRecord::Horizons { log_time, id_horizon, receipt_horizon } => {
+                    self.imported_log_time = self.imported_log_time.max(log_time);
+                    self.metadata.id_horizon = self.metadata.id_horizon.max(id_horizon);
+                    self.metadata.receipt_horizon = self.metadata.receipt_horizon.max(receipt_horizon);
+                }
                 SlotRecord::History { table, key: (high, low), id_time, value } => {
                     let key = table.build_key(slot, high, low);
                     match table {

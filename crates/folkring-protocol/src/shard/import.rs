@@ -55,14 +55,12 @@ impl SlotImporter {
         }
     }
 
-    pub fn handle_source(&mut self, replica: &mut Replica, from: NodeId, source: &CopySource) {
+    pub fn handle_source(&mut self, from: NodeId, source: &CopySource) {
         let Some(round) = self.round.as_mut().filter(|round| round.copy.is_none()) else { return };
         let position = source.metadata.position;
         let slots: SlotSet =
             round.slots.iter().filter(|&slot| source.metadata.slots.held.contains(slot)).collect();
         if position.index >= round.start_index && slots != SlotSet::default() {
-            let receipt_horizon = &mut replica.state.metadata.receipt_horizon;
-            *receipt_horizon = source.metadata.receipt_horizon.max(*receipt_horizon);
             round.copy = Some(SlotCopy::new(from, slots, position.revision));
         }
     }

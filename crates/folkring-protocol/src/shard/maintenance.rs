@@ -142,7 +142,7 @@ impl Maintenance {
 
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
-        let Some(job) = state.history.begin_flush(state.metadata.log_time) else { return false };
+        let Some(job) = state.history.begin_flush(state.get_flush_time()) else { return false };
         self.run_history_step(context, Box::new((job, RetentionPolicy::default())));
         true
     }
@@ -176,8 +176,7 @@ impl Maintenance {
 
     fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
         state.has_dropped_slots = false;
-        let mut scan = CheckpointScan::new(state, self.log.get_end_position());
-        scan.summary.manifest = state.history.get_manifest();
+        let scan = CheckpointScan::new(state, self.log.get_end_position());
         let has_manifest = !self.begin_flush(context, state);
         let file = Some(Box::new(CheckpointFile::new(&self.file_system)));
         self.checkpoint =

@@ -5,6 +5,7 @@
 //! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
 
 mod apply;
+pub mod backup;
 mod checkpoint;
 mod copy;
 mod directory;
@@ -20,6 +21,7 @@ mod reader;
 mod rebuild;
 mod recovery;
 mod replica;
+pub mod restore;
 mod retention;
 mod slots;
 mod state;
@@ -222,7 +224,7 @@ impl Shard {
             }
             ShardMessage::BeginCopy => {}
             ShardMessage::CopySource(source) if !self.needs_rebuild() => {
-                self.importer.handle_source(&mut self.replica, from, &source);
+                self.importer.handle_source(from, &source);
             }
             ShardMessage::CopySource(source) => {
                 // The copy must contain everything that this replica has reported as durable.

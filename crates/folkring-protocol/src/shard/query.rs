@@ -126,7 +126,7 @@ impl ShardState {
             if let ScanTable::MemberOffers(member_id) = scan.table { Some(member_id) } else { None };
         let (mut offer_count, mut work_count) = (0, 0);
         // A client's page token can hold any key.
-        let mut first_revision = Revision(scan.cursor.key.1).min(revision.next());
+        let mut first_revision = Revision(scan.cursor.key.min((0, revision.next().0)).1);
         for slot in (scan.cursor.slot.0..scan.end_slot.0).map(Slot) {
             let first_id = OfferId::new(std::mem::take(&mut first_revision), slot);
             for record in self.offers.scan_offers(first_id, member_id, revision) {

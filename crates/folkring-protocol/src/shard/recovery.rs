@@ -117,7 +117,7 @@ pub fn open_replica(
 
 /// Flushes on the calling thread.
 pub fn flush_history(state: &mut ShardState) -> Result<()> {
-    let Some(mut job) = state.history.begin_flush(state.metadata.log_time) else { return Ok(()) };
+    let Some(mut job) = state.history.begin_flush(state.get_flush_time()) else { return Ok(()) };
     let result = job.run_all_steps(|_| true);
     state.history.finish_job(job);
     result

@@ -50,6 +50,12 @@ impl SlotOwnership {
         dropped
     }
 
+    /// Declares the slots that `map` assigns as held, before the log of a restored cluster starts.
+    pub fn assign_restored_slots(&mut self, map: &ClusterMap, shard_id: ShardId) {
+        self.apply_map(map, shard_id);
+        self.held = self.required.clone();
+    }
+
     pub fn add_copied_slots(&mut self, slots: &SlotSet, revision: Revision) {
         self.copy_count += 1;
         for slot in slots.iter() {

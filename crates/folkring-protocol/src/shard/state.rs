@@ -33,6 +33,8 @@ pub struct ShardState {
     pub permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
     pub has_dropped_slots: bool,
+    /// The newest log time of a replica from which slots were copied.
+    pub imported_log_time: UnixMillis,
 }
 
 impl ShardState {
@@ -44,7 +46,15 @@ impl ShardState {
     ) -> Self {
         metadata.slots.reset_at(metadata.position.revision);
         let permanent_id_count = metadata.permanent_id_counts.values().sum();
-        Self { shard_id, metadata, offers, history, permanent_id_count, has_dropped_slots: false }
+        Self {
+            shard_id,
+            metadata,
+            offers,
+            history,
+            permanent_id_count,
+            has_dropped_slots: false,
+            imported_log_time: 0,
+        }
     }
 
     pub fn position(&self) -> Position {
@@ -53,6 +63,11 @@ impl ShardState {
 
     pub fn revision(&self) -> Revision {
         self.metadata.position.revision
+    }
+
+    /// Separates ordinary ids from those with a future time, whose filters must stay in memory.
+    pub fn get_flush_time(&self) -> UnixMillis {
+        self.metadata.log_time.max(self.imported_log_time)
     }
 
     pub fn slots(&self) -> &SlotOwnership {

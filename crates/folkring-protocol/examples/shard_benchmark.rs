@@ -1,0 +1,214 @@
+//! Measures one shard replica that owns every slot: memory per offer, and CPU time per transaction, check
+//! and scanned offer. Disk jobs run on the calling thread, against real files. Linux only.
+//!
+//! `cargo run --release -p folkring-protocol --example shard_benchmark -- [OFFER_COUNT] [REFERENCE_BYTES]`
+
+#[path = "../tests/shard/generator.rs"]
+mod generator;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use folkring_book::Slot;
+use folkring_protocol::batch::{CommittedBatch, Control};
+use folkring_protocol::codec::append_value;
+use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_protocol::stream::{PublisherMessage, SubscriberMessage};
+use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+use folkring_protocol::validation::{BatchName, Check, ValidationPart};
+use folkring_protocol::*;
+use folkring_storage::RealFileSystem;
+use generator::Generator;
+use rand::RngExt;
+
+/// One batch per simulated 2 ms is 100,000 transactions/s.
+const BATCH_SIZE: usize = 200;
+const BATCH_INTERVAL_MS: u64 = 2;
+const MIXED_COUNT: usize = 2_000_000;
+const CHECKED_LOOP_COUNT: usize = 400_000;
+
+fn read_cpu_ns() -> u64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+fn read_resident_bytes() -> usize {
+    let fields = std::fs::read_to_string("/proc/self/statm").unwrap();
+    fields.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * 4096
+}
+
+struct Driver {
+    node: Node,
+    subscription: (NodeId, u64),
+    last_reply: Option<ShardReply>,
+    /// By disk lane, and `None` for the role's own thread.
+    cpu_ns: BTreeMap<Option<DiskLane>, u64>,
+    poll_ns: Vec<u64>,
+}
+
+impl Driver {
+    fn run_until_idle(&mut self) {
+        let mut completions = Vec::new();
+        loop {
+            let start_ns = read_cpu_ns();
+            completions.drain(..).for_each(|completion| self.node.handle_disk_completion(completion));
+            let deadline = self.node.poll();
+            self.poll_ns.push(read_cpu_ns() - start_ns);
+            *self.cpu_ns.entry(None).or_default() += self.poll_ns.last().unwrap();
+            for action in self.node.context.drain_actions() {
+                match action {
+                    Action::RunDiskJob { lane, job } => {
+                        let start_ns = read_cpu_ns();
+                        completions.push(job());
+                        *self.cpu_ns.entry(Some(lane)).or_default() += read_cpu_ns() - start_ns;
+                    }
+                    Action::Send {
+                        to,
+                        message: Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, .. }),
+                    } => {
+                        self.subscription = (to, subscription_id);
+                    }
+                    Action::Send { message: Message::QueryReply { reply, .. }, .. } => {
+                        self.last_reply = Some(reply)
+                    }
+                    Action::Send { message: Message::Validated { replies, .. }, .. } => {
+                        assert!(replies[0].answers.is_some())
+                    }
+                    Action::Stop { reason } => panic!("{reason}"),
+                    _ => {}
+                }
+            }
+            if completions.is_empty() && deadline > self.node.context.now {
+                return;
+            }
+        }
+    }
+
+    fn send_message(&mut self, message: Message) {
+        self.node.handle_message(self.subscription.0, message);
+        self.run_until_idle();
+    }
+
+    fn send_batches(&mut self, batches: &[CommittedBatch]) {
+        for batch in batches {
+            self.node.set_time(Instant(self.node.context.now.0 + BATCH_INTERVAL_MS * 1000), batch.log_time);
+            let (subscription_id, end, batches) = (self.subscription.1, batch.position, vec![batch.clone()]);
+            let message =
+                PublisherMessage::Batches { subscription_id, batches, sent_index: end.index, end, depth: 1 };
+            self.send_message(Message::FromPublisher(message));
+        }
+        assert_eq!(self.node.get_status().role.revision, batches.last().unwrap().position.revision);
+    }
+
+    fn print_phase(&mut self, name: &str, item_count: usize) {
+        print!("{name}:");
+        for (lane, cpu_ns) in std::mem::take(&mut self.cpu_ns) {
+            print!(
+                " {} {} ns,",
+                lane.map_or("Role".into(), |lane| format!("{lane:?}")),
+                cpu_ns / item_count as u64
+            );
+        }
+        self.poll_ns.sort_unstable();
+        let get_quantile_us =
+            |quantile: f64| self.poll_ns[((self.poll_ns.len() - 1) as f64 * quantile) as usize] / 1000;
+        println!(" poll p99.9 {} us, max {} us", get_quantile_us(0.999), get_quantile_us(1.0));
+        self.poll_ns.clear();
+    }
+}
+
+fn generate_batches(
+    generator: &mut Generator,
+    transaction_count: usize,
+    post_share: f64,
+) -> Vec<CommittedBatch> {
+    generator.post_share = post_share;
+    let generate_batch = |_| {
+        generator.log_time += BATCH_INTERVAL_MS;
+        generator.generate_batch(BATCH_SIZE, None)
+    };
+    (0..transaction_count / BATCH_SIZE).map(generate_batch).collect()
+}
+
+fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
+    let (replica, revision) = (driver.node.context.node_id, generator.position.revision);
+    for _ in 0..CHECKED_LOOP_COUNT / 40 {
+        let mut checks = Vec::new();
+        for _ in 0..40 {
+            append_value(&mut checks, &Check::Id(generator.generate_key(Slot(0))));
+            for _ in 0..5 {
+                let offer_id = generator.open_offers
+                    [generator.random.random_range(0..generator.open_offers.len())]
+                .offer_id;
+                append_value(&mut checks, &Check::Leg { offer_id, want_index: 0 });
+            }
+        }
+        let parts = vec![ValidationPart { replica, min_revision: revision, checks: checks.into() }];
+        driver.send_message(Message::Validate {
+            round: BatchName { proxy: replica, incarnation: 0, sequence: 0 },
+            parts,
+        });
+    }
+    driver.print_phase("check", 6 * CHECKED_LOOP_COUNT);
+    let mut scan = Scan::new(ScanTable::Offers, u32::MAX);
+    while scan.cursor.slot < scan.end_slot {
+        driver.send_message(Message::Query { tag: 0, revision, query: ShardQuery::Scan(scan) });
+        let Some(ShardReply::Scan { next_cursor, .. }) = driver.last_reply.take() else {
+            panic!("expected a page")
+        };
+        scan.cursor = next_cursor;
+    }
+    driver.print_phase("scanned offer", generator.open_offers.len());
+}
+
+fn main() {
+    let parse_argument =
+        |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
+    let offer_count = parse_argument(1, 3_000_000);
+    let options = TopologyOptions { is_local: true, shard_count: Some(1), ..TopologyOptions::default() };
+    let map = Arc::new(plan_cluster(vec![Default::default(); 3], &options).unwrap());
+    let mut generator = Generator::new(1);
+    (generator.model, generator.member_count, generator.permanent_id_share) = (None, 3_000_000, 0.0);
+    generator.reference_length = parse_argument(2, 0);
+    let first_batch = generator.generate_batch(0, Some(Control::Map(map.clone())));
+    let posts = generate_batches(&mut generator, offer_count, 1.0);
+    let mixed = generate_batches(&mut generator, MIXED_COUNT, 0.4);
+
+    let directory = tempfile::tempdir().unwrap();
+    let open_node = || {
+        // The short retention makes the run include version collection and checkpoints.
+        let settings = Arc::new(Settings { revision_retention_ms: 5_000, ..Settings::default() });
+        let file_system = Arc::new(RealFileSystem::open(directory.path()).unwrap());
+        let node_id = map.shards[0].replicas[0];
+        Node::open(NodeConfig {
+            node_id,
+            map: map.clone(),
+            settings,
+            file_system,
+            seed: 1,
+            is_first_start: false,
+        })
+        .unwrap()
+    };
+    let initial_bytes = read_resident_bytes();
+    let (subscription, last_reply, cpu_ns, poll_ns) = Default::default();
+    let mut driver = Driver { node: open_node(), subscription, last_reply, cpu_ns, poll_ns };
+    driver.run_until_idle();
+    driver.send_batches(&[first_batch]);
+    for (name, batches, open_count) in
+        [("post", &posts, offer_count), ("mixed transaction", &mixed, generator.open_offers.len())]
+    {
+        driver.send_batches(batches);
+        driver.print_phase(name, batches.len() * BATCH_SIZE);
+        println!(
+            "  {} resident bytes for each of {open_count} open offers",
+            (read_resident_bytes() - initial_bytes) / open_count
+        );
+    }
+    measure_reads(&mut driver, &mut generator);
+    println!("{:?}", driver.node.context.counters());
+    drop(driver);
+    let start_ns = read_cpu_ns();
+    assert_eq!(open_node().get_status().role.revision, generator.position.revision);
+    println!("recovery: {} ms", (read_cpu_ns() - start_ns) / 1_000_000);
+}

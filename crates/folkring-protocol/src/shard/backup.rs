@@ -1,0 +1,31 @@
+//! The payloads of the `ReadBackup` call, between `folkring backup` and a gateway.
+
+use bytes::Bytes;
+use folkring_book::{Revision, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::query::ScanCursor;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum BackupRequest {
+    /// Gives a [`BackupStart`].
+    Start,
+    /// Gives a [`BackupPage`], and pins `revision` on the replicas that answer.
+    Page { revision: Revision, cursor: ScanCursor, end_slot: Slot, limit: u32 },
+    /// Gives a `Vec<CommittedBatch>`.
+    Log { after_revision: Revision },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupStart {
+    /// The commit revision.
+    pub revision: Revision,
+    /// One slot of each shard that has any.
+    pub shard_slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupPage {
+    pub chunks: Vec<(Slot, Bytes)>,
+    pub next_cursor: Option<ScanCursor>,
+}

@@ -1,0 +1,155 @@
+//! Builds the shards of a new cluster from a backup and the log after it, without running a node.
+
+use std::sync::Arc;
+
+use folkring_book::store::{InvariantError, OfferRecord, OfferStore};
+use folkring_book::{Revision, Slot};
+use folkring_storage::{FileSystem, LogPosition, StorageError};
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
+use super::directory::Directory;
+use super::export::SlotRecord;
+use super::history::Table;
+use super::recovery::{flush_history, open_history};
+use super::replica::Generation;
+use super::state::ShardState;
+use crate::batch::{CommittedBatch, Position, Transaction};
+use crate::codec::{decode_values, take_value};
+use crate::{ClusterMap, Settings, ShardId};
+
+#[derive(Debug, Error)]
+pub enum RestoreError {
+    #[error("the backup is inconsistent: {0}")]
+    Invariant(#[from] InvariantError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Describes the state of any set of slots, whatever shards hold them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateDigest {
+    pub offer_count: u64,
+    /// The sum of the hashes that replicas compare.
+    pub state_hash: u64,
+}
+
+impl StateDigest {
+    /// Adds one chunk of a `ScanTable::Backup` scan.
+    pub fn add_chunk(&mut self, chunk: &[u8]) {
+        for record in decode_values(chunk) {
+            self.merge(match record {
+                SlotRecord::OpenOffer(offer) => {
+                    Self { offer_count: 1, state_hash: OfferRecord::new(offer).compute_hash() }
+                }
+                SlotRecord::History { table: Table::Results, id_time: None, .. } => {
+                    Self { offer_count: 0, state_hash: 1 }
+                }
+                _ => continue,
+            });
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.offer_count += other.offer_count;
+        self.state_hash = self.state_hash.wrapping_add(other.state_hash);
+    }
+}
+
+/// Import every chunk, apply any log, then call [`Self::write_checkpoints`]. Open offers stay in memory
+/// until then; history goes to disk as it arrives.
+pub struct ClusterRestore {
+    map: Arc<ClusterMap>,
+    step_count: usize,
+    shards: Vec<(ShardState, Arc<dyn FileSystem>)>,
+}
+
+impl ClusterRestore {
+    /// `directories` has one empty replica directory for each shard of `map`.
+    pub fn new(
+        map: Arc<ClusterMap>,
+        settings: &Settings,
+        directories: Vec<Arc<dyn FileSystem>>,
+    ) -> Result<Self, RestoreError> {
+        assert!(map.epoch > 0 && directories.len() == map.shards.len());
+        let mut shards = Vec::new();
+        for (shard_id, directory) in (0..).map(ShardId).zip(directories) {
+            let file_system = Directory(directory).open_generation(Generation(0));
+            let mut summary = CheckpointSummary::default();
+            summary.metadata.position = Position::from_epoch(map.epoch);
+            summary.metadata.slots.assign_restored_slots(&map, shard_id);
+            let history = open_history(settings, &file_system, &summary)?;
+            let mut offers = OfferStore::default();
+            offers.expire_before(summary.metadata.position.revision);
+            shards.push((ShardState::new(shard_id, summary.metadata, offers, history), file_system));
+        }
+        Ok(Self { map, step_count: settings.shard_step_count, shards })
+    }
+
+    pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), RestoreError> {
+        let (state, _) = &mut self.shards[self.map.get_slot_owner(slot).index()];
+        state.import_chunk(slot, chunk)?;
+        flush_full_memtable(state)
+    }
+
+    /// Applies the transactions of a whole `batch` that are after `after_revision`, up to `last_revision`.
+    pub fn apply_batch(
+        &mut self,
+        batch: &CommittedBatch,
+        after_revision: Revision,
+        last_revision: Revision,
+    ) -> Result<(), RestoreError> {
+        // Each shard's slice, and the revision of its last transaction.
+        let mut slices = vec![(Vec::new(), Revision(0)); self.shards.len()];
+        let mut rest = &batch.transactions[..];
+        while !rest.is_empty() {
+            let start = rest;
+            let transaction: Transaction = take_value(&mut rest);
+            for slot in transaction.list_slots().filter(|_| transaction.revision <= last_revision) {
+                let (slice, revision) = &mut slices[self.map.get_slot_owner(slot).index()];
+                if std::mem::replace(revision, transaction.revision) != transaction.revision {
+                    slice.extend_from_slice(&start[..start.len() - rest.len()]);
+                }
+            }
+        }
+        for ((state, _), (slice, _)) in self.shards.iter_mut().zip(slices) {
+            let slice = CommittedBatch { transactions: slice.into(), control: None, ..*batch };
+            state.apply_transactions(&slice, None, after_revision)?;
+            state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
+            flush_full_memtable(state)?;
+        }
+        Ok(())
+    }
+
+    pub fn compute_digest(&self) -> StateDigest {
+        let mut digest = StateDigest::default();
+        for (state, _) in &self.shards {
+            digest.merge(StateDigest {
+                offer_count: state.offers.open_count() as u64,
+                state_hash: state.compute_hash(),
+            });
+        }
+        digest
+    }
+
+    pub fn write_checkpoints(self) -> Result<(), RestoreError> {
+        for (mut state, file_system) in self.shards {
+            flush_history(&mut state)?;
+            let mut scan = CheckpointScan::new(&state, LogPosition::default());
+            let mut file = CheckpointFile::new(&file_system);
+            while !scan.is_complete() {
+                file.write_record(&scan.encode_next_record(&state, self.step_count))?;
+            }
+            file.commit(&scan.summary)?;
+        }
+        Ok(())
+    }
+}
+
+fn flush_full_memtable(state: &mut ShardState) -> Result<(), RestoreError> {
+    if state.history.needs_flush() {
+        flush_history(state)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,8 @@
+//! Shard replicas against a scripted log, compared with a model that keeps everything.
+
+mod cluster;
+mod generator;
+mod movement;
+mod recovery;
+mod retention;
+mod verification;

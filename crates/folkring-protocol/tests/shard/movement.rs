@@ -1,0 +1,148 @@
+//! Slots that move to another shard, or through a backup to another cluster.
+
+use std::sync::Arc;
+
+use folkring_book::{Revision, Slot};
+use folkring_protocol::batch::{Control, Position};
+use folkring_protocol::query::{ScanItems, ScanTable};
+use folkring_protocol::shard::restore::{ClusterRestore, StateDigest};
+use folkring_protocol::validation::{Answer, Check};
+use folkring_protocol::{ClusterMap, ShardId};
+use folkring_storage::FileSystem;
+
+use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
+
+fn begin_move(cluster: &mut Cluster, destination: ShardId) {
+    cluster.commit_map(|map| map.slot_moves.extend((300..1_000).map(|slot| (Slot(slot), destination))));
+}
+
+/// Keeps writing until the running replicas have installed the slots, and then switches their owner.
+fn finish_move(cluster: &mut Cluster) {
+    for step_index in 0.. {
+        let has_installed = |replica| {
+            cluster
+                .reports
+                .get(replica)
+                .is_some_and(|report| report.installed_map_version == cluster.map.version)
+        };
+        if cluster.processes.keys().all(has_installed) {
+            break;
+        }
+        assert!(step_index < 2_000, "the move did not finish");
+        cluster.commit_batch(1, None);
+    }
+    cluster.commit_map(|map| {
+        for (slot, destination) in std::mem::take(&mut map.slot_moves) {
+            map.slot_owners[slot.index()] = destination;
+        }
+    });
+}
+
+#[test]
+fn slots_move_and_return_under_load_with_their_history_and_retained_revisions() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    for destination in [ShardId(1), ShardId(0)] {
+        begin_move(&mut cluster, destination);
+        finish_move(&mut cluster);
+        cluster.commit_batch(0, Some(Control::CompareHashes));
+        cluster.assert_all_current();
+        let old_time = cluster.generator.log_time - (RETENTION_MS - 100);
+        let old_batch = cluster.log.iter().find(|batch| batch.log_time > old_time).unwrap();
+        cluster.assert_matches_model(0, old_batch.position.revision);
+        assert_eq!(cluster.count_events("shard_hash_disputes"), 0);
+        cluster.restart_all();
+        cluster.assert_all_current();
+    }
+}
+
+#[test]
+fn move_survives_cancellation_and_crashes_of_both_sides() {
+    for step_count in [1, 3, 6, 15, 60] {
+        let mut cluster = Cluster::with_history(step_count as u64, create_settings());
+        begin_move(&mut cluster, ShardId(1));
+        cluster.commit_transactions(5 * step_count);
+        cluster.commit_map(|map| map.slot_moves.clear());
+        cluster.commit_transactions(10);
+        begin_move(&mut cluster, ShardId(1));
+        cluster.commit_transactions(5 * step_count);
+        for shard in cluster.map.clone().shards.iter() {
+            cluster.recover_replica(shard.replicas[step_count % 3]);
+        }
+        finish_move(&mut cluster);
+        cluster.assert_all_current();
+    }
+}
+
+#[test]
+fn replica_that_missed_a_move_reports_no_durability_until_it_has_the_slots() {
+    let mut cluster = Cluster::with_history(2, create_settings());
+    let [replica, peers @ ..] = cluster.map.shards[1].replicas;
+    cluster.cut_power(replica);
+    begin_move(&mut cluster, ShardId(1));
+    finish_move(&mut cluster);
+    let switch_index = cluster.generator.position.index;
+    cluster.commit_transactions(50);
+    peers.into_iter().for_each(|peer| cluster.cut_power(peer));
+    cluster.start_replica(replica);
+    cluster.run_for(5_000);
+    assert_eq!(cluster.processes[&replica].node.get_status().role.revision, cluster.get_revision());
+    assert!(cluster.reports[&replica].durable_index < switch_index && !cluster.is_healthy(replica));
+    peers.into_iter().for_each(|peer| cluster.start_replica(peer));
+    cluster.assert_all_current();
+}
+
+fn export_chunks(cluster: &mut Cluster, revision: Revision) -> (Vec<(Slot, bytes::Bytes)>, StateDigest) {
+    let (mut chunks, mut digest) = (Vec::new(), StateDigest::default());
+    for page in cluster.scan_table(0, revision, ScanTable::Backup) {
+        let ScanItems::Backup(page) = page else { panic!("expected backup chunks") };
+        page.iter().for_each(|(_, chunk)| digest.add_chunk(chunk));
+        chunks.extend(page);
+    }
+    (chunks, digest)
+}
+
+#[test]
+fn restores_a_revision_inside_a_batch_to_another_shard_count() {
+    let mut source = Cluster::with_history(3, create_settings());
+    let (backup_revision, horizon_s) = (Revision(source.get_revision().0 - 32), 1_000);
+    source.commit_batch(0, Some(Control::IdHorizon(horizon_s * 1_000)));
+    let (chunks, backup_digest) = export_chunks(&mut source, backup_revision);
+    source.commit_transactions(100);
+    let mut generator = source.generator.clone();
+    let target_revision = generator.generate_batch(4, None).position.revision;
+    source.commit_batch(9, None);
+
+    let mut target = Cluster::new(3, ClusterMap { epoch: 1, ..create_map(3) }, create_settings());
+    for rank in 0..3 {
+        let disks = target
+            .map
+            .shards
+            .iter()
+            .map(|shard| target.disks[&shard.replicas[rank]].clone() as Arc<dyn FileSystem>);
+        let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks.collect()).unwrap();
+        chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        assert_eq!(restore.compute_digest(), backup_digest);
+        source
+            .log
+            .iter()
+            .for_each(|batch| restore.apply_batch(batch, backup_revision, target_revision).unwrap());
+        restore.write_checkpoints().unwrap();
+    }
+    // An empty disk in a restored cluster must not count as an empty book.
+    target.disks[&target.get_first_replica()].wipe_disk();
+    generator.position = Position::from_epoch(1);
+    target.generator = generator;
+    target.start_log();
+    assert_eq!(
+        export_chunks(&mut target, Revision::from_epoch(1)).1,
+        export_chunks(&mut source, target_revision).1
+    );
+    target.commit_transactions(100);
+    target.assert_all_current();
+    let key =
+        folkring_book::RequestKey { time_s: Some(horizon_s - 1), ..target.generator.generate_key(Slot(0)) };
+    assert_eq!(
+        target.validate_checks(target.get_first_replica(), &[Check::Id(key)]),
+        Some(vec![Answer::IdExpired])
+    );
+}

@@ -1,0 +1,200 @@
+//! Crashes, and disks that are slow, failing, empty or corrupt.
+
+use folkring_protocol::DiskLane;
+use folkring_protocol::batch::Control;
+use folkring_protocol::query::{Scan, ScanTable, ShardQuery};
+use folkring_protocol::{Message, NodeId};
+use folkring_storage::FileSystem;
+
+use crate::cluster::{Cluster, RETENTION_MS, create_settings};
+
+impl Cluster {
+    fn find_file(&self, replica: NodeId, pattern: &str) -> Option<String> {
+        self.disks[&replica]
+            .list_files()
+            .unwrap()
+            .into_iter()
+            .rfind(|name| name.contains(pattern) && !name.ends_with(".tmp"))
+    }
+
+    /// Restarts `replica` after a power loss, and checks that its disk has what it last reported.
+    pub fn recover_replica(&mut self, replica: NodeId) {
+        let resume_index = self.reports.get(&replica).map_or(0, |report| report.resume_index);
+        self.cut_power(replica);
+        self.start_replica(replica);
+        let node = &mut self.processes.get_mut(&replica).unwrap().node;
+        let (shard, context) = node.as_role::<folkring_protocol::shard::Shard>().unwrap();
+        assert!(shard.get_state_hash().0 >= resume_index);
+        assert!(!context.counters().contains_key("shard_corrupt_at_start"));
+    }
+}
+
+#[test]
+fn reports_nothing_durable_before_the_sync() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    let revision = cluster.get_revision();
+    cluster.stalled_lane = Some(DiskLane::Log);
+    cluster.commit_batch(20, None);
+    cluster.commit_batch(0, None);
+    cluster.run_for(500);
+    assert!(cluster.reports.values().all(|report| report.durable_revision == revision));
+    cluster.stalled_lane = None;
+    cluster.wait_until_durable();
+}
+
+#[test]
+fn empty_slice_is_durable_without_a_sync() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    cluster.stalled_lane = Some(DiskLane::Log);
+    cluster.commit_batch(0, None);
+    cluster.wait_until_durable();
+    assert!(cluster.reports.values().all(|report| report.resume_index < report.durable_index));
+}
+
+#[test]
+fn stops_after_a_failed_sync() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    cluster.run_for(3 * RETENTION_MS);
+    let (replica, revision) = (cluster.get_first_replica(), cluster.get_revision());
+    cluster.disks[&replica].fail_next_sync();
+    cluster.commit_batch(20, None);
+    cluster.run_for(100);
+    assert!(!cluster.processes.contains_key(&replica));
+    assert_eq!(cluster.reports[&replica].durable_revision, revision);
+    cluster.recover_replica(replica);
+    cluster.assert_all_current();
+}
+
+#[test]
+fn recovers_from_repeated_crashes_during_checkpoints() {
+    let settings = folkring_protocol::Settings { revision_retention_ms: 50, ..create_settings() };
+    let mut cluster = Cluster::with_history(3, settings);
+    let replica = cluster.get_first_replica();
+    for operation_count in 0..60 {
+        cluster.disks[&replica].crash_after_operations(operation_count);
+        while cluster.processes.contains_key(&replica) {
+            cluster.commit_transactions(5);
+        }
+        cluster.recover_replica(replica);
+    }
+    assert!(cluster.find_file(replica, "checkpoint").is_some());
+    cluster.assert_all_current();
+}
+
+#[test]
+fn empty_replica_neither_answers_nor_reports_until_it_has_copied_a_peer() {
+    let mut cluster = Cluster::with_history(4, create_settings());
+    let [replica, peers @ ..] = cluster.map.shards[0].replicas;
+    cluster.truncated_index = 10;
+    [replica, peers[0], peers[1]].into_iter().for_each(|node_id| cluster.cut_power(node_id));
+    cluster.disks[&replica].wipe_disk();
+    cluster.start_replica(replica);
+    cluster.run_for(2_000);
+    assert!(!cluster.is_healthy(replica));
+    assert_eq!(cluster.validate_checks(replica, &[]), None);
+    assert!(cluster.reports.get(&replica).is_none_or(|report| report.durable_index == 0));
+
+    peers.into_iter().for_each(|peer| cluster.start_replica(peer));
+    cluster.commit_transactions(300);
+    cluster.assert_all_current();
+    assert_eq!(cluster.count_events("shard_rebuilds"), 1);
+    assert_eq!(cluster.find_file(replica, "g0."), None);
+    cluster.restart_all();
+    cluster.assert_all_current();
+}
+
+#[test]
+fn crash_at_any_step_of_a_rebuild_keeps_the_old_state() {
+    let mut cluster = Cluster::with_history(5, create_settings());
+    let replica = cluster.get_first_replica();
+    let old_report = cluster.reports[&replica].clone();
+    cluster.cut_power(replica);
+    let old_disk = cluster.disks[&replica].take_snapshot();
+    cluster.commit_transactions(100);
+    cluster.wait_until_durable();
+    cluster.truncate_log();
+    for operation_count in 0.. {
+        cluster.cut_power(replica);
+        cluster.disks[&replica].restore_snapshot(&old_disk);
+        cluster.start_replica(replica);
+        cluster.reports.insert(replica, old_report.clone());
+        cluster.disks[&replica].crash_after_operations(operation_count);
+        cluster.wait_until_durable();
+        cluster.run_for(50);
+        let has_crashed = cluster.disks[&replica].has_crashed();
+        cluster.recover_replica(replica);
+        cluster.wait_until_durable();
+        cluster.assert_matches_model(0, cluster.get_revision());
+        if !has_crashed {
+            return assert!(operation_count > 10);
+        }
+    }
+}
+
+#[test]
+fn rebuilds_after_a_corrupt_or_lost_checkpoint() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::with_history(6, create_settings());
+        cluster.commit_transactions(400);
+        cluster.run_for(3 * RETENTION_MS);
+        let replica = cluster.get_first_replica();
+        cluster.cut_power(replica);
+        cluster.truncate_log();
+        let (disk, name) = (&cluster.disks[&replica], cluster.find_file(replica, "checkpoint").unwrap());
+        if is_lost { disk.remove_file(&name) } else { disk.corrupt_byte(&name, 100) }.unwrap();
+        let old_names = disk.list_files().unwrap();
+        cluster.start_replica(replica);
+        assert_eq!(cluster.count_events("shard_corrupt_at_start"), 1);
+        let names = cluster.disks[&replica].list_files().unwrap();
+        assert!(old_names.iter().all(|name| name.contains(".log") || names.contains(name)));
+        cluster.assert_all_current();
+    }
+}
+
+#[test]
+fn rebuilds_after_reading_corrupt_history() {
+    let mut cluster = Cluster::with_history(7, create_settings());
+    cluster.run_for(3 * RETENTION_MS);
+    let replica = cluster.get_first_replica();
+    cluster.disks[&replica].corrupt_byte(&cluster.find_file(replica, ".run").unwrap(), 100).unwrap();
+    let query = ShardQuery::Scan(Scan::new(ScanTable::Backup, u32::MAX));
+    let message = Message::Query { tag: 0, revision: cluster.get_revision(), query };
+    cluster.processes.get_mut(&replica).unwrap().node.handle_message(NodeId(0), message);
+    cluster.wait_until(|cluster| cluster.count_events("shard_rebuilds") == 1);
+    cluster.assert_all_current();
+}
+
+/// Makes `replica` receive a different hash from `peer` at the current index.
+fn send_other_hash(cluster: &mut Cluster, peer: NodeId, replica: NodeId) {
+    let (index, hash) = (cluster.generator.position.index, 1);
+    let message = folkring_protocol::shard::ShardMessage::StateHash { index, hash, needs_reply: false };
+    cluster.processes.get_mut(&replica).unwrap().node.handle_message(peer, Message::Shard(message));
+    cluster.run_for(100);
+}
+
+#[test]
+fn outvoted_replica_stays_quarantined_until_it_has_copied_a_peer() {
+    let mut cluster = Cluster::with_history(8, create_settings());
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+    assert_eq!(
+        (cluster.count_events("shard_hash_matches"), cluster.count_events("shard_hash_disputes")),
+        (12, 0)
+    );
+    let [replica, peers @ ..] = cluster.map.shards[0].replicas;
+    peers.into_iter().for_each(|peer| cluster.cut_power(peer));
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+
+    send_other_hash(&mut cluster, peers[0], replica);
+    assert_eq!(cluster.validate_checks(replica, &[]), None);
+    assert_eq!(cluster.count_events("shard_quarantines"), 0);
+    send_other_hash(&mut cluster, peers[1], replica);
+    assert_eq!(cluster.reports[&replica].durable_index, 0);
+    cluster.recover_replica(replica);
+    cluster.run_for(1_000);
+    assert!(cluster.processes[&replica].node.get_status().role.detail.contains("state hash"));
+    assert_eq!(cluster.validate_checks(replica, &[]), None);
+
+    peers.into_iter().for_each(|peer| cluster.start_replica(peer));
+    cluster.assert_all_current();
+    assert_eq!(cluster.count_events("shard_rebuilds"), 1);
+}

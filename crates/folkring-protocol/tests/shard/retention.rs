@@ -1,0 +1,127 @@
+//! What ends with time or space: revisions, ids, fills and offers.
+
+use folkring_book::{Effect, Revision, Slot};
+use folkring_protocol::batch::Control;
+use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_protocol::validation::{Answer, Check};
+use folkring_protocol::{Message, Settings};
+
+use crate::cluster::{Cluster, RETENTION_MS, create_settings};
+
+fn is_expired(cluster: &mut Cluster, revision: Revision, table: ScanTable) -> bool {
+    let reply = cluster.query_replica(
+        cluster.find_replica(Slot(0), 0),
+        revision,
+        ShardQuery::Scan(Scan::new(table, 1)),
+    );
+    matches!(reply, ShardReply::RevisionExpired { .. })
+}
+
+#[test]
+fn revision_is_retained_from_the_time_that_it_was_superseded_and_across_a_restart() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    let revision = cluster.get_revision();
+    cluster.run_for(3 * RETENTION_MS);
+    assert!(is_expired(&mut cluster, Revision(revision.0 - 1), ScanTable::Offers));
+    cluster.commit_transactions(500);
+    cluster.run_for(RETENTION_MS - 1_500);
+    cluster.restart_all();
+    cluster.assert_matches_model(0, revision);
+    cluster.run_for(RETENTION_MS);
+    assert!(is_expired(&mut cluster, revision, ScanTable::Offers));
+}
+
+#[test]
+fn backup_pins_its_revision_for_a_bounded_time() {
+    let mut cluster =
+        Cluster::with_history(2, Settings { max_pin_ms: 3 * RETENTION_MS, ..create_settings() });
+    let revision = cluster.get_revision();
+    cluster.commit_transactions(100);
+    for expected in [false, false, true] {
+        assert_eq!(is_expired(&mut cluster, revision, ScanTable::Backup), expected);
+        cluster.run_for(2 * RETENTION_MS);
+    }
+}
+
+fn advance_id_horizon(cluster: &mut Cluster) {
+    cluster.run_for(3 * RETENTION_MS);
+    cluster.commit_batch(0, Some(Control::IdHorizon(cluster.generator.log_time - 1_000)));
+    cluster.run_for(3 * RETENTION_MS);
+}
+
+#[test]
+fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
+    let mut cluster = Cluster::with_history(3, create_settings());
+    advance_id_horizon(&mut cluster);
+    for (key, stored) in cluster.get_model().results {
+        let is_kept = key.time_s.is_none() || matches!(stored.result, Ok(Effect::Receipt(_)));
+        let expected = if is_kept { Answer::IdFound(Box::new(stored)) } else { Answer::IdExpired };
+        assert_eq!(
+            cluster.validate_checks(cluster.find_replica(key.slot, 0), &[Check::Id(key)]),
+            Some(vec![expected])
+        );
+    }
+}
+
+#[test]
+fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
+    let mut cluster = Cluster::with_history(4, Settings { fill_retention_ms: 1_000, ..create_settings() });
+    advance_id_horizon(&mut cluster);
+    let revision = cluster.get_revision();
+    assert!(
+        cluster
+            .scan_table(0, revision, ScanTable::Fills)
+            .iter()
+            .all(|page| *page == ScanItems::Fills(Vec::new()))
+    );
+    let query = ShardQuery::Receipts {
+        slots: [Slot(0)].into_iter().collect(),
+        after_revision: Revision(0),
+        limit: 9,
+    };
+    let reply = cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query);
+    assert!(matches!(reply, ShardReply::RevisionExpired { .. }));
+}
+
+#[test]
+fn permanent_id_quota_survives_a_restart() {
+    let mut cluster = Cluster::with_history(5, Settings { permanent_ids_per_shard: 10, ..create_settings() });
+    cluster.run_for(3 * RETENTION_MS);
+    cluster.restart_all();
+    let checks = [0.0, 1.0].map(|share| {
+        cluster.generator.permanent_id_share = share;
+        Check::Id(cluster.generator.generate_key(Slot(0)))
+    });
+    let answers = cluster.validate_checks(cluster.find_replica(Slot(0), 0), &checks);
+    assert_eq!(answers, Some(vec![Answer::IdAbsent, Answer::IdAbsentOverQuota]));
+}
+
+#[test]
+fn reports_a_full_disk_while_the_reserve_still_accepts_writes() {
+    let mut cluster = Cluster::with_history(6, create_settings());
+    let replica = cluster.get_first_replica();
+    let disk = cluster.disks[&replica].clone();
+    disk.set_capacity(disk.get_used_bytes() + cluster.settings.disk_reserve_bytes / 2);
+    cluster.wait_until(|cluster| cluster.reports[&replica].is_disk_full);
+    cluster.commit_transactions(20);
+    cluster.assert_all_current();
+    disk.set_capacity(u64::MAX);
+    cluster.wait_until(|cluster| !cluster.reports[&replica].is_disk_full);
+}
+
+#[test]
+fn one_replica_reports_an_expiry_first_and_all_repeat_it() {
+    let mut cluster = Cluster::with_history(7, create_settings());
+    (cluster.generator.post_share, cluster.generator.expires_at) =
+        (1.0, Some(cluster.generator.log_time + 500));
+    cluster.commit_batch(1, None);
+    let offer_id = cluster.generator.open_offers.last().unwrap().offer_id;
+    cluster.run_for(480);
+    assert!(cluster.received.is_empty());
+    cluster.run_for(250);
+    assert!(matches!(&cluster.received[..], [(_, Message::ExpiryDue(due))] if *due == [offer_id]));
+    cluster.run_for(1_000);
+    for replica in cluster.map.get_replicas(cluster.map.get_slot_owner(offer_id.slot())) {
+        assert!(cluster.received.iter().filter(|(sender, _)| sender == replica).count() >= 2);
+    }
+}
