@@ -1,0 +1,135 @@
+//! Measures the systems in turn, round after round, so that background load affects them alike.
+//!
+//! Each measurement is a process of its own with a fresh cluster: `folkring bench` or this program's `bench`,
+//! with the same arguments and the same JSON report.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use folkring_bench::Workload;
+use serde_json::Value;
+
+use crate::plot::draw_plot;
+use crate::results::{Mode, Point, SystemName, choose_next_rate, format_summary, select_series};
+
+const LATENCY_SERIES: [&str; 6] = ["cleared", "rejected", "post", "edit", "reduce", "cancel"];
+
+#[derive(clap::Args)]
+#[command(args_override_self = true)]
+pub struct Arguments {
+    #[arg(long, value_name = "FILE")]
+    workload: PathBuf,
+    /// The `folkring` executable
+    #[arg(long, value_name = "FILE")]
+    folkring: PathBuf,
+    /// The directory with the peers' server programs
+    #[arg(long, value_name = "DIR")]
+    program_directory: PathBuf,
+    /// Receives results.csv and latency.svg. An existing results.csv is continued.
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    #[arg(long, value_delimiter = ',', default_value = "folkring,postgresql,redis,etcd")]
+    systems: Vec<SystemName>,
+    #[arg(long, value_delimiter = ',', default_value = "batched,unbatched")]
+    modes: Vec<Mode>,
+    /// Measurements of each system in each mode
+    #[arg(long, default_value_t = 10)]
+    round_count: usize,
+    /// The book holds as many offers as requests arrive in this time, so that it turns over alike at any rate
+    #[arg(long, default_value_t = 3.0)]
+    book_size_s: f64,
+    #[arg(long, default_value_t = 10.0)]
+    duration_s: f64,
+    #[arg(long, default_value_t = 2.0)]
+    warmup_s: f64,
+}
+
+pub fn run_comparison(arguments: &Arguments) -> Result<()> {
+    let Arguments { output_directory, systems, modes, .. } = arguments;
+    std::fs::create_dir_all(output_directory)?;
+    let results_path = output_directory.join("results.csv");
+    let file = File::options().create(true).append(true).open(&results_path)?;
+    let mut points: Vec<Point> =
+        csv::Reader::from_path(&results_path)?.deserialize().collect::<Result<_, _>>()?;
+    let mut writer = csv::WriterBuilder::new().has_headers(points.is_empty()).from_writer(file);
+    for &mode in std::iter::repeat_n(modes, arguments.round_count).flatten() {
+        for &system in systems {
+            let rate = choose_next_rate(&select_series(&points, system, mode));
+            let point =
+                measure_point(arguments, system, mode, rate.unwrap_or(get_initial_rate(system, mode)))?;
+            eprintln!("{point:?}");
+            writer.serialize(point)?;
+            writer.flush()?;
+            points.push(point);
+        }
+    }
+    draw_plot(&output_directory.join("latency.svg"), &points, systems, modes)?;
+    print!("{}", format_summary(&points, systems, modes));
+    Ok(())
+}
+
+/// Affects only how many rounds the search needs.
+fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
+    let [batched, unbatched] = match system {
+        SystemName::Folkring => [200_000, 100_000],
+        SystemName::Postgresql => [50_000, 15_000],
+        SystemName::Redis => [40_000, 20_000],
+        SystemName::Etcd => [10_000, 8_000],
+    };
+    if mode == Mode::Batched { batched } else { unbatched }
+}
+
+fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u64) -> Result<Command> {
+    let base_rate = Workload::load(&arguments.workload, &[])?.get_requests_per_s();
+    let offer_count = (base_rate * arguments.book_size_s) as u64;
+    let is_peer = system != SystemName::Folkring;
+    let mut command =
+        Command::new(if is_peer { std::env::current_exe()? } else { arguments.folkring.clone() });
+    command.arg("bench");
+    if is_peer {
+        command
+            .arg(system.get_title().to_lowercase())
+            .arg("--program-directory")
+            .arg(&arguments.program_directory);
+    }
+    // The comparison does not use the ideal ratio, so any ideal rate avoids the reference run.
+    command.arg(&arguments.workload).args(["--json", "--quiet", "--feed-count=1", "--ideal-cleared-per-s=1"]);
+    command.arg("--set=bursts=[]").args([
+        format!("--set=book.offer_count={offer_count}"),
+        format!("--set=book.member_count={}", offer_count / 2),
+        format!("--scale={}", rate as f64 / base_rate),
+        format!("--duration-s={}", arguments.duration_s),
+        format!("--warmup-s={}", arguments.warmup_s),
+    ]);
+    command.args((mode == Mode::Unbatched).then_some("--max-batch-size=1"));
+    Ok(command)
+}
+
+/// A violation ends the comparison. Any other failure of the run, such as a timeout under overload, is a miss.
+fn measure_point(arguments: &Arguments, system: SystemName, mode: Mode, target_per_s: u64) -> Result<Point> {
+    let mut command = create_command(arguments, system, mode, target_per_s)?;
+    let output =
+        command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot start {command:?}"))?;
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let check = &report["check"];
+    ensure!(check.is_null() || check["violation_count"] == 0, "{command:?} gave wrong answers: {check:#}");
+    if check["unverified_count"] != 0 {
+        eprintln!("{command:?} gave no verified result: {}", check["unverified"]);
+        return Ok(Point::from_failure(system, mode, target_per_s));
+    }
+    let get_number = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).unwrap_or(f64::NAN);
+    let round_number = |value: f64, factor: f64| (value * factor).round() / factor;
+    let latencies_ms = LATENCY_SERIES.map(|series| get_number(&format!("/latency_ms/{series}/p99")));
+    Ok(Point {
+        system,
+        mode,
+        target_per_s,
+        requests_per_s: (get_number("/proposals_per_s") + get_number("/trader_operations_per_s")) as u64,
+        cleared_per_s: get_number("/cleared_per_s") as u64,
+        p99_ms: round_number(latencies_ms.into_iter().fold(f64::NAN, f64::max), 10.0),
+        clear_efficiency: round_number(get_number("/efficiency/overall/efficiency"), 1000.0),
+        cpu_s_per_million: round_number(get_number("/servers/cpu_s_per_million_requests"), 10.0),
+    })
+}

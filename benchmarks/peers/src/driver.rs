@@ -1,0 +1,257 @@
+//! Adapts a peer to the load generator: queues requests, and forms batches for pools of connections.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use folkring_bench::system::{
+    FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
+};
+use folkring_checker::event::{Commit, Fill, Operation, Outcome};
+use futures::stream::BoxStream;
+use rustc_hash::FxBuildHasher;
+use tokio::sync::{Mutex, mpsc};
+
+use crate::record::Change;
+
+/// A full queue refuses. It holds the generator's whole loading window.
+const QUEUE_CAPACITY: usize = 32_768;
+
+/// One attempt of a write.
+pub struct Job {
+    pub request_id: u128,
+    pub body_hash: u64,
+    pub operation: Box<Operation>,
+    /// The offer that a trader's write names; for a post, a new id. 0 for a proposal.
+    pub offer_id: u64,
+    tag: u64,
+    responses: Arc<ResponseSender>,
+}
+
+pub enum Verdict {
+    Committed(Change),
+    Rejected(&'static str),
+}
+
+impl Verdict {
+    /// Decodes the result code that the SQL and Lua functions share.
+    pub fn from_code(code: u8, change: &[u8]) -> Result<Self> {
+        Ok(match code {
+            0 => Self::Committed(Change::decode(change)?),
+            1 => Self::Rejected("STALE_VERSION"),
+            2 => Self::Rejected("ID_CONFLICT"),
+            _ => Self::Rejected("INVALID_ARGUMENT"),
+        })
+    }
+}
+
+impl Job {
+    pub fn list_offer_ids(&self) -> impl Iterator<Item = u64> {
+        let (offer_id, legs) = match &*self.operation {
+            Operation::Propose { legs, .. } => (None, &legs[..]),
+            _ => (Some(self.offer_id), &[][..]),
+        };
+        offer_id.into_iter().chain(legs.iter().map(|leg| leg.offer_id))
+    }
+
+    fn create_response(&self, verdict: &Verdict) -> Response {
+        let Change { revision, offers } = match verdict {
+            Verdict::Committed(change) => change,
+            Verdict::Rejected(reason) => return Response::new(self.tag, Outcome::Rejected, reason),
+        };
+        let mut commit = Commit { revision: *revision, ..Commit::default() };
+        if let Operation::Propose { legs, .. } = &*self.operation {
+            let ring = legs.iter().zip(offers);
+            let previous_legs = ring.clone().cycle().skip(legs.len() - 1);
+            commit.fills.extend(ring.zip(previous_legs).map(
+                |((leg, offer), (previous_leg, previous_offer))| Fill {
+                    offer_id: offer.offer_id,
+                    version: leg.version,
+                    member_id: offer.member_id,
+                    give_good: offer.give_good,
+                    give_quantity: leg.quantity,
+                    receive_good: previous_offer.give_good,
+                    receive_quantity: previous_leg.quantity,
+                },
+            ));
+        } else {
+            commit.offer = offers.first().map(|&offer| offer.into());
+        }
+        Response::new(self.tag, Outcome::Committed(commit), "")
+    }
+}
+
+pub fn send_verdicts(verdicts: &[(Job, Verdict)]) {
+    for group in verdicts.chunk_by(|(left, _), (right, _)| Arc::ptr_eq(&left.responses, &right.responses)) {
+        group[0].0.responses.send_responses(group.iter().map(|(job, verdict)| job.create_response(verdict)));
+    }
+}
+
+/// The settings of one pool of connections.
+#[derive(Clone, Copy, Debug)]
+pub struct PoolSettings {
+    pub connection_count: usize,
+    /// The most requests that a connection takes at once.
+    pub max_job_count: usize,
+    /// How long a connection waits for `max_job_count` requests.
+    pub batch_delay: Duration,
+}
+
+impl std::str::FromStr for PoolSettings {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let values: Vec<usize> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
+        let [connection_count @ (1..), max_job_count @ (1..), delay_ms] = values[..] else {
+            anyhow::bail!("expected CONNECTIONS,REQUESTS,DELAY_MS with positive counts, found {text}");
+        };
+        Ok(Self::new(connection_count, max_job_count, delay_ms as u64))
+    }
+}
+
+impl PoolSettings {
+    pub const fn new(connection_count: usize, max_job_count: usize, batch_delay_ms: u64) -> Self {
+        Self { connection_count, max_job_count, batch_delay: Duration::from_millis(batch_delay_ms) }
+    }
+}
+
+/// One connection of a pool.
+pub trait Executor: Send + 'static {
+    fn execute_jobs(&mut self, jobs: Vec<Job>) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// The requests that wait for a pool.
+#[derive(Clone)]
+pub struct Queue {
+    pub settings: PoolSettings,
+    sender: mpsc::Sender<Job>,
+    receiver: Arc<Mutex<mpsc::Receiver<Job>>>,
+    errors: mpsc::Sender<anyhow::Error>,
+}
+
+impl Queue {
+    pub fn new(settings: PoolSettings, errors: mpsc::Sender<anyhow::Error>) -> Self {
+        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        Self { settings, sender, receiver: Arc::new(Mutex::new(receiver)), errors }
+    }
+
+    pub fn push_job(&self, job: Job) {
+        if let Err(error) = self.sender.try_send(job) {
+            let job = error.into_inner();
+            job.responses.send_responses([Response::new(job.tag, Outcome::Refused, "OVERLOADED")]);
+        }
+    }
+
+    /// A failed call goes to `errors`, which ends the run.
+    pub fn spawn_executor(&self, mut executor: impl Executor) {
+        let queue = self.clone();
+        tokio::spawn(async move {
+            loop {
+                if let Err(error) = executor.execute_jobs(queue.take_jobs().await).await {
+                    return queue.errors.try_send(error);
+                }
+            }
+        });
+    }
+
+    async fn take_jobs(&self) -> Vec<Job> {
+        let PoolSettings { max_job_count, batch_delay, .. } = self.settings;
+        let mut receiver = self.receiver.lock().await;
+        let mut jobs = Vec::with_capacity(max_job_count);
+        receiver.recv_many(&mut jobs, max_job_count).await;
+        if !batch_delay.is_zero() {
+            let fill_batch = async {
+                while let missing_count @ 1.. = max_job_count - jobs.len() {
+                    receiver.recv_many(&mut jobs, missing_count).await;
+                }
+            };
+            let _ = tokio::time::timeout(batch_delay, fill_batch).await;
+        }
+        jobs
+    }
+}
+
+/// The book is always loaded through `batched`.
+#[derive(Clone)]
+pub struct Queues {
+    pub batched: Queue,
+    /// One request per call.
+    pub single: Queue,
+}
+
+/// The read side of a peer.
+pub trait BookReader: Send + Sync + 'static {
+    fn follow_feed(&self, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>>;
+
+    /// Streams the open offers, whose ids are at most `max_offer_id`, at the latest revision.
+    fn read_snapshot(&self, max_offer_id: u64) -> BoxStream<'static, Result<SnapshotChunk>>;
+}
+
+pub struct Driver {
+    queues: Queues,
+    reader: Box<dyn BookReader>,
+    is_batched: bool,
+    offer_count: Arc<AtomicU64>,
+}
+
+impl Driver {
+    pub fn new(queues: Queues, reader: Box<dyn BookReader>, is_batched: bool) -> Self {
+        Self { queues, reader, is_batched, offer_count: Arc::default() }
+    }
+}
+
+impl System for Driver {
+    fn open_link(&self, _endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
+        let (queues, offer_count) = (self.queues.clone(), Arc::clone(&self.offer_count));
+        Ok(Box::new(QueueLink {
+            queues,
+            is_batched: self.is_batched,
+            offer_count,
+            responses: Arc::new(responses),
+        }))
+    }
+
+    fn follow_feed(&self, _reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
+        self.reader.follow_feed(after_revision)
+    }
+
+    fn read_snapshot(
+        &self,
+        _reader: Reader,
+        _minimum_revision: Option<u64>,
+    ) -> BoxStream<'static, Result<SnapshotChunk>> {
+        self.reader.read_snapshot(self.offer_count.load(Ordering::Relaxed))
+    }
+}
+
+struct QueueLink {
+    queues: Queues,
+    is_batched: bool,
+    offer_count: Arc<AtomicU64>,
+    responses: Arc<ResponseSender>,
+}
+
+impl Link for QueueLink {
+    fn submit_batch(&mut self, batch: &[Request<'_>]) {
+        let queue =
+            if self.is_batched || batch.len() > 1 { &self.queues.batched } else { &self.queues.single };
+        for request in batch {
+            let offer_id = match request.operation {
+                Operation::Post(_) => self.offer_count.fetch_add(1, Ordering::Relaxed) + 1,
+                Operation::Edit(edit) => edit.offer_id,
+                Operation::Fill { offer_id, .. } | Operation::Cancel { offer_id, .. } => *offer_id,
+                Operation::Propose { .. } | Operation::CancelAll { .. } => 0,
+            };
+            queue.push_job(Job {
+                request_id: request.id,
+                body_hash: FxBuildHasher.hash_one(request.operation),
+                operation: Box::new(request.operation.clone()),
+                offer_id,
+                tag: request.tag,
+                responses: Arc::clone(&self.responses),
+            });
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Redis as a clearing house. The rules run in the server, in `clearing.lua`.
+//!
+//! All three replicas fsync every write, and each pipeline ends with `WAITAOF 1 1`, so a commit is durable
+//! on a majority before it is acknowledged. Unbatched requests are separate calls in one pipeline.
+
+use anyhow::{Result, ensure};
+use async_stream::try_stream;
+use bytes::BufMut;
+use folkring_bench::system::{FeedFrame, SnapshotChunk};
+use folkring_checker::event::{OfferState, Operation, Status};
+use futures::stream::BoxStream;
+use redis::aio::MultiplexedConnection;
+use redis::{AsyncConnectionConfig, Client, Cmd, Value, cmd};
+
+use crate::driver::{BookReader, Executor, Job, Queues, Verdict, send_verdicts};
+use crate::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
+use crate::record::{Change, Offer, encode_want};
+
+const SETTINGS: &[[&str; 2]] = &[
+    ["--bind", "127.0.0.1"],
+    ["--appendonly", "yes"],
+    ["--appendfsync", "always"],
+    // No snapshot or log rewrite runs during a measurement.
+    ["--save", ""],
+    ["--auto-aof-rewrite-percentage", "0"],
+    ["--hz", "500"],
+    ["--disable-thp", "no"],
+    ["--latency-tracking", "no"],
+    ["--repl-diskless-sync-delay", "0"],
+    ["--client-output-buffer-limit", "replica 0 0 0"],
+    ["--shutdown-on-sigint", "nosave now force"],
+];
+const SNAPSHOT_PAGE_SIZE: usize = 10_000;
+
+pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Box<dyn BookReader>> {
+    let port = start_servers(processes).await?;
+    let mut connection = open_connection(port).await?;
+    cmd("FUNCTION").arg("LOAD").arg(include_str!("clearing.lua")).exec_async(&mut connection).await?;
+    let synced: (u8, u8) = cmd("WAITAOF").arg(&[1, 2, 30_000]).query_async(&mut connection).await?;
+    ensure!(synced == (1, 2), "WAITAOF returned {synced:?}; expected (1, 2)");
+    // A replica reports its fsync only when it is asked or once a second. A WAIT that cannot succeed asks.
+    tokio::spawn(async move { while cmd("WAIT").arg(&[3, 1]).exec_async(&mut connection).await.is_ok() {} });
+    for (queue, jobs_per_call) in [(&queues.batched, usize::MAX), (&queues.single, 1)] {
+        for _ in 0..queue.settings.connection_count {
+            queue
+                .spawn_executor(PipelineExecutor { connection: open_connection(port).await?, jobs_per_call });
+        }
+    }
+    Ok(Box::new(Reader { port }))
+}
+
+/// Returns the port of the primary.
+async fn start_servers(processes: &mut Processes) -> Result<u16> {
+    let ports = find_free_ports(REPLICA_COUNT)?;
+    for (index, &port) in ports.iter().enumerate() {
+        let directory = format!("replica-{index}");
+        std::fs::create_dir(processes.directory().join(&directory))?;
+        let mut command = processes.create_command("redis-server")?;
+        command.args(SETTINGS.as_flattened()).args(["--dir", &directory, "--port", &port.to_string()]);
+        if index > 0 {
+            command.args(["--replicaof", "127.0.0.1", &ports[0].to_string()]);
+        }
+        processes.spawn_server(&mut command)?;
+        retry_until_started(async || Ok(cmd("PING").exec_async(&mut open_connection(port).await?).await?))
+            .await?;
+    }
+    Ok(ports[0])
+}
+
+async fn open_connection(port: u16) -> Result<MultiplexedConnection> {
+    let settings = AsyncConnectionConfig::new().set_response_timeout(None);
+    Ok(Client::open(("127.0.0.1", port))?.get_multiplexed_async_connection_with_config(&settings).await?)
+}
+
+fn encode_body(job: &Job, body: &mut Vec<u8>) {
+    body.clear();
+    body.extend([0, job.list_offer_ids().count() as u8]);
+    body.put_u64(job.body_hash);
+    body[0] = match &*job.operation {
+        Operation::Post(terms) => {
+            Offer::from_terms(job.offer_id, terms).encode(body);
+            0
+        }
+        Operation::Edit(edit) => {
+            body.put_u64(edit.member_id);
+            encode_want(edit.wants.as_ref().expect("the generator edits only wants")[0], body);
+            1
+        }
+        Operation::Fill { member_id, quantity, .. } => {
+            body.put_u64(*member_id);
+            body.put_u64(*quantity);
+            2
+        }
+        Operation::Cancel { member_id, .. } => {
+            body.put_u64(*member_id);
+            3
+        }
+        Operation::Propose { legs, .. } => {
+            legs.iter().flat_map(|leg| [leg.version, leg.quantity]).for_each(|value| body.put_u64(value));
+            4
+        }
+        Operation::CancelAll { .. } => unreachable!("the generator sends no cancel-all"),
+    };
+}
+
+/// Request keys have 16 bytes and offer keys 8, so they cannot collide.
+fn create_call(jobs: &[Job]) -> Cmd {
+    let key_count = 1 + jobs.iter().map(|job| 1 + job.list_offer_ids().count()).sum::<usize>();
+    let mut call = cmd("FCALL");
+    call.arg("apply_requests").arg(key_count).arg("revision");
+    for job in jobs {
+        call.arg(&job.request_id.to_be_bytes());
+        job.list_offer_ids().for_each(|offer_id| _ = call.arg(&offer_id.to_be_bytes()));
+    }
+    let mut body = Vec::new();
+    for job in jobs {
+        encode_body(job, &mut body);
+        call.arg(&body);
+    }
+    call
+}
+
+struct PipelineExecutor {
+    connection: MultiplexedConnection,
+    jobs_per_call: usize,
+}
+
+impl Executor for PipelineExecutor {
+    async fn execute_jobs(&mut self, jobs: Vec<Job>) -> Result<()> {
+        let mut pipeline = redis::pipe();
+        jobs.chunks(self.jobs_per_call).for_each(|jobs| _ = pipeline.add_command(create_call(jobs)));
+        let mut replies: Vec<Vec<Value>> =
+            pipeline.cmd("WAITAOF").arg(&[1, 1, 0]).query_async(&mut self.connection).await?;
+        let synced = replies.pop().unwrap_or_default();
+        ensure!(matches!(synced[..], [Value::Int(1), Value::Int(1..)]), "WAITAOF returned {synced:?}");
+        let decode_result = |(job, result): (Job, &Value)| match result {
+            Value::Int(code) => Ok((job, Verdict::from_code(*code as u8, &[])?)),
+            Value::BulkString(change) => Ok((job, Verdict::from_code(0, change)?)),
+            _ => anyhow::bail!("apply_requests returned {result:?}"),
+        };
+        send_verdicts(
+            &jobs.into_iter().zip(replies.iter().flatten()).map(decode_result).collect::<Result<Vec<_>>>()?,
+        );
+        Ok(())
+    }
+}
+
+/// Appends the changes in an `XREAD` reply, which are the values of the fields with an empty name.
+fn append_changes(reply: &Value, frame: &mut FeedFrame) -> Result<()> {
+    let Value::Array(items) = reply else { return Ok(()) };
+    for pair in items.chunks(2) {
+        if let [Value::BulkString(_), Value::BulkString(change)] = pair {
+            let change = Change::decode(change)?;
+            frame.last_revision = change.revision;
+            frame.offers.extend(change.list_changed_offers().map(OfferState::from));
+        } else {
+            pair.iter().try_for_each(|item| append_changes(item, frame))?;
+        }
+    }
+    Ok(())
+}
+
+async fn read_revision(connection: &mut MultiplexedConnection) -> Result<u64> {
+    let bytes: Option<[u8; 8]> = cmd("GET").arg("revision").query_async(connection).await?;
+    Ok(bytes.map_or(0, u64::from_be_bytes))
+}
+
+struct Reader {
+    port: u16,
+}
+
+impl BookReader for Reader {
+    fn follow_feed(&self, mut after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
+        let port = self.port;
+        Box::pin(try_stream! {
+            let mut connection = open_connection(port).await?;
+            loop {
+                let mut read = cmd("XREAD");
+                read.arg(&["COUNT", "10000", "BLOCK", "0", "STREAMS", "changes"]).arg(after_revision);
+                let mut frame = FeedFrame { after_revision, last_revision: after_revision, offers: Vec::new() };
+                let reply = read.query_async(&mut connection).await?;
+                append_changes(&reply, &mut frame)?;
+                after_revision = frame.last_revision;
+                yield frame;
+            }
+        })
+    }
+
+    /// Redis has no snapshot reads, so this fails if a write intervenes. The generator reads an idle book.
+    fn read_snapshot(&self, max_offer_id: u64) -> BoxStream<'static, Result<SnapshotChunk>> {
+        let port = self.port;
+        Box::pin(futures::stream::once(async move {
+            let mut connection = open_connection(port).await?;
+            let mut chunk =
+                SnapshotChunk { revision: read_revision(&mut connection).await?, offers: Vec::new() };
+            let keys: Vec<_> = (1..=max_offer_id).map(|offer_id| offer_id.to_be_bytes().to_vec()).collect();
+            for page in keys.chunks(SNAPSHOT_PAGE_SIZE) {
+                let records: Vec<Option<Vec<u8>>> =
+                    cmd("MGET").arg(page).query_async(&mut connection).await?;
+                for record in records.iter().flatten() {
+                    let offer = Offer::decode(&mut &record[..])?;
+                    chunk.offers.extend((offer.status == Status::Open).then(|| offer.into()));
+                }
+            }
+            let revision = read_revision(&mut connection).await?;
+            ensure!(revision == chunk.revision, "revision {revision} committed during the snapshot");
+            Ok(chunk)
+        }))
+    }
+}
