@@ -1,11 +1,13 @@
 //! The public API: the `folkring.v1` schema and its conversions to and from the types of `folkring-book`.
 
 pub mod columns;
+mod events;
 mod records;
 mod requests;
 mod results;
 mod timestamp;
 
+pub use events::ChangeEvent;
 pub use requests::{decode_write, encode_write};
 pub use results::{classify_result, encode_compact_result};
 pub use timestamp::Timestamp;

@@ -7,12 +7,13 @@ use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::map::NodeSpec;
 use folkring_protocol::status::{NodeHealth, RoleStatus};
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_protocol::{NodeId, Role};
 
 use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
 use super::reads::read_core;
+use crate::addresses::list_endpoints;
 use crate::token::{MAX_SUBJECT_BYTES, get_unix_time_ms};
 
 const TOKEN_ID_LENGTH: usize = 32;
@@ -20,7 +21,7 @@ const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 
 impl Service {
     pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
-        Ok(v1::GatewayList { endpoints: list_endpoints(&self.core.view.borrow().map) })
+        Ok(v1::GatewayList { endpoints: list_endpoints(&self.cluster, &self.core.view.borrow().map) })
     }
 
     pub async fn get_identity(&self, caller: &Caller, _: v1::GetIdentityRequest) -> ApiResult<v1::Identity> {
@@ -65,7 +66,7 @@ impl Service {
         Ok(v1::ClusterStatus {
             revision: status.revision.0,
             map_version: map.version,
-            endpoints: list_endpoints(&map),
+            endpoints: list_endpoints(&self.cluster, &map),
             machines: machines.collect(),
             problems: status.problems,
         })
@@ -142,11 +143,4 @@ fn describe_node(node_id: NodeId, spec: &NodeSpec, health: Option<&NodeHealth>) 
         detail: status.detail,
         counters: counters.into_iter().map(|(name, value)| (name.into(), value)).collect(),
     }
-}
-
-fn list_endpoints(map: &ClusterMap) -> Vec<String> {
-    let scheme = if map.is_local { "http" } else { "https" };
-    let addresses =
-        map.list_nodes(Role::Gateway).map(|node_id| &map.machines[&map.nodes[&node_id].machine_id].address);
-    addresses.map(|address| format!("{scheme}://{}:{}", address.host, address.client_port)).collect()
 }

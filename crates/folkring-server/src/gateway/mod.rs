@@ -36,13 +36,14 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::core_link::FrontEnd;
+use crate::bundle::ClusterConfig;
 use crate::token::Verifier;
 
 pub struct FrontEndConfig {
     pub listener: TcpListener,
     /// `None` only on loopback.
     pub tls: Option<Arc<rustls::ServerConfig>>,
-    pub token_public_keys: Vec<String>,
+    pub cluster: ClusterConfig,
     /// Threads for client connections. With 0 they share the caller's runtime, which is best on one core.
     pub worker_thread_count: usize,
 }
@@ -50,6 +51,7 @@ pub struct FrontEndConfig {
 /// The state that all connections share.
 struct Service {
     authenticator: auth::Authenticator,
+    cluster: ClusterConfig,
     core: core_link::CoreHandle,
     feed: feed::Feed,
     fleets: Arc<fleets::FleetRegistry>,
@@ -60,14 +62,21 @@ struct Service {
 /// Starts serving. The caller must be inside a tokio runtime and must drive the returned [`FrontEnd`]; dropping it
 /// closes the listener.
 pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
-    let verifier = Verifier::new(&config.token_public_keys)?;
+    let verifier = Verifier::new(&config.cluster.token_public_keys)?;
     let metrics = Arc::new(metrics::Metrics::new());
     let fleets = Arc::new(fleets::FleetRegistry::default());
     let (front_end, core, log_events) = core_link::create_link(metrics.clone());
     let (snapshots, pace_chunks) = snapshot::Snapshots::new();
     let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
-    let service =
-        Arc::new(Service { authenticator, core, feed: feed::Feed::default(), fleets, metrics, snapshots });
+    let service = Arc::new(Service {
+        authenticator,
+        cluster: config.cluster,
+        core,
+        feed: feed::Feed::default(),
+        fleets,
+        metrics,
+        snapshots,
+    });
 
     // A socket belongs to the runtime that registered it.
     let listener = config.listener.into_std()?;

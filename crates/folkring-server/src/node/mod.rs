@@ -117,7 +117,7 @@ fn start_gateway_front_end(
     start_front_end(FrontEndConfig {
         listener: bind_host_port(&address.host, address.client_port)?,
         tls,
-        token_public_keys: config.token_public_keys.clone(),
+        cluster: config.clone(),
         worker_thread_count: worker_thread_count.min(MAX_GATEWAY_WORKER_COUNT),
     })
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use folkring_api::columns::{Encoder, decode_changes};
-use folkring_api::v1;
+use folkring_api::{ChangeEvent, v1};
 use folkring_book::{OfferChange, Revision, UnixMillis};
 use folkring_protocol::batch::Transaction;
 use parking_lot::Mutex;
@@ -84,7 +84,7 @@ impl Frame {
         let mut changes = changes.iter().peekable();
         for revision in self.after_revision.next().min(self.last_revision).0..=self.last_revision.0 {
             let offers = std::iter::from_fn(|| changes.next_if(|change| get_version(change).0 == revision));
-            let event = v1::ChangeEvent { revision, offers: offers.map(Into::into).collect() };
+            let event = ChangeEvent { revision: Revision(revision), offers: offers.collect() };
             write_event(&mut text, format_args!("id: {revision}"), &event);
         }
         text.into()

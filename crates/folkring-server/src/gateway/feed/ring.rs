@@ -77,3 +77,56 @@ impl Ring {
         frame.filter(|frame| frame.after_revision <= position).cloned().map_or(Lookup::TooOld, Lookup::Frame)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::{OfferId, OfferStatus};
+    use folkring_protocol::batch::{Change, Detail, Transaction};
+
+    use super::super::frame::FrameBuilder;
+    use super::*;
+    use crate::gateway::visibility::Visibility;
+
+    /// Each of the frame's two transactions changes three offers.
+    fn build_frame(after_revision: u64) -> Frame {
+        let mut builder = FrameBuilder::new(Revision(after_revision));
+        for revision in after_revision + 1..=after_revision + 2 {
+            let changes = (0..3).map(|index| Change {
+                offer_id: OfferId(10 * revision + index),
+                previous_version: Revision(0),
+                quantity: 1,
+                filled_quantity: 0,
+                status: OfferStatus::Cancelled,
+            });
+            let (revision, changes) = (Revision(revision), changes.collect());
+            builder.push_transaction(
+                &Transaction { revision, request: None, changes, detail: Detail::CloseOffers },
+                1,
+            );
+        }
+        builder.take_frame()
+    }
+
+    #[test]
+    fn evicts_oldest_frames_and_finds_position_inside_frame() {
+        let mut ring = Ring::default();
+        ring.restart_after(Revision(0));
+        let mut last_revision = 0;
+        while !matches!(ring.find_frame_after(Revision(0)), Lookup::TooOld) {
+            ring.push_frame(build_frame(last_revision));
+            last_revision += 2;
+            assert!(ring.byte_count <= MAX_RING_BYTES);
+        }
+        assert!(matches!(ring.find_frame_after(Revision(last_revision)), Lookup::Current));
+        assert!(matches!(ring.find_frame_after(Revision(last_revision + 1)), Lookup::TooNew));
+
+        let Lookup::Frame(frame) = ring.find_frame_after(Revision(101)) else {
+            panic!("revision 102 is retained")
+        };
+        let (_, changes) = frame.split_after(Revision(101)).decode_changes(Visibility::WithReferences);
+        assert_eq!(changes.iter().map(|change| change.offer_id().0).collect::<Vec<_>>(), [1020, 1021, 1022]);
+
+        ring.restart_after(Revision(last_revision + 10));
+        assert!(matches!(ring.find_frame_after(Revision(last_revision)), Lookup::TooOld));
+    }
+}

@@ -1,0 +1,63 @@
+//! Server-sent events.
+
+use folkring_server::local::Fault;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Returns the events of (`after_revision`, `last_revision`], and asserts that none is missing.
+fn collect_transactions(api: &Api, after_revision: u64, last_revision: u64) -> Vec<Value> {
+    let mut position = after_revision;
+    let transactions = api.follow_changes(after_revision).filter(|event| {
+        let previous_position = std::mem::replace(&mut position, parse_u64(&event["revision"]));
+        assert!(
+            position - previous_position <= 1,
+            "revision {position} follows revision {previous_position}"
+        );
+        position > previous_position
+    });
+    transactions.take((last_revision - after_revision) as usize).collect()
+}
+
+#[test]
+fn sends_one_event_per_transaction_from_any_position() {
+    let api = Api::for_admin();
+    let offers = api.post_ring(3, json!({}));
+    let receipt = api.clear_loop(&offers, 100);
+    let (first_revision, last_revision) = (parse_u64(&offers[0]["version"]), parse_u64(&receipt["revision"]));
+    let events = collect_transactions(&api, first_revision - 1, last_revision);
+    assert_eq!(events[0]["offers"], json!([offers[0]]));
+    let create_change = |offer: &Value| {
+        json!({
+            "offer_id": offer["offer_id"], "version": receipt["revision"], "filled_quantity": "100", "status": "FILLED",
+        })
+    };
+    assert_eq!(events.last().unwrap()["offers"], offers.iter().map(create_change).collect::<Value>());
+    for (index, revision) in (first_revision..last_revision).enumerate() {
+        assert_eq!(
+            collect_transactions(&Api::for_gateway(&CLUSTER, index), revision, last_revision),
+            events[index + 1..]
+        );
+    }
+    let resumed =
+        api.build_get("/v1/changes?after_revision=0").header("Last-Event-ID", first_revision.to_string());
+    assert_eq!(read_events(resumed).next().unwrap(), events[1]);
+    api.get("/v1/changes?after_revision=999999999").expect_error(503, "FUTURE_VERSION", "999999999");
+}
+
+#[test]
+fn resumes_after_restart_and_reports_progress_when_idle() {
+    let cluster = start_cluster(&["revision_retention_ms=3600000"]);
+    let offers = Api::for_gateway(&cluster, 0).post_ring(4, json!({}));
+    let machine_ids: Vec<_> =
+        cluster.directory().read_map().unwrap().machines.keys().map(|id| id.0).collect();
+    cluster.inject_fault(&machine_ids, Fault::Kill).unwrap();
+    cluster.recover_machines(&machine_ids).unwrap();
+    let api = Api::for_gateway(&cluster, 1);
+    wait_until(|| api.build_get("/healthz").call().is_ok_and(|response| response.status() == 200));
+
+    let mut expected: Vec<_> =
+        offers[1..].iter().map(|offer| json!({ "revision": offer["version"], "offers": [offer] })).collect();
+    expected.push(json!({ "revision": offers[3]["version"], "offers": [] }));
+    assert_eq!(api.follow_changes(parse_u64(&offers[0]["version"])).take(4).collect::<Vec<_>>(), expected);
+}

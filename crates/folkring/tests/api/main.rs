@@ -1,0 +1,10 @@
+//! Black-box tests of the client API against clusters of real processes.
+
+mod access;
+mod console;
+mod feed;
+mod grpc;
+mod operations;
+mod reads;
+mod support;
+mod writes;

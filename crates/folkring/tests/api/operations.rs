@@ -1,0 +1,86 @@
+//! Discovery, statistics, metrics, and the examples in the manual.
+
+use std::process::Command;
+
+use folkring_server::token::Role;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+#[test]
+fn lists_gateways_and_nodes() {
+    let api = Api::for_admin();
+    assert_eq!(
+        api.get("/v1/gateways").expect_success(),
+        json!({ "endpoints": CLUSTER.get_access().unwrap().endpoints })
+    );
+    wait_until(|| {
+        let status = api.get("/v1/cluster").expect_success();
+        let nodes = status["machines"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .flat_map(|machine| machine["nodes"].as_array().unwrap());
+        nodes.clone().all(|node| node["healthy"] == true)
+            && nodes.filter(|node| node["is_leader"] == true).count() == 1
+    });
+}
+
+#[test]
+fn counts_fleet_results_and_exports_every_metric_that_monitoring_files_use() {
+    let admin = Api::for_admin();
+    let solver = admin.with_token(&CLUSTER.create_token(Role::Solver, r#"fleet "7"\"#, None).unwrap());
+    let offers = admin.post_ring(3, json!({}));
+    solver.clear_loop(&offers, 1);
+    for _ in 0..3 {
+        solver.post("/v1/proposals", create_proposal(&offers, 1)).expect_error(
+            409,
+            "STALE_VERSION",
+            "version",
+        );
+    }
+    let expected = json!([{
+        "subject": r#"fleet "7"\"#, "proposal_count": "4", "cleared_count": "1", "win_rate": 0.25,
+        "reason_counts": { "STALE_VERSION": "3" }, "feed_lag_revisions": "0", "feed_stream_count": 0,
+    }]);
+    assert_eq!(solver.get("/v1/fleets").expect_success()["fleets"], expected);
+
+    let text = ["/metrics", "/metrics/cluster"]
+        .map(|path| admin.get(path).expect_success().as_str().unwrap().to_owned())
+        .concat();
+    assert!(text.contains(r#"folkring_fleet_proposals_total{subject="fleet \"7\"\\"} 4"#), "{text}");
+    let queries =
+        ["deploy/prometheus-alerts.yml", "deploy/grafana-dashboard.json"].map(read_project_file).concat();
+    let words = queries.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("folkring_")) {
+        assert!(
+            text.lines().any(|line| line.split([' ', '{']).next() == Some(name)),
+            "metric {name} is not exported"
+        );
+    }
+}
+
+#[test]
+fn runs_curl_examples_of_manual() {
+    let manual = read_project_file("docs/api.md");
+    let script: String =
+        manual.split("```bash\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
+    let api = Api::for_role(Role::Admin, None);
+    let output = Command::new("bash")
+        .args(["-eu", "-c", &script])
+        .env("URL", api.endpoint)
+        .env("TOKEN", api.token)
+        .env("no_proxy", "*")
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{stdout}{}", String::from_utf8_lossy(&output.stderr));
+    let documents: Vec<Value> = serde_json::Deserializer::from_str(&stdout.replace("data: ", ""))
+        .into_iter()
+        .map(Result::unwrap)
+        .collect();
+    let [cleared, fills, event] = &documents[..] else { panic!("expected three documents in {stdout}") };
+    assert_eq!(cleared["outcome"], "COMMITTED");
+    assert_eq!(fills["fills"][0]["revision"], cleared["revision"]);
+    assert!(parse_u64(&event["revision"]) <= parse_u64(&cleared["revision"]));
+}

@@ -1,0 +1,117 @@
+//! Historical reads, pagination and expiry of revisions.
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Reads each page from another gateway, and calls `between_pages` after each.
+fn read_pages(path: &str, mut between_pages: impl FnMut()) -> Vec<Value> {
+    let (mut pages, mut page_token) = (Vec::new(), String::new());
+    loop {
+        let page = Api::for_gateway(&CLUSTER, pages.len())
+            .get(&format!("{path}&page_token={page_token}"))
+            .expect_success();
+        page_token = page["next_page_token"].as_str().unwrap().to_owned();
+        pages.push(page);
+        between_pages();
+        if page_token.is_empty() {
+            return pages;
+        }
+    }
+}
+
+fn collect_items(pages: &[Value], field: &str) -> Vec<Value> {
+    pages.iter().flat_map(|page| page[field].as_array().unwrap().clone()).collect()
+}
+
+#[test]
+fn reads_offers_at_current_and_old_revision() {
+    let api = Api::for_admin();
+    let offer = api.post_offer(json!({}));
+    let cancelled = api.change_offer(&offer, "cancel", json!({})).expect_success();
+    let path = format!("/v1/offers?offer_ids=1,{}", parse_u64(&offer["offer_id"]));
+    assert_eq!(
+        Api::for_gateway(&CLUSTER, 1).get(&path).expect_success()["offers"],
+        json!([cancelled["offer"]])
+    );
+    let old_list = api.get(&format!("{path}&revision={}", parse_u64(&offer["version"]))).expect_success();
+    assert_eq!(old_list, json!({ "revision": offer["version"], "offers": [offer] }));
+    api.get(&format!("{path}&revision=999999999")).expect_error(503, "FUTURE_VERSION", "revision 999999999");
+    api.get("/v1/offers?offer_ids=1,x").expect_error(
+        400,
+        "INVALID_ARGUMENT",
+        "offer_ids[1] with value \"x\"",
+    );
+    api.get("/v1/offers?ids=1").expect_error(400, "INVALID_ARGUMENT", "unknown field `ids`");
+}
+
+#[test]
+fn pages_snapshot_at_one_revision_while_offers_close() {
+    let api = Api::for_admin();
+    let offers = api.post_ring(8, json!({}));
+    let mut open_offers = offers.clone();
+    let pages = read_pages("/v1/snapshot?page_size=5", || {
+        open_offers
+            .drain(..)
+            .for_each(|offer| drop(api.change_offer(&offer, "cancel", json!({})).expect_success()));
+    });
+    assert!(pages.iter().all(
+        |page| page["revision"] == pages[0]["revision"] && page["offers"].as_array().unwrap().len() <= 5
+    ));
+    let listed = collect_items(&pages, "offers");
+    assert!(offers.iter().all(|offer| listed.iter().filter(|other| *other == offer).count() == 1));
+}
+
+#[test]
+fn lists_offers_fills_and_receipts() {
+    let api = Api::for_admin();
+    let offers = api.post_ring(3, json!({}));
+    let member_id = parse_u64(&offers[0]["member_id"]);
+    let receipt = api.clear_loop(&offers, 5);
+    api.change_offer(&offers[0], "fill", json!({ "quantity": 95 })).expect_success();
+    let open_offers = api.post_ring(3, json!({ "member_id": member_id }));
+    assert_eq!(
+        collect_items(&read_pages(&format!("/v1/members/{member_id}/offers?page_size=2"), || ()), "offers"),
+        open_offers
+    );
+
+    let fills =
+        collect_items(&read_pages(&format!("/v1/members/{member_id}/fills?page_size=1"), || ()), "fills");
+    let transaction = json!({ "revision": receipt["revision"], "proposal_id": receipt["proposal_id"], "committed_at": receipt["committed_at"] });
+    assert_eq!((fills.len(), &fills[0]), (2, &merge_fields(receipt["fills"][0].clone(), transaction)));
+    assert_eq!(json!([fills[1]["give_quantity"], fills[1]["receive_quantity"]]), json!(["95", "0"]));
+    let mut all_fills = collect_items(&read_pages("/v1/fills?page_size=3", || ()), "fills");
+    all_fills.retain(|fill| fill["member_id"] == offers[0]["member_id"]);
+    assert_eq!(all_fills, fills);
+
+    let path = format!("/v1/receipts?after_revision={}&page_size=1", parse_u64(&receipt["revision"]) - 1);
+    wait_until(|| api.get(&path).expect_success()["receipts"] == json!([receipt]));
+}
+
+#[test]
+fn rejects_page_token_of_another_listing() {
+    let (api, member_id) = (Api::for_admin(), allocate_id());
+    api.post_ring(3, json!({ "member_id": member_id }));
+    let page = api.get("/v1/snapshot?page_size=1").expect_success();
+    let page_token = page["next_page_token"].as_str().unwrap();
+    for path in [
+        format!("/v1/members/{member_id}/offers?page_token={page_token}"),
+        format!("/v1/snapshot?page_token={}", &page_token[1..]),
+        format!("/v1/snapshot?page_token={page_token}&revision=0"),
+    ] {
+        api.get(&path).expect_error(400, "INVALID_ARGUMENT", "page_token");
+    }
+}
+
+#[test]
+fn answers_410_after_revision_retention() {
+    let cluster = start_cluster(&["revision_retention_ms=200"]);
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({ "quantity": 1_000_000 }));
+    let path = format!("/v1/snapshot?revision={}", parse_u64(&offer["version"]));
+    wait_until(|| {
+        api.change_offer(&offer, "fill", json!({ "quantity": 1 })).expect_success();
+        api.get(&path).status != 200
+    });
+    wait_until(|| api.get(&path).body["reason"] == "REVISION_EXPIRED" && api.get(&path).status == 410);
+}

@@ -1,0 +1,44 @@
+groups:
+  - name: folkring
+    rules:
+      - alert: FolkringNoLeader
+        expr: (max(folkring_cluster_leaders) or vector(0)) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "No sequencer leader is reachable, so nothing clears. Run `folkring cluster status`." }
+      - alert: FolkringClusterProblem
+        expr: max(folkring_cluster_problems) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "`folkring cluster status` reports {{ $value }} problems." }
+      - alert: FolkringNodeUnhealthy
+        expr: count by (machine_id) (max by (machine_id, node_id) (folkring_node_healthy) == 0)
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} nodes of machine {{ $labels.machine_id }} are down or catching up." }
+      - alert: FolkringGatewayUnavailable
+        expr: up{job="folkring-gateways"} == 0 or folkring_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Gateway {{ $labels.instance }} is down or does not receive the log." }
+      - alert: FolkringClearingSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (
+            rate(folkring_write_duration_seconds_bucket{operation="propose",outcome="COMMITTED"}[2m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The p99 latency of cleared loops is {{ $value | humanizeDuration }}." }
+      - alert: FolkringWritesRefused
+        expr: >
+          sum(rate(folkring_writes_total{outcome=~"REFUSED|UNKNOWN",reason!="FUTURE_VERSION"}[2m]))
+            / sum(rate(folkring_writes_total[2m])) > 0.01
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value | humanizePercentage }} of writes are refused or time out." }
+      - alert: FolkringFleetLagging
+        expr: >
+          max by (subject) (folkring_fleet_feed_lag_revisions)
+            > 100 + 10 * scalar(max(rate(folkring_transactions_total[2m])))
+        for: 2m
+        labels: { severity: info }
+        annotations: { summary: "Fleet {{ $labels.subject }} is more than 10 s behind the feed." }
