@@ -8,8 +8,7 @@ use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
 use folkring_protocol::batch::RequestDigest;
-use folkring_protocol::certification::{CandidateHeader, CandidateKind, CandidateOffer};
-use folkring_protocol::codec::append_value;
+use folkring_protocol::certification::{CandidateKind, CandidateOffer, append_candidate};
 use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
 use folkring_protocol::{Settings, ShardId};
 
@@ -47,15 +46,7 @@ impl Generator {
         let [high, low, body_hash] = [u64::MAX; 3].map(|limit| self.draw_below(limit));
         let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
         let offer_count = if operation.is_some() { 1 } else { leg_count };
-        append_value(
-            batch,
-            &CandidateHeader {
-                request: Some((RequestDigest { key, body_hash }, validated_at)),
-                offer_count,
-                kind,
-            },
-        );
-        for _ in 0..offer_count {
+        let offers = (0..offer_count).map(|_| {
             let version = Revision(START.0 - self.draw_below(OFFER_COUNT));
             let state = OfferState {
                 version,
@@ -70,8 +61,14 @@ impl Generator {
                 quantity: 200,
             });
             let offer_id = OfferId::new(version, Slot::from_hash(version.0 * 31));
-            append_value(batch, &CandidateOffer { offer_id, validated_at, state, operation });
-        }
+            CandidateOffer { offer_id, validated_at, state, operation }
+        });
+        append_candidate(
+            batch,
+            Some((RequestDigest { key, body_hash }, validated_at)),
+            kind,
+            offers.collect::<Vec<_>>(),
+        );
     }
 }
 

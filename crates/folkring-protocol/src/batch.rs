@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ClusterMap;
-use crate::codec::{decode_value, decode_values};
+use crate::codec::{append_value, append_varints, decode_value, decode_values};
 
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +86,30 @@ pub struct Transaction<'a> {
     pub detail: Detail<'a>,
 }
 
+/// Appends the encoding of a [`Transaction`] without building one, because the one leader encodes them all.
+#[inline]
+pub fn append_transaction(
+    buffer: &mut Vec<u8>,
+    revision: Revision,
+    request: Option<&RequestDigest>,
+    changes: impl Iterator<Item = Change> + Clone,
+    detail: &Detail,
+) {
+    append_varints(buffer, [revision.0, request.is_some().into()]);
+    if let Some(&RequestDigest { key: RequestKey { high, low, slot, time_s }, body_hash }) = request {
+        buffer.extend_from_slice([high.to_le_bytes(), low.to_le_bytes()].as_flattened());
+        append_varints(buffer, [slot.0.into(), time_s.is_some().into()]);
+        append_varints(buffer, time_s);
+        buffer.extend_from_slice(&body_hash.to_le_bytes());
+    }
+    append_varints(buffer, [changes.clone().count() as u64]);
+    for Change { offer_id, previous_version, quantity, filled_quantity, status } in changes {
+        append_varints(buffer, [offer_id.0, previous_version.0, quantity, filled_quantity]);
+        buffer.push(status as u8);
+    }
+    append_value(buffer, detail);
+}
+
 /// An offer after a transaction. Its new version is the transaction's revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
@@ -113,6 +137,7 @@ pub enum Detail<'a> {
     CloseOffers,
     /// `body` is an encoded [`LoopBody`].
     Loop {
+        #[serde(serialize_with = "crate::codec::serialize_bytes")]
         body: &'a [u8],
     },
     /// A rejection whose cause could disappear, recorded under the request id. It has no change.
@@ -125,8 +150,10 @@ pub struct LoggedTerms<'a> {
     pub minimum_fill: u64,
     pub expires_at: Option<UnixMillis>,
     /// An encoded `OfferIdentity`.
+    #[serde(serialize_with = "crate::codec::serialize_bytes")]
     pub identity: &'a [u8],
     /// Encoded `Wants`.
+    #[serde(serialize_with = "crate::codec::serialize_bytes")]
     pub wants: &'a [u8],
 }
 

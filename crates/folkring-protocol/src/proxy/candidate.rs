@@ -8,7 +8,7 @@ use folkring_book::{
 use super::request::{Observation, RequestState, Task};
 use crate::Settings;
 use crate::batch::{LoopBody, LoopLeg, RequestDigest};
-use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, Patch};
+use crate::certification::{CandidateKind, CandidateOffer, Patch, append_candidate};
 use crate::codec::{append_value, decode_value};
 use crate::validation::Answer;
 
@@ -208,15 +208,4 @@ fn build_offer_write<'a>(
         }
     };
     (kind, request.observations[1].build_candidate_offer(offer_id, operation))
-}
-
-fn append_candidate(
-    buffer: &mut Vec<u8>,
-    request: Option<(RequestDigest, Revision)>,
-    kind: CandidateKind,
-    offers: impl IntoIterator<Item = CandidateOffer, IntoIter: Clone>,
-) {
-    let offers = offers.into_iter();
-    append_value(buffer, &CandidateHeader { request, offer_count: offers.clone().count() as u32, kind });
-    offers.for_each(|offer| append_value(buffer, &offer));
 }

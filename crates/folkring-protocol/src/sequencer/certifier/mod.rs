@@ -10,16 +10,15 @@ use folkring_book::{
     OfferId, OfferState, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateOperation,
     UnixMillis,
 };
-use smallvec::SmallVec;
 
 use self::window::{Lookup, RecentWants, Window};
 use crate::ShardId;
-use crate::batch::{Change, Detail, LoggedTerms, Transaction};
+use crate::batch::{Change, Detail, LoggedTerms, append_transaction};
 use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, Patch, Verdict};
-use crate::codec::{append_value, take_value};
+use crate::codec::append_value;
 
-/// Offer entries of the window per entry for the wants of an edit.
-const OFFERS_PER_EDIT: usize = 16;
+/// Candidates that are decoded together, so that their cache misses overlap.
+const PREFETCH_CANDIDATE_COUNT: usize = 48;
 
 /// The conditions under which one batch is certified.
 pub struct Conditions<'a> {
@@ -46,12 +45,15 @@ enum Failure {
 }
 
 struct ResolvedOffer {
+    /// Its `state` becomes the result of the operation.
     candidate: CandidateOffer,
     /// The version to which the operation was applied.
     previous_version: Revision,
-    previous_terms_version: Revision,
-    /// Its version is `previous_version` if the operation changes nothing.
-    state: OfferState,
+    /// Another transaction wrote the offer after its validation.
+    is_overwritten: bool,
+    /// Of the last edit after the validation.
+    newer_terms_version: Option<Revision>,
+    is_changed: bool,
 }
 
 /// The state of one leader in one term.
@@ -61,8 +63,7 @@ pub struct Certifier {
     /// Keyed by 64 bits of the id. A collision only causes another validation.
     request_ids: Window<()>,
     recent_wants: RecentWants,
-    /// Of the current candidate.
-    resolved_offers: Vec<ResolvedOffer>,
+    offer_buffer: Vec<ResolvedOffer>,
     inherited_wants: Vec<u8>,
     slot_loads: Vec<u32>,
 }
@@ -74,8 +75,8 @@ impl Certifier {
             revision,
             offers: Window::new(window_entry_count, revision),
             request_ids: Window::new(window_entry_count / 2, revision),
-            recent_wants: RecentWants::new(window_entry_count / OFFERS_PER_EDIT),
-            resolved_offers: Vec::new(),
+            recent_wants: RecentWants::new(window_entry_count),
+            offer_buffer: Vec::new(),
             inherited_wants: Vec::new(),
             slot_loads: vec![0; SLOT_COUNT],
         }
@@ -99,70 +100,77 @@ impl Certifier {
         output: &mut Output,
     ) -> (u64, u64) {
         let (mut candidate_count, mut revalidation_count) = (0, 0);
+        let (mut headers, mut offers) = (Vec::new(), std::mem::take(&mut self.offer_buffer));
         while !candidates.is_empty() {
-            candidate_count += 1;
-            let header = self.decode_candidate(&mut candidates);
-            let mut result = self.commit_candidate(&header, conditions, output);
-            if let Err(Failure::Reject { rejection, is_permanent: false }) = &result {
-                self.resolved_offers.clear();
-                let detail = Detail::Rejection(Box::new(rejection.clone()));
-                result = self.log_transaction(&header, detail, conditions, output).and(result);
+            offers.clear();
+            while !candidates.is_empty() && headers.len() < PREFETCH_CANDIDATE_COUNT {
+                let header = CandidateHeader::take_from(&mut candidates);
+                offers.extend(
+                    (0..header.offer_count)
+                        .map(|_| ResolvedOffer::new(CandidateOffer::take_from(&mut candidates))),
+                );
+                headers.push(header);
             }
-            let verdict = match result {
-                Ok(()) => continue,
-                Err(Failure::Refuse(refusal)) => Verdict::Refused(refusal),
-                Err(Failure::Reject { rejection, .. }) => Verdict::Rejected(rejection),
-                Err(Failure::Revalidate(min_revision)) => {
-                    revalidation_count += 1;
-                    Verdict::Revalidate { min_revision }
+            self.request_ids
+                .prefetch_sets(headers.iter().filter_map(|header| Some(header.request?.0.key.low)));
+            self.offers.prefetch_sets(offers.iter().map(|offer| offer.candidate.offer_id.0));
+            let mut remaining_offers = &mut offers[..];
+            for header in &headers {
+                let offers = remaining_offers
+                    .split_off_mut(..header.offer_count as usize)
+                    .expect("offer_count offers were decoded");
+                if let Some(verdict) = self.certify_candidate(header, offers, conditions, output) {
+                    revalidation_count += u64::from(matches!(verdict, Verdict::Revalidate { .. }));
+                    append_value(output.verdicts, &verdict);
                 }
-            };
-            append_value(output.verdicts, &verdict);
+            }
+            candidate_count += headers.len() as u64;
+            headers.clear();
         }
+        self.offer_buffer = offers;
         (candidate_count, revalidation_count)
     }
 
-    fn decode_candidate<'a>(&mut self, candidates: &mut &'a [u8]) -> CandidateHeader<'a> {
-        let header: CandidateHeader = take_value(candidates);
-        self.resolved_offers.clear();
-        self.resolved_offers.extend((0..header.offer_count).map(|_| {
-            let candidate: CandidateOffer = take_value(candidates);
-            let state = candidate.state;
-            ResolvedOffer {
-                candidate,
-                previous_version: state.version,
-                previous_terms_version: state.terms_version,
-                state,
-            }
-        }));
-        if matches!(header.kind, CandidateKind::CloseOffers) {
-            // Each replica of a shard reports the same expiries.
-            self.resolved_offers.sort_unstable_by_key(|offer| offer.candidate.offer_id);
-            self.resolved_offers.dedup_by_key(|offer| offer.candidate.offer_id);
+    /// Commits the candidate and appends its verdict, or returns any other verdict.
+    fn certify_candidate(
+        &mut self,
+        header: &CandidateHeader,
+        offers: &mut [ResolvedOffer],
+        conditions: &Conditions,
+        output: &mut Output,
+    ) -> Option<Verdict<'static>> {
+        let mut failure = self.commit_candidate(header, offers, conditions, output).err()?;
+        if let Failure::Reject { rejection, is_permanent: false } = &failure {
+            let detail = Detail::Rejection(Box::new(rejection.clone()));
+            failure = self.log_transaction(header, &[], &detail, conditions, output).err().unwrap_or(failure);
         }
-        header
+        Some(match failure {
+            Failure::Refuse(refusal) => Verdict::Refused(refusal),
+            Failure::Reject { rejection, .. } => Verdict::Rejected(rejection),
+            Failure::Revalidate(min_revision) => Verdict::Revalidate { min_revision },
+        })
     }
 
     fn commit_candidate(
         &mut self,
         header: &CandidateHeader,
+        offers: &mut [ResolvedOffer],
         conditions: &Conditions,
         output: &mut Output,
     ) -> Result<(), Failure> {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
-        self.resolve_offers(header, conditions.log_time)?;
+        self.resolve_offers(header, offers, conditions.log_time)?;
         let mut inherited_wants = std::mem::take(&mut self.inherited_wants);
         inherited_wants.clear();
-        let wants = self.find_inherited_wants(header)?.map(|wants| {
+        let wants = self.find_inherited_wants(header, offers)?.map(|wants| {
             inherited_wants.extend_from_slice(wants);
             inherited_wants.as_slice()
         });
-        let detail = self.build_detail(header, wants)?;
-        self.log_transaction(header, detail, conditions, output)?;
+        self.log_transaction(header, offers, &build_detail(header, offers, wants)?, conditions, output)?;
         append_value(
             output.verdicts,
-            &Verdict::Committed { revision: self.revision, patch: self.build_patch(header, wants) },
+            &Verdict::Committed { revision: self.revision, patch: build_patch(header, offers, wants) },
         );
         self.inherited_wants = inherited_wants;
         Ok(())
@@ -180,133 +188,129 @@ impl Certifier {
     }
 
     /// Applies each operation to the newest state of its offer, without recording anything.
-    fn resolve_offers(&mut self, header: &CandidateHeader, log_time: UnixMillis) -> Result<(), Failure> {
-        let revision = self.revision.next();
-        for (index, offer) in self.resolved_offers.iter_mut().enumerate() {
+    fn resolve_offers(
+        &self,
+        header: &CandidateHeader,
+        offers: &mut [ResolvedOffer],
+        log_time: UnixMillis,
+    ) -> Result<(), Failure> {
+        let (revision, mut previous_id) = (self.revision.next(), None);
+        if matches!(header.kind, CandidateKind::CloseOffers) {
+            // Each replica of a shard reports the same expiries, so an offer can repeat.
+            offers.sort_unstable_by_key(|offer| offer.candidate.offer_id);
+        }
+        for (index, offer) in offers.iter_mut().enumerate() {
             let candidate = &mut offer.candidate;
-            let mut current = &candidate.state;
+            if previous_id.replace(candidate.offer_id) == Some(candidate.offer_id) {
+                continue;
+            }
             if let (StateOperation::Post, Some((request, _))) = (&candidate.operation, &header.request) {
                 candidate.offer_id = OfferId::new(revision, request.key.slot);
             } else {
                 match self.offers.find_write_after(candidate.offer_id.0, candidate.validated_at) {
                     Lookup::Unchanged => {}
-                    Lookup::Written(_, state) => current = state,
+                    Lookup::Written(_, state) => {
+                        offer.newer_terms_version = Some(state.terms_version)
+                            .filter(|&version| version != candidate.state.terms_version);
+                        (candidate.state, offer.previous_version, offer.is_overwritten) =
+                            (*state, state.version, true);
+                    }
                     Lookup::Unknown(floor) => return Err(Failure::Revalidate(floor)),
                 }
             }
             let leg_index = matches!(header.kind, CandidateKind::Loop { .. }).then_some(index);
-            let next = current
-                .apply_operation(&candidate.operation, revision, log_time)
-                .map_err(|cause| build_rejection(candidate, current, cause, leg_index))?;
-            // A leg that names a version newer than its validation had its price checked against other terms.
-            if leg_index.is_some() && current.terms_version != candidate.state.terms_version {
-                return Err(Failure::Revalidate(current.version));
+            match candidate.state.apply_operation(&candidate.operation, revision, log_time) {
+                Err(cause) => return Err(build_rejection(candidate, cause, leg_index)),
+                // A leg that names a version newer than its validation had its price checked against other terms.
+                Ok(_) if leg_index.is_some() && offer.newer_terms_version.is_some() => {
+                    return Err(Failure::Revalidate(offer.previous_version));
+                }
+                Ok(Some(next)) => (candidate.state, offer.is_changed) = (next, true),
+                Ok(None) => {}
             }
-            (offer.previous_version, offer.previous_terms_version) = (current.version, current.terms_version);
-            offer.state = next.unwrap_or(*current);
         }
         Ok(())
     }
 
     /// For an edit that keeps the wants: those of another edit that committed after its validation.
-    fn find_inherited_wants(&self, header: &CandidateHeader) -> Result<Option<&[u8]>, Failure> {
-        match (&header.kind, self.resolved_offers.first()) {
-            (CandidateKind::Edit { replaces_wants: false, .. }, Some(offer))
-                if offer.previous_terms_version != offer.candidate.state.terms_version =>
-            {
-                let wants =
-                    self.recent_wants.get_wants(offer.candidate.offer_id.0, offer.previous_terms_version);
-                wants.map(Some).ok_or(Failure::Revalidate(offer.previous_terms_version))
-            }
+    fn find_inherited_wants(
+        &self,
+        header: &CandidateHeader,
+        offers: &[ResolvedOffer],
+    ) -> Result<Option<&[u8]>, Failure> {
+        match (&header.kind, offers) {
+            (
+                CandidateKind::Edit { replaces_wants: false, .. },
+                [ResolvedOffer { newer_terms_version: Some(version), .. }],
+            ) => self.recent_wants.get_wants(*version).map(Some).ok_or(Failure::Revalidate(*version)),
             _ => Ok(None),
         }
     }
 
-    fn build_detail<'a>(
-        &self,
-        header: &CandidateHeader<'a>,
-        inherited_wants: Option<&'a [u8]>,
-    ) -> Result<Detail<'a>, Failure> {
-        let offers = &self.resolved_offers;
-        Ok(match header.kind {
-            CandidateKind::Post { identity, wants } | CandidateKind::Edit { identity, wants, .. } => {
-                let OfferState { lot_size, minimum_fill, expires_at, .. } = offers[0].state;
-                let wants = inherited_wants.unwrap_or(wants);
-                Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
-            }
-            CandidateKind::OwnerFill => match offers[0].candidate.operation {
-                StateOperation::OwnerFill { quantity } => Detail::OwnerFill { quantity },
-                operation => panic!("an OwnerFill candidate has the operation {operation:?}"),
-            },
-            CandidateKind::Cancel => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
-            CandidateKind::CloseOffers => Detail::CloseOffers,
-            CandidateKind::Loop { body } => Detail::Loop { body },
-            CandidateKind::Reject { ref rejection, is_permanent } => {
-                return Err(Failure::Reject { rejection: (**rejection).clone(), is_permanent });
-            }
-        })
-    }
-
-    fn build_patch<'a>(&self, header: &CandidateHeader, wants: Option<&'a [u8]>) -> Patch<'a> {
-        let offers = &self.resolved_offers;
-        match header.kind {
-            CandidateKind::Loop { .. }
-                if offers.iter().any(|offer| offer.previous_version != offer.candidate.state.version) =>
-            {
-                Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
-            }
-            CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,
-            _ => Patch::Offer { state: offers[0].state, wants },
-        }
-    }
-
-    /// Gives the resolved offers the next revision, unless there is neither a change nor an id to record.
+    /// Gives `offers` the next revision, unless there is neither a change nor an id to record.
     fn log_transaction(
         &mut self,
         header: &CandidateHeader,
-        detail: Detail,
+        offers: &[ResolvedOffer],
+        detail: &Detail,
         conditions: &Conditions,
         output: &mut Output,
     ) -> Result<(), Failure> {
-        let revision = self.revision.next();
-        let changed_offers = self.resolved_offers.iter().filter(|offer| offer.state.version == revision);
-        let request = header.request.map(|(request, _)| request);
-        let mut transaction = Transaction { revision, request, changes: SmallVec::new(), detail };
-        transaction.changes.extend(changed_offers.clone().map(ResolvedOffer::to_change));
-        if request.is_none() && transaction.changes.is_empty() {
+        let (revision, request) = (self.revision.next(), header.request.as_ref().map(|(request, _)| request));
+        let changed_offers = offers.iter().filter(|offer| offer.is_changed);
+        if request.is_none() && changed_offers.clone().next().is_none() {
             return Ok(());
         }
+        let slots = changed_offers
+            .clone()
+            .map(|offer| offer.candidate.offer_id.slot())
+            .chain(request.map(|request| request.key.slot));
         let get_shard_index = |slot: Slot| conditions.slot_owners[slot.index()].index();
-        let closes_offers = matches!(transaction.detail, Detail::Cancel { .. } | Detail::CloseOffers);
-        for slot in transaction.list_slots() {
-            match &conditions.shard_refusals[get_shard_index(slot)] {
-                Some(Refusal::DiskFull) if closes_offers => {}
-                Some(refusal) => return Err(Failure::Refuse(*refusal)),
-                None => {}
+        let closes_offers = matches!(detail, Detail::Cancel { .. } | Detail::CloseOffers);
+        slots.clone().try_for_each(|slot| match &conditions.shard_refusals[get_shard_index(slot)] {
+            Some(refusal) if !(closes_offers && *refusal == Refusal::DiskFull) => {
+                Err(Failure::Refuse(*refusal))
             }
-        }
+            _ => Ok(()),
+        })?;
         self.revision = revision;
-        for slot in transaction.list_slots() {
+        slots.for_each(|slot| {
             output.shard_revisions[get_shard_index(slot)] = revision;
             self.slot_loads[slot.index()] = self.slot_loads[slot.index()].saturating_add(1);
-        }
+        });
         if let Some(request) = request {
             self.request_ids.record_write(request.key.low, revision, ());
         }
-        for offer in changed_offers {
-            self.offers.record_write(offer.candidate.offer_id.0, revision, offer.state);
+        for offer in changed_offers.clone() {
+            self.offers.record_write(offer.candidate.offer_id.0, revision, offer.candidate.state);
         }
-        if let (CandidateKind::Edit { .. }, Detail::Terms(terms)) = (&header.kind, &transaction.detail) {
-            self.recent_wants.record_wants(transaction.changes[0].offer_id.0, revision, terms.wants);
+        if let (CandidateKind::Edit { .. }, Detail::Terms(terms)) = (&header.kind, detail) {
+            self.recent_wants.record_wants(revision, terms.wants);
         }
-        append_value(output.transactions, &transaction);
+        append_transaction(
+            output.transactions,
+            revision,
+            request,
+            changed_offers.map(ResolvedOffer::to_change),
+            detail,
+        );
         Ok(())
     }
 }
 
 impl ResolvedOffer {
+    fn new(candidate: CandidateOffer) -> Self {
+        Self {
+            previous_version: candidate.state.version,
+            candidate,
+            is_overwritten: false,
+            newer_terms_version: None,
+            is_changed: false,
+        }
+    }
+
     fn to_change(&self) -> Change {
-        let OfferState { quantity, filled_quantity, status, .. } = self.state;
+        let OfferState { quantity, filled_quantity, status, .. } = self.candidate.state;
         Change {
             offer_id: self.candidate.offer_id,
             previous_version: self.previous_version,
@@ -317,13 +321,44 @@ impl ResolvedOffer {
     }
 }
 
-fn build_rejection(
-    candidate: &CandidateOffer,
-    current: &OfferState,
-    cause: RejectionCause,
-    leg_index: Option<usize>,
-) -> Failure {
-    let is_permanent = current.is_rejection_permanent(&candidate.operation, &cause);
-    let rejection = Rejection::new(cause).with_offer(candidate.offer_id).with_state(current);
+fn build_detail<'a>(
+    header: &CandidateHeader<'a>,
+    offers: &[ResolvedOffer],
+    inherited_wants: Option<&'a [u8]>,
+) -> Result<Detail<'a>, Failure> {
+    Ok(match header.kind {
+        CandidateKind::Post { identity, wants } | CandidateKind::Edit { identity, wants, .. } => {
+            let OfferState { lot_size, minimum_fill, expires_at, .. } = offers[0].candidate.state;
+            let wants = inherited_wants.unwrap_or(wants);
+            Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
+        }
+        CandidateKind::OwnerFill => match offers[0].candidate.operation {
+            StateOperation::OwnerFill { quantity } => Detail::OwnerFill { quantity },
+            operation => panic!("an OwnerFill candidate has the operation {operation:?}"),
+        },
+        CandidateKind::Cancel => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
+        CandidateKind::CloseOffers => Detail::CloseOffers,
+        CandidateKind::Loop { body } => Detail::Loop { body },
+        CandidateKind::Reject { ref rejection, is_permanent } => {
+            return Err(Failure::Reject { rejection: (**rejection).clone(), is_permanent });
+        }
+    })
+}
+
+fn build_patch<'a>(header: &CandidateHeader, offers: &[ResolvedOffer], wants: Option<&'a [u8]>) -> Patch<'a> {
+    match header.kind {
+        CandidateKind::Loop { .. }
+            if offers.iter().any(|offer| offer.previous_version != offer.candidate.state.version) =>
+        {
+            Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
+        }
+        CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,
+        _ => Patch::Offer { state: offers[0].candidate.state, wants },
+    }
+}
+
+fn build_rejection(candidate: &CandidateOffer, cause: RejectionCause, leg_index: Option<usize>) -> Failure {
+    let is_permanent = candidate.state.is_rejection_permanent(&candidate.operation, &cause);
+    let rejection = Rejection::new(cause).with_offer(candidate.offer_id).with_state(&candidate.state);
     Failure::Reject { rejection: leg_index.into_iter().fold(rejection, Rejection::with_leg), is_permanent }
 }

@@ -2,17 +2,22 @@
 //!
 //! The table is 4-way set-associative and evicts the oldest write of a set. Every evicted write is therefore
 //! no newer than the set's oldest remaining one, which serves as that set's eviction floor.
+//! Values live in a ring buffer, so that recording one touches only memory that is already cached.
+
+use std::ops::Range;
 
 use folkring_book::Revision;
 
 const WAY_COUNT: usize = 4;
+/// The other 44 bits of a stamp hold every revision of an epoch.
+const RING_INDEX_BITS: u32 = 20;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Set {
-    /// 0 in an unused way.
     keys: [u64; WAY_COUNT],
-    revisions: [Revision; WAY_COUNT],
+    /// The revision of the write, relative to the window's floor, followed by the ring index of its value.
+    stamps: [u64; WAY_COUNT],
 }
 
 pub(super) enum Lookup<'a, V> {
@@ -23,16 +28,18 @@ pub(super) enum Lookup<'a, V> {
 }
 
 pub(super) struct Window<V> {
+    floor: Revision,
     sets: Vec<Set>,
-    values: Vec<[V; WAY_COUNT]>,
+    /// Each value with the key and revision of its write.
+    ring: Vec<(u64, Revision, V)>,
+    next_ring_index: usize,
 }
 
-impl<V: Copy + Default> Window<V> {
+impl<V> Window<V> {
     /// The window knows nothing about writes at or before `floor`.
     pub fn new(entry_count: usize, floor: Revision) -> Self {
-        let set_count = entry_count.div_ceil(WAY_COUNT).max(1);
-        let empty_set = Set { keys: [0; WAY_COUNT], revisions: [floor; WAY_COUNT] };
-        Self { sets: vec![empty_set; set_count], values: vec![[V::default(); WAY_COUNT]; set_count] }
+        let sets = vec![Set::default(); entry_count.div_ceil(WAY_COUNT).max(1)];
+        Self { floor, sets, ring: Vec::new(), next_ring_index: 0 }
     }
 
     fn get_set_index(&self, key: u64) -> usize {
@@ -40,71 +47,89 @@ impl<V: Copy + Default> Window<V> {
         ((u128::from(hash) * self.sets.len() as u128) >> 64) as usize
     }
 
+    /// Loads the sets of `keys` into the cache. The loads are independent, so their misses overlap.
+    pub fn prefetch_sets(&self, keys: impl Iterator<Item = u64>) {
+        std::hint::black_box(keys.fold(0, |sum, key| sum ^ self.sets[self.get_set_index(key)].keys[0]));
+    }
+
     /// Finds the last write of `key` if it is newer than `revision`.
+    #[inline]
     pub fn find_write_after(&self, key: u64, revision: Revision) -> Lookup<'_, V> {
-        let set_index = self.get_set_index(key);
-        let set = &self.sets[set_index];
-        let (way, is_match) = set.select_way(key);
-        match set.revisions[way] {
-            written_at if written_at <= revision => Lookup::Unchanged,
-            written_at if is_match => Lookup::Written(written_at, &self.values[set_index][way]),
-            floor => Lookup::Unknown(floor),
+        let set = &self.sets[self.get_set_index(key)];
+        let stamp = set.stamps[set.select_way(key)];
+        let written_at = Revision(self.floor.0 + (stamp >> RING_INDEX_BITS));
+        if written_at <= revision {
+            return Lookup::Unchanged;
+        }
+        match self.ring.get(stamp as usize % (1 << RING_INDEX_BITS)) {
+            Some(entry) if (entry.0, entry.1) == (key, written_at) => Lookup::Written(written_at, &entry.2),
+            _ => Lookup::Unknown(written_at),
         }
     }
 
+    #[inline]
     pub fn record_write(&mut self, key: u64, revision: Revision, value: V) {
-        let set_index = self.get_set_index(key);
+        let (set_index, ring_index) = (self.get_set_index(key), self.next_ring_index);
         let set = &mut self.sets[set_index];
-        let (way, _) = set.select_way(key);
-        (set.keys[way], set.revisions[way]) = (key, revision);
-        self.values[set_index][way] = value;
+        let way = set.select_way(key);
+        set.keys[way] = key;
+        set.stamps[way] = (revision.0 - self.floor.0) << RING_INDEX_BITS | ring_index as u64;
+        match self.ring.get_mut(ring_index) {
+            Some(entry) => *entry = (key, revision, value),
+            None => self.ring.push((key, revision, value)),
+        }
+        let ring_length = self.sets.len().min(1 << RING_INDEX_BITS);
+        self.next_ring_index = if ring_index + 1 < ring_length { ring_index + 1 } else { 0 };
     }
 }
 
 impl Set {
-    /// Returns the way that holds `key` and true, or else the oldest way and false.
-    fn select_way(&self, key: u64) -> (usize, bool) {
-        match self.keys.iter().position(|&other| other == key) {
-            Some(way) => (way, true),
-            None => ((0..WAY_COUNT).min_by_key(|&way| self.revisions[way]).unwrap_or(0), false),
-        }
+    /// Returns the way that holds `key`, or else the oldest way. Either is unpredictable, so it has no branch.
+    #[inline]
+    fn select_way(&self, key: u64) -> usize {
+        let compute_rank = |way: usize| {
+            let age_rank = (self.stamps[way] >> RING_INDEX_BITS) + 1;
+            std::hint::select_unpredictable(self.keys[way] == key, 0, age_rank) * WAY_COUNT as u64
+                + way as u64
+        };
+        (0..WAY_COUNT).map(compute_rank).fold(u64::MAX, u64::min) as usize % WAY_COUNT
     }
 }
 
 /// The encoded wants of recent edits. An edit that was validated before another one committed needs them.
 pub(super) struct RecentWants {
-    /// The offset and length of the wants within all bytes ever recorded.
-    ranges: Window<(usize, usize)>,
+    /// The current generation, then the previous one.
+    generations: [WantsGeneration; 2],
+    max_generation_bytes: usize,
+}
+
+#[derive(Default)]
+struct WantsGeneration {
+    /// The revision of each edit, in ascending order, with its range of `bytes`.
+    edits: Vec<(Revision, Range<usize>)>,
     bytes: Vec<u8>,
-    discarded_byte_count: usize,
-    max_bytes: usize,
 }
 
 impl RecentWants {
-    pub fn new(entry_count: usize) -> Self {
-        let ranges = Window::new(entry_count, Revision(0));
-        Self { ranges, bytes: Vec::new(), discarded_byte_count: 0, max_bytes: entry_count * 64 }
+    pub fn new(max_generation_bytes: usize) -> Self {
+        Self { generations: Default::default(), max_generation_bytes }
     }
 
-    pub fn record_wants(&mut self, key: u64, terms_version: Revision, wants: &[u8]) {
-        if self.bytes.len() > self.max_bytes {
-            self.discarded_byte_count += self.bytes.len();
-            self.bytes.clear();
+    pub fn record_wants(&mut self, revision: Revision, wants: &[u8]) {
+        let [current, previous] = &mut self.generations;
+        if current.bytes.len() + size_of_val(&current.edits[..]) > self.max_generation_bytes {
+            std::mem::swap(current, previous);
+            current.edits.clear();
+            current.bytes.clear();
         }
-        self.ranges.record_write(
-            key,
-            terms_version,
-            (self.discarded_byte_count + self.bytes.len(), wants.len()),
-        );
-        self.bytes.extend_from_slice(wants);
+        current.edits.push((revision, current.bytes.len()..current.bytes.len() + wants.len()));
+        current.bytes.extend_from_slice(wants);
     }
 
-    pub fn get_wants(&self, key: u64, terms_version: Revision) -> Option<&[u8]> {
-        match self.ranges.find_write_after(key, Revision(0)) {
-            Lookup::Written(revision, &(offset, length)) if revision == terms_version => {
-                Some(&self.bytes[offset.checked_sub(self.discarded_byte_count)?..][..length])
-            }
-            _ => None,
-        }
+    pub fn get_wants(&self, revision: Revision) -> Option<&[u8]> {
+        self.generations.iter().find_map(|WantsGeneration { edits, bytes }| {
+            let index = edits.binary_search_by_key(&revision, |edit| edit.0).ok()?;
+            Some(&bytes[edits[index].1.clone()])
+        })
     }
 }

@@ -3,8 +3,7 @@
 use folkring_book::{OfferId, OfferState, RequestKey, Revision, Slot, StateOperation};
 
 use crate::batch::RequestDigest;
-use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer};
-use crate::codec::{append_value, encode_value};
+use crate::certification::{CandidateKind, CandidateOffer, append_candidate};
 
 pub fn build_request(id: u64, slot: u16, validated_at: Revision) -> Option<(RequestDigest, Revision)> {
     let key = RequestKey { high: id, low: id, slot: Slot(slot), time_s: None };
@@ -23,8 +22,8 @@ pub fn encode_candidate(
     kind: CandidateKind,
     offers: &[CandidateOffer],
 ) -> Vec<u8> {
-    let mut bytes = encode_value(&CandidateHeader { request, offer_count: offers.len() as u32, kind });
-    offers.iter().for_each(|offer| append_value(&mut bytes, offer));
+    let mut bytes = Vec::new();
+    append_candidate(&mut bytes, request, kind, offers.iter().copied());
     bytes
 }
 

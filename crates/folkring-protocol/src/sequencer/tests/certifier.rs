@@ -5,9 +5,9 @@ use folkring_book::{
 
 use super::candidates::{build_offer, build_request, encode_cancel, encode_candidate, encode_post};
 use crate::ShardId;
-use crate::batch::{Detail, Transaction};
+use crate::batch::{Change, Detail, Transaction, append_transaction};
 use crate::certification::{CandidateKind, Patch, Verdict};
-use crate::codec::{decode_value, decode_values};
+use crate::codec::{decode_value, decode_values, encode_value};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
 /// The revision at which the term starts, and at which every candidate is validated.
@@ -212,4 +212,37 @@ fn id_older_than_the_horizon_is_not_executed() {
     let candidate =
         encode_candidate(request, CandidateKind::Cancel, &[build_offer(1, START, StateOperation::Cancel)]);
     assert_eq!(Fixture::new(1_024).certify_candidate(&candidate), build_revalidate(100));
+}
+
+#[test]
+fn direct_encoding_of_a_transaction_equals_the_derived_one() {
+    for value in (0..64).flat_map(|shift| [1 << shift, (1 << shift) - 1, 0xdead_beef_0123_4567 >> shift]) {
+        let mut request =
+            build_request(value, value as u16, START).map(|(request, _)| request).filter(|_| value % 3 != 0);
+        request.iter_mut().for_each(|request| {
+            (request.key.high, request.key.time_s) = (!value, (value % 5 != 1).then_some(value))
+        });
+        let change = Change {
+            offer_id: OfferId(value),
+            previous_version: Revision(value / 2),
+            quantity: value / 3,
+            filled_quantity: value / 4,
+            status: OfferStatus::Expired,
+        };
+        let transaction = Transaction {
+            revision: Revision(value),
+            request,
+            changes: vec![change; value as usize % 200].into(),
+            detail: Detail::CloseOffers,
+        };
+        let mut buffer = Vec::new();
+        append_transaction(
+            &mut buffer,
+            transaction.revision,
+            request.as_ref(),
+            transaction.changes.iter().copied(),
+            &transaction.detail,
+        );
+        assert_eq!(buffer, encode_value(&transaction));
+    }
 }

@@ -4,20 +4,23 @@
 //! after receiving it has committed. So no verdict depends on an uncommitted entry, and an empty batch is a
 //! linearizable read of the commit revision.
 
+mod encoding;
+
 use bytes::Bytes;
 use folkring_book::{OfferId, OfferState, Refusal, Rejection, Revision, StateOperation, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+pub use self::encoding::append_candidate;
 use crate::batch::RequestDigest;
+use crate::codec::serialize_bytes;
 use crate::validation::BatchName;
 
 /// In a batch, each header is followed by `offer_count` encoded [`CandidateOffer`]s.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CandidateHeader<'a> {
     /// The request id, and the revision at which a replica reported it absent.
     pub request: Option<(RequestDigest, Revision)>,
     pub offer_count: u32,
-    #[serde(borrow)]
     pub kind: CandidateKind<'a>,
 }
 
@@ -26,12 +29,16 @@ pub struct CandidateHeader<'a> {
 pub enum CandidateKind<'a> {
     /// Its offer's `offer_id` is unset: the certifier derives it from the revision and the id's slot.
     Post {
+        #[serde(serialize_with = "serialize_bytes")]
         identity: &'a [u8],
+        #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
     },
     /// Unless `replaces_wants`, `wants` is as validated and a newer edit's wants take precedence.
     Edit {
+        #[serde(serialize_with = "serialize_bytes")]
         identity: &'a [u8],
+        #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
         replaces_wants: bool,
     },
@@ -39,6 +46,7 @@ pub enum CandidateKind<'a> {
     Cancel,
     CloseOffers,
     Loop {
+        #[serde(serialize_with = "serialize_bytes")]
         body: &'a [u8],
     },
     /// The proxy's rejection, which holds if the id is still absent. It is logged unless `is_permanent`.
@@ -48,7 +56,7 @@ pub enum CandidateKind<'a> {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct CandidateOffer {
     pub offer_id: OfferId,
     /// The revision at which `state` was current.
