@@ -4,6 +4,7 @@
 //! describes the method.
 
 mod clock;
+pub mod cluster;
 mod generator;
 mod measurements;
 mod options;
@@ -11,6 +12,7 @@ mod reference;
 pub mod report;
 mod run;
 mod schedule;
+mod search;
 pub mod servers;
 pub mod system;
 pub mod workload;
@@ -19,6 +21,7 @@ pub use options::RunOptions;
 pub use reference::{ReferenceBook, ReferenceSystem, run_reference};
 pub use report::Report;
 pub use run::run_benchmark;
+pub use search::ScaleSearch;
 pub use servers::Servers;
 pub use system::System;
 pub use workload::Workload;

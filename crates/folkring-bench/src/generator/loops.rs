@@ -175,7 +175,8 @@ impl LoopBuilder<'_> {
     }
 
     fn fill_entries(&mut self, shapes: &[Shape], fixed: [Option<Entry>; 8]) -> Option<SmallVec<[Entry; 8]>> {
-        let mut entries = SmallVec::new();
+        let replica = self.replica;
+        let mut entries = SmallVec::<[&Entry; 8]>::new();
         let mut good = 0;
         for (index, &shape) in shapes.iter().enumerate() {
             if matches!(shape, Shape::Sell { .. }) {
@@ -184,10 +185,12 @@ impl LoopBuilder<'_> {
                     None => self.draw_traded_good(shape, shapes[index + 1])?,
                 };
             }
-            entries
-                .push(fixed[index].or_else(|| self.replica.draw_offer(shape.with_good(good), self.random))?);
+            entries.push(
+                fixed[index].as_ref().or_else(|| replica.draw_offer(shape.with_good(good), self.random))?,
+            );
         }
-        Some(entries)
+        // Reading the entries in one loop lets their cache misses overlap.
+        Some(entries.into_iter().copied().collect())
     }
 
     fn draw_traded_good(&mut self, sell: Shape, buy: Shape) -> Option<u32> {

@@ -14,6 +14,7 @@
 
 use folkring_checker::event::{OfferState, Status, Terms, Want, Wants};
 use rand::RngExt;
+use rand_distr::weighted::WeightedAliasIndex;
 
 use crate::workload::{HotSelection, Random, Workload, ZipfIndex};
 
@@ -115,7 +116,8 @@ pub(crate) struct Market {
     goods_count: u32,
     hot_rank_count: u32,
     want_count: u32,
-    goods: ZipfIndex,
+    /// Over the goods that are not hubs.
+    goods: WeightedAliasIndex<f32>,
     owners: ZipfIndex,
     hot_owners: ZipfIndex,
 }
@@ -136,11 +138,13 @@ impl Market {
             HotSelection::TopOwners => count_top_owners(workload, workload.hot_set.offer_fraction),
             _ => book.member_count as u32,
         };
+        let good_weights = (HUB_COUNT..book.goods_count)
+            .map(|good| f64::from(good + 1).powf(-book.goods_zipf_exponent) as f32);
         Self {
             goods_count: book.goods_count,
             hot_rank_count: workload.count_hot_ranks(),
             want_count,
-            goods: ZipfIndex::new(book.goods_count, book.goods_zipf_exponent),
+            goods: WeightedAliasIndex::new(good_weights.collect()).expect("the goods were validated"),
             owners: ZipfIndex::new(book.member_count as u32, book.owner_zipf_exponent),
             hot_owners: ZipfIndex::new(hot_owner_count, book.owner_zipf_exponent),
         }
@@ -165,12 +169,7 @@ impl Market {
     }
 
     pub fn draw_good(&self, random: &mut Random) -> u32 {
-        loop {
-            let good = self.goods.draw_index(random);
-            if good >= HUB_COUNT {
-                return good;
-            }
-        }
+        HUB_COUNT + random.sample(&self.goods) as u32
     }
 
     pub fn draw_shape(random: &mut Random) -> Shape {

@@ -232,8 +232,8 @@ impl Replica {
         if pair.0 == RETIRED_LIST { &[] } else { &self.lists[pair.0 as usize] }
     }
 
-    pub fn draw_offer(&self, pair: GoodsPair, random: &mut Random) -> Option<Entry> {
-        self.get_offers(pair).choose(random).copied()
+    pub fn draw_offer(&self, pair: GoodsPair, random: &mut Random) -> Option<&Entry> {
+        self.get_offers(pair).choose(random)
     }
 
     /// Draws a recent non-hot post. Returns `None` if there is none or the drawn one has closed.

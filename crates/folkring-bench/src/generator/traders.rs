@@ -207,12 +207,15 @@ impl Traders {
                 ))
             } else {
                 let rank = self.drifting_ranks.pop_if(|_| series == Series::Edit)?;
-                Some((replica.draw_offer(Market::get_hot_pair(rank), random)?, Some(rank)))
+                Some((*replica.draw_offer(Market::get_hot_pair(rank), random)?, Some(rank)))
             }
         });
         preferred.or_else(|| {
             (0..MAX_TARGET_DRAWS * MAX_TARGET_DRAWS).find_map(|_| {
-                Some((replica.draw_offer(market.draw_pair(random), random).filter(is_eligible)?, None))
+                Some((
+                    replica.draw_offer(market.draw_pair(random), random).copied().filter(is_eligible)?,
+                    None,
+                ))
             })
         })
     }

@@ -1,6 +1,7 @@
 //! The result of a run. It serializes to the JSON of `folkring bench --json` and displays as its summary.
 
 mod criteria;
+mod html;
 mod recovery;
 mod text;
 mod usage;

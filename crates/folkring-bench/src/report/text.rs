@@ -116,9 +116,12 @@ impl Report {
                 format!("{:.0}", role.max_node_memory_mib),
             ]
         });
+        let stages = self.servers.iter().flat_map(|servers| &servers.stage_mean_ms);
+        let stages = stages.map(|(name, &mean_ms)| [name.clone(), format_number(mean_ms)]);
         let tables = [
             Table::new(["criterion", "measured", "limit", "result"], criteria),
             Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies),
+            Table::new(["server stage", "mean (ms)"], stages),
             Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults),
             Table::new(["overload of class", "start (s)", "goodput ratio", "recovery (ms)"], overloads),
             Table::new(["clearing gap at (s)", "length (ms)"], gaps),
@@ -164,6 +167,11 @@ impl Report {
         let reasons: Vec<_> =
             self.reason_counts.iter().map(|(reason, count)| format!("{reason} {count}")).collect();
         lines.push(format!("reasons: {}", reasons.join(", ")));
+        let filtered_share = self.servers.as_ref().and_then(|servers| servers.stale_filtered_share);
+        lines.extend(
+            filtered_share
+                .map(|share| format!("stale proposals stopped at a gateway: {:.1}%", share * 100.0)),
+        );
         lines.push(format!("history check {}", self.check));
         lines.extend(
             (!self.ignored_keys.is_empty())

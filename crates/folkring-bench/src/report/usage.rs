@@ -34,6 +34,10 @@ pub struct ServerUsage {
     pub max_machine_memory_mib: f64,
     /// Peak total memory in the last third of the measured time over that in the middle third.
     pub memory_growth_ratio: Option<f64>,
+    /// The mean duration of each stage of the write path, from the counters `stage_NAME_{us_sum,count}`.
+    pub stage_mean_ms: BTreeMap<String, f64>,
+    /// The share of stale proposals that a gateway rejected without asking a shard.
+    pub stale_filtered_share: Option<f64>,
     pub roles: BTreeMap<String, RoleUsage>,
 }
 
@@ -98,12 +102,16 @@ impl UsageMonitor {
             self.peak_total_bytes_by_third[third].max(machine_bytes.values().sum());
     }
 
-    fn add_differences(&mut self, sample: NodeSample) {
+    fn add_differences(&mut self, mut sample: NodeSample) {
         if let Some(previous) = self.previous_samples.remove(&sample.node_id) {
             let previous = if sample.cpu_s < previous.cpu_s { NodeSample::default() } else { previous };
             self.nodes.entry((sample.role.clone(), sample.node_id)).or_default().cpu_s +=
                 sample.cpu_s - previous.cpu_s;
             *self.machine_cpu_s.entry(sample.machine_id).or_default() += sample.cpu_s - previous.cpu_s;
+            // A paused node reports no counters.
+            if sample.counters.is_empty() {
+                sample.counters.clone_from(&previous.counters);
+            }
             let totals = self.role_counters.entry(sample.role.clone()).or_default();
             for (name, value) in &sample.counters {
                 *totals.entry(name.clone()).or_default() +=
@@ -129,7 +137,17 @@ impl UsageMonitor {
         }
         let cores = self.machine_cpu_s.values().sum::<f64>() / observed_s;
         let [_, middle_bytes, last_bytes] = self.peak_total_bytes_by_third;
+        let sum_counter =
+            |name: &str| roles.values().filter_map(|role| role.counters.get(name)).sum::<u64>() as f64;
+        let stage_means = roles.values().flat_map(|role| role.counters.keys()).filter_map(|name| {
+            let stage = name.strip_prefix("stage_")?.strip_suffix("_count")?;
+            Some((stage.to_owned(), sum_counter(&format!("stage_{stage}_us_sum")) / sum_counter(name) / 1e3))
+        });
+        let filtered_count = sum_counter("gateway_stale_filtered");
+        let stale_count = filtered_count + sum_counter("gateway_stale_unfiltered");
         Some(ServerUsage {
+            stage_mean_ms: stage_means.collect(),
+            stale_filtered_share: (stale_count > 0.0).then(|| filtered_count / stale_count),
             machine_count: self.machine_cpu_s.len(),
             is_single_host: self.is_single_host,
             cores,

@@ -1,5 +1,6 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
+mod bench;
 mod check;
 mod cluster;
 mod completions;
@@ -42,6 +43,8 @@ pub enum Command {
     Completions(completions::Arguments),
 
     // Benchmarks.
+    /// Run a workload of traders and solver fleets, check every answer and report the result
+    Bench(Box<bench::Arguments>),
 
     // Verification.
     /// Check recorded histories against the promises
@@ -77,6 +80,7 @@ impl Command {
             Self::Completions(arguments) => completions::run(arguments, globals),
 
             // Benchmarks.
+            Self::Bench(arguments) => bench::run(*arguments, globals),
 
             // Verification.
             Self::Check(arguments) => check::run(arguments, globals),

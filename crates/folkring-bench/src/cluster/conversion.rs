@@ -1,0 +1,179 @@
+//! Converts between the API's messages and the checker's types.
+
+use anyhow::Result;
+use folkring_api::columns::Decoder;
+use folkring_api::v1::{self, tagged_write};
+use folkring_book::{OfferChange, OfferStatus};
+use folkring_checker::event::{
+    Commit, Fill, Leg, OfferState, Operation, Outcome, Status, Terms, VersionCheck, Want,
+};
+use uuid::Uuid;
+
+use crate::system::{Request, Response};
+
+fn encode_wants(wants: &[Want]) -> Vec<v1::Want> {
+    wants
+        .iter()
+        .map(|&Want { good, limit_give, limit_receive }| v1::Want { good, limit_give, limit_receive })
+        .collect()
+}
+
+/// With `has_text_id`, the id is spelled so that the cluster does not recognize it as a UUID.
+pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> v1::TaggedWrite {
+    let request_id = if has_text_id {
+        format!("order-{:x}", request.id)
+    } else {
+        Uuid::from_u128(request.id).hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned()
+    };
+    let operation = match *request.operation {
+        Operation::Post(Terms { member_id, give_good, quantity, ref wants, .. }) => {
+            let wants = encode_wants(wants);
+            tagged_write::Operation::Post(v1::PostOfferRequest {
+                request_id,
+                member_id,
+                give_good,
+                quantity,
+                wants,
+                ..Default::default()
+            })
+        }
+        Operation::Edit(ref edit) => tagged_write::Operation::Edit(v1::EditOfferRequest {
+            request_id,
+            member_id: edit.member_id,
+            offer_id: edit.offer_id,
+            wants: encode_wants(edit.wants.as_deref().unwrap_or_default()),
+            ..Default::default()
+        }),
+        Operation::Fill { offer_id, member_id, quantity } => {
+            tagged_write::Operation::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
+        }
+        Operation::Cancel { offer_id, member_id } => {
+            tagged_write::Operation::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id })
+        }
+        Operation::CancelAll { member_id } => {
+            tagged_write::Operation::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
+        }
+        Operation::Propose { ref legs, version_check } => tagged_write::Operation::Propose(v1::Proposal {
+            proposal_id: request_id,
+            legs: legs
+                .iter()
+                .map(|&Leg { offer_id, version, quantity, want_index }| v1::Leg {
+                    offer_id,
+                    version,
+                    quantity,
+                    want_index,
+                })
+                .collect(),
+            version_check: match version_check {
+                VersionCheck::Exact => v1::VersionCheck::Exact.into(),
+                VersionCheck::SameTerms => v1::VersionCheck::SameTerms.into(),
+            },
+            dry_run: false,
+        }),
+    };
+    v1::TaggedWrite { tag: request.tag, operation: Some(operation) }
+}
+
+pub(crate) fn decode_result(tagged: v1::TaggedResult) -> Response {
+    let result = tagged.result.unwrap_or_default();
+    let reason = result.reason().as_str_name();
+    let outcome = match result.outcome() {
+        v1::Outcome::Committed => Outcome::Committed(Commit {
+            revision: result.revision,
+            offer: result.offer.as_deref().map(decode_offer),
+            fills: result
+                .receipt
+                .map(|receipt| receipt.fills.into_iter().map(decode_fill).collect())
+                .unwrap_or_default(),
+        }),
+        v1::Outcome::Rejected => Outcome::Rejected,
+        v1::Outcome::Refused => Outcome::Refused,
+        _ => Outcome::Unknown,
+    };
+    let leg_index = result.leg_index.and_then(|index| index.try_into().ok());
+    Response {
+        tag: tagged.tag,
+        outcome,
+        reason,
+        leg_index,
+        current_version: result.current_version.unwrap_or(0),
+    }
+}
+
+fn decode_fill(fill: v1::Fill) -> Fill {
+    let v1::Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity } =
+        fill;
+    Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity }
+}
+
+/// Decodes the offer in a result. The generator's own offers have no expiry.
+fn decode_offer(offer: &v1::Offer) -> OfferState {
+    let v1::Offer {
+        offer_id,
+        version,
+        member_id,
+        give_good,
+        quantity,
+        filled_quantity,
+        lot_size,
+        minimum_fill,
+        ..
+    } = *offer;
+    let wants = offer
+        .wants
+        .iter()
+        .map(|&v1::Want { good, limit_give, limit_receive }| Want { good, limit_give, limit_receive })
+        .collect();
+    let status = match offer.status() {
+        v1::OfferStatus::Open => Status::Open,
+        v1::OfferStatus::Filled => Status::Filled,
+        v1::OfferStatus::Cancelled => Status::Cancelled,
+        _ => Status::Expired,
+    };
+    let terms = Terms { member_id, give_good, quantity, wants, lot_size, minimum_fill, expires_at_ms: 0 };
+    OfferState { offer_id, version, filled_quantity, status, terms: Some(terms) }
+}
+
+fn convert_change(change: OfferChange) -> OfferState {
+    let (offer_id, version, filled_quantity, status, terms) = match change {
+        OfferChange::Progress { offer_id, version, filled_quantity, status } => {
+            (offer_id, version, filled_quantity, status, None)
+        }
+        OfferChange::Whole(offer) => {
+            let wants = offer.wants.iter().map(|want| Want {
+                good: want.good.0,
+                limit_give: want.limit_give,
+                limit_receive: want.limit_receive,
+            });
+            let terms = Terms {
+                member_id: offer.member_id.0,
+                give_good: offer.give_good.0,
+                quantity: offer.quantity,
+                wants: wants.collect(),
+                lot_size: offer.lot_size,
+                minimum_fill: offer.minimum_fill,
+                expires_at_ms: offer.expires_at.unwrap_or(0),
+            };
+            (offer.offer_id, offer.version, offer.filled_quantity, offer.status, Some(terms))
+        }
+    };
+    let status = match status {
+        OfferStatus::Open => Status::Open,
+        OfferStatus::Filled => Status::Filled,
+        OfferStatus::Cancelled => Status::Cancelled,
+        OfferStatus::Expired => Status::Expired,
+    };
+    OfferState { offer_id: offer_id.0, version: version.0, filled_quantity, status, terms }
+}
+
+/// Decodes the `columns` of a feed frame or snapshot chunk. Without a `decoder` the bytes are skipped.
+pub(crate) fn decode_columns(
+    decoder: &mut Option<Decoder>,
+    columns: &[u8],
+    entry_count: u32,
+) -> Result<Vec<OfferState>> {
+    let Some(decoder) = decoder else { return Ok(Vec::new()) };
+    let mut offers = Vec::with_capacity(columns.len().min(entry_count as usize));
+    decoder.visit_changes(columns, |change| offers.push(convert_change(change)))?;
+    Ok(offers)
+}

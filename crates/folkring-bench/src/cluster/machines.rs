@@ -1,0 +1,167 @@
+//! The machines of a cluster whose directory is at hand: resource use for any cluster, faults for a local one.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use folkring_book::OfferId;
+use folkring_server::directory::ClusterDirectory;
+use folkring_server::local::{self, LocalCluster};
+use folkring_server::status::{ClusterStatus, MachineStatus, fetch_cluster_status};
+use parking_lot::Mutex;
+
+use crate::servers::{FaultTargets, NodeSample, Servers};
+use crate::workload::{Fault, FaultKind, FaultTarget};
+
+/// The role under which the sequencer that leads is reported.
+const LEADER_ROLE: &str = "leader";
+
+pub struct ClusterMachines {
+    directory: ClusterDirectory,
+    local: Option<LocalCluster>,
+    /// The latest observation. A status query waits for dead nodes, which would delay a fault.
+    observation: Mutex<Option<(ClusterStatus, Vec<NodeSample>)>>,
+    destroyed_machine_ids: Mutex<BTreeSet<u32>>,
+}
+
+impl ClusterMachines {
+    pub fn open(directory: ClusterDirectory) -> Result<Self> {
+        let local =
+            directory.read_map()?.is_local.then(|| LocalCluster::open(directory.clone())).transpose()?;
+        Ok(Self { directory, local, observation: Mutex::default(), destroyed_machine_ids: Mutex::default() })
+    }
+
+    /// Keeps a temporary cluster running until the result is dropped.
+    pub fn from_local(cluster: LocalCluster) -> Result<Self> {
+        let machines = Self::open(cluster.directory().clone())?;
+        Ok(Self { local: Some(cluster), ..machines })
+    }
+
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    fn get_local(&self) -> Result<&LocalCluster> {
+        self.local.as_ref().context("faults can be injected only into a local cluster")
+    }
+
+    fn observe_nodes(&self) -> Result<(ClusterStatus, Vec<NodeSample>)> {
+        let processes = self.local.as_ref().map(LocalCluster::get_usage).transpose()?.unwrap_or_default();
+        let status = fetch_cluster_status(&self.directory)?;
+        let nodes = status
+            .machines
+            .iter()
+            .flat_map(|machine| machine.nodes.iter().map(|node| (machine.machine_id, node)));
+        let samples = nodes.filter_map(|(machine_id, node)| {
+            let mut counters = node.counters.clone();
+            let reported = counters
+                .remove("cpu_us")
+                .map(|cpu_us| cpu_us as f64 / 1e6)
+                .zip(counters.remove("resident_bytes"));
+            let process = processes.iter().find(|process| process.node_id == node.node_id);
+            let (cpu_s, resident_bytes) =
+                process.map(|process| (process.cpu_seconds, process.resident_bytes)).or(reported)?;
+            let role = if node.is_leader { LEADER_ROLE.to_owned() } else { node.role.clone() };
+            Some(NodeSample {
+                node_id: node.node_id.into(),
+                machine_id,
+                role,
+                cpu_s,
+                resident_bytes,
+                counters,
+            })
+        });
+        let samples = samples.collect();
+        Ok((status, samples))
+    }
+}
+
+impl Servers for ClusterMachines {
+    fn sample_nodes(&self) -> Result<Vec<NodeSample>> {
+        let observation = self.observe_nodes()?;
+        Ok(self.observation.lock().insert(observation).1.clone())
+    }
+
+    fn is_single_host(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// `destroy` deletes a machine's data, so a cluster must have been created for fault injection.
+    fn can_inject_faults(&self) -> bool {
+        self.local.is_some() && self.directory.read_config().is_ok_and(|config| config.fault_injection)
+    }
+
+    fn select_targets(&self, fault: &Fault, random_value: u64) -> Result<FaultTargets> {
+        let observation = self.observation.lock().clone();
+        let (mut status, samples) = observation.map_or_else(|| self.observe_nodes(), Ok)?;
+        status.machines.retain(|machine| !self.destroyed_machine_ids.lock().contains(&machine.machine_id));
+        ensure!(!status.machines.is_empty(), "every machine has been destroyed");
+        let machines = select_machines(&status.machines, &samples, fault.target, random_value);
+        let shard_ids: BTreeSet<u32> =
+            machines.iter().flat_map(|machine| &machine.nodes).filter_map(|node| node.shard_id).collect();
+        let map = self.directory.read_map()?;
+        let is_faulted_slot: Vec<bool> =
+            map.slot_owners.iter().map(|shard_id| shard_ids.contains(&shard_id.0.into())).collect();
+        Ok(FaultTargets {
+            machine_ids: machines.iter().map(|machine| machine.machine_id).collect(),
+            offer_filter: Some(Box::new(move |offer_id| is_faulted_slot[OfferId(offer_id).slot().index()])),
+        })
+    }
+
+    fn start_fault(&self, fault: &Fault, machine_ids: &[u32]) -> Result<()> {
+        let local_fault = match fault.kind {
+            FaultKind::PowerLoss => local::Fault::PowerLoss,
+            FaultKind::Pause => local::Fault::Pause,
+            FaultKind::SlowDisk => local::Fault::SlowDisk { iops: fault.magnitude as u32 },
+            FaultKind::PacketLoss => local::Fault::PacketLoss { percent: fault.magnitude },
+            FaultKind::Partition => local::Fault::Partition,
+            FaultKind::OneWayPartition => local::Fault::OneWayPartition,
+            FaultKind::Destroy => {
+                self.destroyed_machine_ids.lock().extend(machine_ids);
+                local::Fault::Destroy
+            }
+        };
+        self.get_local()?.inject_fault(machine_ids, local_fault)
+    }
+
+    fn end_fault(&self, machine_ids: &[u32]) -> Result<()> {
+        let mut machine_ids = machine_ids.to_vec();
+        machine_ids.retain(|machine_id| !self.destroyed_machine_ids.lock().contains(machine_id));
+        self.get_local()?.recover_machines(&machine_ids)
+    }
+}
+
+fn select_machines<'a>(
+    machines: &'a [MachineStatus],
+    samples: &[NodeSample],
+    target: FaultTarget,
+    random_value: u64,
+) -> Vec<&'a MachineStatus> {
+    let sum_cpu_ms = |machine: &MachineStatus, role: Option<&str>| -> u64 {
+        let nodes = samples.iter().filter(|node| {
+            node.machine_id == machine.machine_id && role.is_none_or(|role| role == node.role)
+        });
+        nodes.map(|node| 1 + (node.cpu_s * 1e3) as u64).sum()
+    };
+    let find_busiest = |role| {
+        Vec::from_iter(
+            machines
+                .iter()
+                .max_by_key(|machine| (sum_cpu_ms(machine, Some(role)), sum_cpu_ms(machine, None))),
+        )
+    };
+    let random_machine = &machines[random_value as usize % machines.len()];
+    match target {
+        FaultTarget::Random => vec![random_machine],
+        FaultTarget::BusiestCoordinator => find_busiest(LEADER_ROLE),
+        // Shards have no leader.
+        FaultTarget::BusiestShardLeader => find_busiest("shard"),
+        FaultTarget::BusiestFeedServer => find_busiest("gateway"),
+        // A zone holds one replica of each shard and a minority of the sequencers.
+        FaultTarget::FailureDomain => machines
+            .iter()
+            .filter(|machine| machine.zone == random_machine.zone)
+            .take((machines.len() / 3).max(1))
+            .collect(),
+        FaultTarget::All => machines.iter().collect(),
+    }
+}
