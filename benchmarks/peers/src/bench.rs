@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use folkring_bench::{Report, RunOptions, Workload, run_benchmark};
+use anyhow::{Context, Result};
+use folkring_bench::{Report, run_benchmark};
+use folkring_peers::processes::Processes;
+use folkring_peers::{WorkloadArguments, run_until_interrupted};
 
 use crate::driver::{Driver, PoolSettings, Queue, Queues};
-use crate::processes::Processes;
 use crate::{etcd, postgresql, redis};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -34,52 +35,29 @@ impl Peer {
 #[derive(clap::Args)]
 pub struct Arguments {
     peer: Peer,
-    workload: PathBuf,
     /// The directory with the peers' server programs
     #[arg(long, value_name = "DIR")]
     program_directory: PathBuf,
-    /// Override a workload key
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    overrides: Vec<String>,
     /// Override the pool for batches
     #[arg(long, value_name = "CONNECTIONS,REQUESTS,DELAY_MS")]
     batch_pool: Option<PoolSettings>,
     /// Override the pool for single requests
     #[arg(long, value_name = "CONNECTIONS,REQUESTS,DELAY_MS")]
     single_pool: Option<PoolSettings>,
-    /// Print the report as one JSON object
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    options: RunOptions,
+    run: WorkloadArguments,
 }
 
 pub fn run_peer_benchmark(arguments: &Arguments) -> Result<()> {
+    // Outlives the connections, because etcd delays its shutdown while a client is connected.
     let mut processes = Processes::new(&arguments.program_directory)?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    let report = runtime.block_on(async {
-        tokio::select! {
-            biased;
-            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-            report = measure_peer(arguments, &mut processes) => report,
-        }
-    });
-    // Closes the connections first, because etcd delays its shutdown while a client is connected.
-    runtime.shutdown_background();
-    let report = report?;
-    println!("{}", if arguments.json { serde_json::to_string(&report)? } else { report.to_string() });
-    ensure!(report.check.is_passed(), "the history check {}", report.check);
-    Ok(())
+    arguments.run.print_report(&run_until_interrupted(measure_peer(arguments, &mut processes))?)
 }
 
 async fn measure_peer(arguments: &Arguments, processes: &mut Processes) -> Result<Report> {
-    let options =
-        RunOptions { feed_count: arguments.options.feed_count.or(Some(1)), ..arguments.options.clone() };
-    ensure!(
-        !options.same_terms && options.want_count == 1,
-        "the peers support neither --same-terms nor --want-count"
-    );
-    let workload = Workload::load(&arguments.workload, &arguments.overrides)?;
+    let workload = arguments.run.load_workload()?;
+    let mut options = arguments.run.options.clone();
+    options.feed_count.get_or_insert(1);
     let [batch_pool, single_pool] = arguments.peer.get_default_pools();
     let (error_sender, mut errors) = tokio::sync::mpsc::channel(1);
     let queues = Queues {

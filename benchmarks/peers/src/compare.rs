@@ -30,7 +30,7 @@ pub struct Arguments {
     /// Receives results.csv and latency.svg. An existing results.csv is continued.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    #[arg(long, value_delimiter = ',', default_value = "folkring,postgresql,redis,etcd")]
+    #[arg(long, value_delimiter = ',', default_value = "folkring,postgresql,redis,etcd,serial,two-phase")]
     systems: Vec<SystemName>,
     #[arg(long, value_delimiter = ',', default_value = "batched,unbatched")]
     modes: Vec<Mode>,
@@ -73,7 +73,8 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
 /// Affects only how many rounds the search needs.
 fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
     let [batched, unbatched] = match system {
-        SystemName::Folkring => [200_000, 100_000],
+        SystemName::TwoPhase => [100_000, 50_000],
+        SystemName::Folkring | SystemName::Serial => [200_000, 100_000],
         SystemName::Postgresql => [50_000, 15_000],
         SystemName::Redis => [40_000, 20_000],
         SystemName::Etcd => [10_000, 8_000],
@@ -84,15 +85,18 @@ fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
 fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u64) -> Result<Command> {
     let base_rate = Workload::load(&arguments.workload, &[])?.get_requests_per_s();
     let offer_count = (base_rate * arguments.book_size_s) as u64;
-    let is_peer = system != SystemName::Folkring;
-    let mut command =
-        Command::new(if is_peer { std::env::current_exe()? } else { arguments.folkring.clone() });
+    let is_rival = matches!(system, SystemName::Serial | SystemName::TwoPhase);
+    let mut command = Command::new(match system {
+        SystemName::Folkring => arguments.folkring.clone(),
+        _ if is_rival => std::env::current_exe()?.with_file_name("folkring-rivals"),
+        _ => std::env::current_exe()?,
+    });
     command.arg("bench");
-    if is_peer {
-        command
-            .arg(system.get_title().to_lowercase())
-            .arg("--program-directory")
-            .arg(&arguments.program_directory);
+    if system != SystemName::Folkring {
+        command.arg(system.get_title().to_lowercase());
+        if !is_rival {
+            command.arg("--program-directory").arg(&arguments.program_directory);
+        }
     }
     // The comparison does not use the ideal ratio, so any ideal rate avoids the reference run.
     command.arg(&arguments.workload).args(["--json", "--quiet", "--feed-count=1", "--ideal-cleared-per-s=1"]);

@@ -9,12 +9,11 @@ use anyhow::Result;
 use folkring_bench::system::{
     FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
 };
-use folkring_checker::event::{Commit, Fill, Operation, Outcome};
+use folkring_checker::event::{Operation, Outcome};
+use folkring_peers::verdict::{Verdict, create_response};
 use futures::stream::BoxStream;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Mutex, mpsc};
-
-use crate::record::Change;
 
 /// A full queue refuses. It holds the generator's whole loading window.
 const QUEUE_CAPACITY: usize = 32_768;
@@ -30,23 +29,6 @@ pub struct Job {
     responses: Arc<ResponseSender>,
 }
 
-pub enum Verdict {
-    Committed(Change),
-    Rejected(&'static str),
-}
-
-impl Verdict {
-    /// Decodes the result code that the SQL and Lua functions share.
-    pub fn from_code(code: u8, change: &[u8]) -> Result<Self> {
-        Ok(match code {
-            0 => Self::Committed(Change::decode(change)?),
-            1 => Self::Rejected("STALE_VERSION"),
-            2 => Self::Rejected("ID_CONFLICT"),
-            _ => Self::Rejected("INVALID_ARGUMENT"),
-        })
-    }
-}
-
 impl Job {
     pub fn list_offer_ids(&self) -> impl Iterator<Item = u64> {
         let (offer_id, legs) = match &*self.operation {
@@ -55,37 +37,13 @@ impl Job {
         };
         offer_id.into_iter().chain(legs.iter().map(|leg| leg.offer_id))
     }
-
-    fn create_response(&self, verdict: &Verdict) -> Response {
-        let Change { revision, offers } = match verdict {
-            Verdict::Committed(change) => change,
-            Verdict::Rejected(reason) => return Response::new(self.tag, Outcome::Rejected, reason),
-        };
-        let mut commit = Commit { revision: *revision, ..Commit::default() };
-        if let Operation::Propose { legs, .. } = &*self.operation {
-            let ring = legs.iter().zip(offers);
-            let previous_legs = ring.clone().cycle().skip(legs.len() - 1);
-            commit.fills.extend(ring.zip(previous_legs).map(
-                |((leg, offer), (previous_leg, previous_offer))| Fill {
-                    offer_id: offer.offer_id,
-                    version: leg.version,
-                    member_id: offer.member_id,
-                    give_good: offer.give_good,
-                    give_quantity: leg.quantity,
-                    receive_good: previous_offer.give_good,
-                    receive_quantity: previous_leg.quantity,
-                },
-            ));
-        } else {
-            commit.offer = offers.first().map(|&offer| offer.into());
-        }
-        Response::new(self.tag, Outcome::Committed(commit), "")
-    }
 }
 
 pub fn send_verdicts(verdicts: &[(Job, Verdict)]) {
     for group in verdicts.chunk_by(|(left, _), (right, _)| Arc::ptr_eq(&left.responses, &right.responses)) {
-        group[0].0.responses.send_responses(group.iter().map(|(job, verdict)| job.create_response(verdict)));
+        group[0].0.responses.send_responses(
+            group.iter().map(|(job, verdict)| create_response(job.tag, verdict.to_result(&job.operation))),
+        );
     }
 }
 

@@ -6,8 +6,6 @@ mod driver;
 mod etcd;
 mod plot;
 mod postgresql;
-mod processes;
-mod record;
 mod redis;
 mod results;
 

@@ -11,8 +11,14 @@ use crate::results::{Mode, P99_LIMIT_MS, Point, SystemName, select_series};
 /// Higher latencies are drawn at the upper edge.
 const LATENCY_RANGE_MS: Range<f64> = 1.0..1000.0;
 /// Indexed by [`SystemName`].
-const COLORS: [RGBColor; 4] =
-    [RGBColor(0, 158, 115), RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(204, 121, 167)];
+const COLORS: [RGBColor; 6] = [
+    RGBColor(0, 158, 115),
+    RGBColor(0, 114, 178),
+    RGBColor(213, 94, 0),
+    RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
+    RGBColor(86, 180, 233),
+];
 
 pub fn draw_plot(path: &Path, points: &[Point], systems: &[SystemName], modes: &[Mode]) -> Result<()> {
     let rates = points.iter().map(|point| point.target_per_s as f64);

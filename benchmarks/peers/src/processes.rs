@@ -102,7 +102,7 @@ pub fn find_free_ports(count: usize) -> Result<Vec<u16>> {
 }
 
 /// Repeats `attempt` until it succeeds or the startup timeout ends.
-pub async fn retry_until_started<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+pub async fn retry_until_started<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     loop {
         match attempt().await {

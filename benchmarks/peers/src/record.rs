@@ -6,9 +6,10 @@
 use anyhow::{Result, bail};
 use bytes::{Buf, BufMut};
 use folkring_checker::event::{OfferState, Status, Terms, Want};
+use serde::{Deserialize, Serialize};
 
 /// An offer with one want, and without lot size, minimum fill or expiry.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub version: u64,
     pub offer_id: u64,
@@ -77,7 +78,7 @@ impl From<Offer> for OfferState {
 }
 
 /// A revision, and the state at that revision of each offer that the request named.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     pub revision: u64,
     pub offers: Vec<Offer>,

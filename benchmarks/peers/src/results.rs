@@ -11,12 +11,16 @@ const INITIAL_STEP: f64 = 2.0;
 const MIN_STEP: f64 = 1.1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum SystemName {
     Folkring,
     Postgresql,
     Redis,
     Etcd,
+    /// The unsharded serial executor in `experiments/`.
+    Serial,
+    /// The shards with two-phase commit in `experiments/`.
+    TwoPhase,
 }
 
 impl SystemName {
@@ -26,6 +30,8 @@ impl SystemName {
             Self::Postgresql => "PostgreSQL",
             Self::Redis => "Redis",
             Self::Etcd => "etcd",
+            Self::Serial => "serial",
+            Self::TwoPhase => "two-phase",
         }
     }
 }

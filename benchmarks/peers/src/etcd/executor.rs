@@ -1,9 +1,14 @@
 //! Commits requests optimistically: one read-only transaction on any member, then one transaction on the
 //! leader with a nested compare-and-swap for each valid request.
+//!
+//! etcd runs no code of its users, so the rules run here, and their CPU time is not charged to etcd.
 
 use anyhow::{Context, Result};
 use bytes::BufMut;
 use folkring_checker::event::Operation;
+use folkring_peers::record::{Change, Offer};
+use folkring_peers::rules::apply_operation;
+use folkring_peers::verdict::{Rejection, Verdict};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tonic::transport::Channel;
 
@@ -11,9 +16,7 @@ use super::api::kv_client::KvClient;
 use super::api::request_op::Request;
 use super::api::{Compare, KeyValue, PutRequest, RangeRequest, RequestOp, TxnRequest, compare};
 use super::keys::*;
-use super::rules::apply_job;
-use crate::driver::{Executor, Job, Queue, Verdict, send_verdicts};
-use crate::record::Change;
+use crate::driver::{Executor, Job, Queue, send_verdicts};
 
 type Entries = FxHashMap<Vec<u8>, KeyValue>;
 
@@ -100,15 +103,23 @@ impl Executor for OptimisticExecutor {
                 let is_retry = body_hash == job.body_hash;
                 verdicts.push((
                     job,
-                    if is_retry { Verdict::Committed(change) } else { Verdict::Rejected("ID_CONFLICT") },
+                    if is_retry {
+                        Verdict::Committed(change)
+                    } else {
+                        Verdict::Rejected(Rejection::IdConflict)
+                    },
                 ));
                 continue;
             }
             let offers = keys[1..].iter().filter_map(|key| entries.get(key)).map(decode_offer);
+            let mut offers: Vec<_> = offers.collect::<Result<_>>()?;
+            if let Operation::Post(terms) = &*job.operation {
+                offers.push(Offer::from_terms(job.offer_id, terms));
+            }
             let revision = encode_version(changes.len());
             let is_deferred =
                 changes.len() as u64 == MAX_BATCH_SIZE || keys.iter().any(|key| written_keys.contains(key));
-            match apply_job(&job, offers.collect::<Result<_>>()?, revision) {
+            match apply_operation(&job.operation, offers, revision) {
                 Err(reason) => verdicts.push((job, Verdict::Rejected(reason))),
                 Ok(_) if is_deferred => deferred_jobs.push(job),
                 Ok(offers) => {

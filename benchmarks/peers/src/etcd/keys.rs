@@ -5,9 +5,9 @@
 
 use anyhow::Result;
 use bytes::Buf;
+use folkring_peers::record::{Change, Offer};
 
 use super::api::KeyValue;
-use crate::record::{Change, Offer};
 
 pub const MAX_BATCH_SIZE: u64 = 64;
 const INDEX_FLAG: u64 = 1 << 63;

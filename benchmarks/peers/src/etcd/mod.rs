@@ -3,7 +3,6 @@
 
 mod executor;
 mod keys;
-mod rules;
 
 mod api {
     tonic::include_proto!("etcdserverpb");
@@ -18,12 +17,12 @@ use async_stream::try_stream;
 use executor::OptimisticExecutor;
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{OfferState, Status};
+use folkring_peers::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
 use futures::stream::{self, BoxStream, StreamExt};
 use keys::*;
 use tonic::transport::Channel;
 
 use crate::driver::{BookReader, Queues};
-use crate::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
 
 const SETTINGS: &[&str] =
     &["--max-txn-ops=10000", "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=error"];

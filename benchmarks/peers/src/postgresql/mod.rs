@@ -9,14 +9,15 @@ use anyhow::Result;
 use async_stream::try_stream;
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{Leg, OfferState, Operation, Want};
+use folkring_peers::processes::Processes;
+use folkring_peers::record::{Change, Offer};
+use folkring_peers::verdict::Verdict;
 use futures::stream::BoxStream;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, NoTls, Statement};
 use uuid::Uuid;
 
-use crate::driver::{BookReader, Executor, Job, Queue, Queues, Verdict, send_verdicts};
-use crate::processes::Processes;
-use crate::record::{Change, Offer};
+use crate::driver::{BookReader, Executor, Job, Queue, Queues, send_verdicts};
 
 const RETRY_CODE: i16 = 4;
 const FEED_POLL_INTERVAL: Duration = Duration::from_millis(2);

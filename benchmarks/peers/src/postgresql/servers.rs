@@ -5,10 +5,12 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use folkring_peers::processes::{
+    Processes, REPLICA_COUNT, find_free_ports, retry_until_started, run_command,
+};
 use nix::unistd::{Uid, User};
 
 use super::connect_client;
-use crate::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started, run_command};
 
 const SETTINGS: &[&str] = &[
     "listen_addresses=127.0.0.1",

@@ -8,13 +8,14 @@ use async_stream::try_stream;
 use bytes::BufMut;
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{OfferState, Operation, Status};
+use folkring_peers::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
+use folkring_peers::record::{Change, Offer, encode_want};
+use folkring_peers::verdict::Verdict;
 use futures::stream::BoxStream;
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, Client, Cmd, Value, cmd};
 
-use crate::driver::{BookReader, Executor, Job, Queues, Verdict, send_verdicts};
-use crate::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
-use crate::record::{Change, Offer, encode_want};
+use crate::driver::{BookReader, Executor, Job, Queues, send_verdicts};
 
 const SETTINGS: &[[&str; 2]] = &[
     ["--bind", "127.0.0.1"],

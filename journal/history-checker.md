@@ -1,0 +1,48 @@
+# The history checker
+
+## Problem
+
+A scale-1 run has 18 million requests, loading included, and a scale-10 run is recorded on hundreds of one-core
+machines with 4 GiB and clocks tens of milliseconds apart. No machine can hold the book or all requests. The feed
+has no request ids.
+
+## Design
+
+- **Test the claimed order instead of searching for one.** A general linearizability search was not tried: it is
+  exponential in concurrency, and loops join all offers, so it cannot be split by key. The feed already states an
+  order, and checking it is linear.
+- **Partition by offer, and add what a machine's own requests name.** A feed entry is an offer's new state, so an
+  offer can be followed without its loop's other legs. Threads use the same scheme as machines.
+- **Account for every transaction.** Checking only acknowledged writes would miss an unknown attempt that commits
+  and a retry that commits again, or a refusal with an effect. So each remaining transaction must be the exact
+  effect of a distinct unresolved request. A greedy assignment gives false alarms when identical requests have
+  different send times, so it is a bipartite matching, done when summaries are merged.
+- **Missing evidence fails.** A write beyond the recorded feed is unverified, and the check does not pass.
+  Otherwise a lost tail of the log would look like a short recording.
+
+## Measurements
+
+`cargo run --release -p folkring-checker --example throughput -- SCALE`, single runs on 8 cores shared with other
+work (load average about 5). Scale 1 is 18.0 million attempts, 10.4 million transactions and a final book of
+6 million offers, in a file of 2,065 MB.
+
+| Variant | Check, scale 0.2 | Check, scale 1 |
+|---|---|---|
+| Each of 8 threads decodes the feed itself (kept) | 4.0 s | 20.6 s |
+| Decode once in parallel, and share batches between threads | 4.6 s | 26.8 s |
+
+Wrong guess: decoding was about a quarter of the profile, so decoding once should have won. It did not. The likely
+reasons are that a decoded transaction is several times larger than its encoding and is read from another core's
+cache, and that each batch ends in a barrier.
+
+Recording those 28.4 million events took 10.1 s on one thread, file writes included: 0.56 us per request, or
+about half a core at 850,000 requests/s. Encoding through `Extend` instead of `io::Write` made no measurable
+difference (1.58 s to 1.26 s at scale 0.2, but 10.1 s to 11.3 s at scale 1).
+
+## Known limits
+
+- Memory is 56 bytes per attempt recorded on that machine, plus its share of the book with closed offers.
+- Feeds of two machines are compared in chunks of 16,384 revisions; partial chunks with different ends are not.
+- Without all writers in the history, a foreign loop is checked for quantities and closure but not for price,
+  because the feed does not say who gave to whom.
+- A cancel-all is expected to be one transaction.
