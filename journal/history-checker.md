@@ -45,4 +45,5 @@ difference (1.58 s to 1.26 s at scale 0.2, but 10.1 s to 11.3 s at scale 1).
 - Feeds of two machines are compared in chunks of 16,384 revisions; partial chunks with different ends are not.
 - Without all writers in the history, a foreign loop is checked for quantities and closure but not for price,
   because the feed does not say who gave to whom.
-- A cancel-all is expected to be one transaction.
+- A cancel-all may take several transactions, so it explains any cancel of its member's offers from when it was
+  sent, except of offers posted after its commit.

@@ -100,9 +100,9 @@ fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u
     }
     // The comparison does not use the ideal ratio, so any ideal rate avoids the reference run.
     command.arg(&arguments.workload).args(["--json", "--quiet", "--feed-count=1", "--ideal-cleared-per-s=1"]);
-    command.arg("--set=bursts=[]").args([
-        format!("--set=book.offer_count={offer_count}"),
-        format!("--set=book.member_count={}", offer_count / 2),
+    command.arg("--override=bursts=[]").args([
+        format!("--override=book.offer_count={offer_count}"),
+        format!("--override=book.member_count={}", offer_count / 2),
         format!("--scale={}", rate as f64 / base_rate),
         format!("--duration-s={}", arguments.duration_s),
         format!("--warmup-s={}", arguments.warmup_s),

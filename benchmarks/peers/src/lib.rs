@@ -13,7 +13,7 @@ use folkring_bench::{Report, RunOptions, Workload};
 pub struct WorkloadArguments {
     workload: std::path::PathBuf,
     /// Override a workload key
-    #[arg(long = "set", value_name = "KEY=VALUE")]
+    #[arg(long = "override", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
     /// Print the report as one JSON object
     #[arg(long)]

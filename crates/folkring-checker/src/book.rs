@@ -9,6 +9,8 @@ use crate::report::{Report, ViolationKind};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Offer {
     pub version: u64,
+    /// The version at which the history first shows the offer.
+    pub first_version: u64,
     /// The revision of the post or last edit; 0 if that precedes the history.
     pub terms_version: u64,
     pub filled_quantity: u64,
@@ -115,8 +117,8 @@ pub(crate) struct Book {
     pub has_snapshot: bool,
     offers: FxHashMap<u64, Offer>,
     tracked_offer_ids: FxHashSet<u64>,
-    /// For each tracked member, its offers and the first version at which each was seen.
-    member_offers: FxHashMap<u64, Vec<(u64, u64)>>,
+    /// For each tracked member, its offer ids.
+    member_offers: FxHashMap<u64, Vec<u64>>,
 }
 
 impl Book {
@@ -154,9 +156,12 @@ impl Book {
     /// The open offers of a tracked member that already existed at `revision`.
     pub fn list_open_offers(&mut self, member_id: u64, revision: u64) -> FxHashSet<u64> {
         let member_offers = self.member_offers.entry(member_id).or_default();
-        member_offers.retain(|(offer_id, _)| self.offers[offer_id].status == Status::Open);
-        let earlier_offers = member_offers.iter().filter(|&&(_, first_version)| first_version <= revision);
-        earlier_offers.map(|&(offer_id, _)| offer_id).collect()
+        member_offers.retain(|offer_id| self.offers[offer_id].status == Status::Open);
+        member_offers
+            .iter()
+            .copied()
+            .filter(|offer_id| self.offers[offer_id].first_version <= revision)
+            .collect()
     }
 
     /// Adds an offer that the book lacks, if it is tracked and `state` has its terms.
@@ -166,7 +171,7 @@ impl Book {
         };
         let is_in_share = self.share.contains_offer(offer_id);
         if let Some(member_offers) = self.member_offers.get_mut(&terms.member_id) {
-            member_offers.push((offer_id, version));
+            member_offers.push(offer_id);
         } else if !is_in_share && !self.tracked_offer_ids.contains(&offer_id) {
             return;
         }
@@ -175,7 +180,14 @@ impl Book {
         }
         self.offers.insert(
             offer_id,
-            Offer { version, terms_version, filled_quantity, status, terms: terms.clone() },
+            Offer {
+                version,
+                first_version: version,
+                terms_version,
+                filled_quantity,
+                status,
+                terms: terms.clone(),
+            },
         );
     }
 

@@ -6,12 +6,12 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Error;
-use crate::event::{Attempt, Operation, Outcome};
+use crate::event::{Attempt, Outcome};
 use crate::format::BlockKind;
 use crate::reads::ReadIndex;
 use crate::replay::{MatchKey, ReplayInput, replay_feed};
 use crate::report::{MAX_EXAMPLE_COUNT, Report, ViolationKind};
-use crate::requests::{Requests, UnresolvedWrite};
+use crate::requests::{Requests, UnresolvedWrite, is_cancel_all};
 
 pub(crate) fn report_unexplained_revision(revision: u64, report: &mut Report) {
     let message = format!("revision {revision} is not the whole effect of a request that may have committed");
@@ -62,8 +62,7 @@ fn find_related_attempts(input: ReplayInput, revisions: &[u64]) -> Result<Vec<Un
     let mut attempts = Vec::new();
     for block in input.recording.list_blocks(BlockKind::Attempt) {
         block.visit_events(|_, attempt: Attempt| {
-            let is_cancel_all = matches!(attempt.operation, Operation::CancelAll { .. });
-            if is_cancel_all || keys.contains(&MatchKey::from_operation(&attempt.operation)) {
+            if is_cancel_all(&attempt) || keys.contains(&MatchKey::from_operation(&attempt.operation)) {
                 attempts.push(UnresolvedWrite { attempt, history_index: block.history_index });
             }
         })?;

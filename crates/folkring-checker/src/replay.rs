@@ -17,7 +17,7 @@ use crate::feed::{CHUNK_REVISION_COUNT, ReferenceFeed};
 use crate::history::{Location, Recording};
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
-use crate::requests::{AcknowledgedWrite, Requests, get_commit};
+use crate::requests::{AcknowledgedWrite, Requests, get_commit, is_cancel_all};
 use crate::rules::{Failure, compute_effect, list_offer_ids, require};
 use crate::timeline::Timeline;
 
@@ -229,6 +229,15 @@ impl<'a> Replay<'a> {
             let write = &self.input.requests.unresolved[index];
             let (operation, timeline) =
                 (&write.attempt.operation, &self.input.timelines[write.history_index]);
+            // No attempt of a committed cancel-all may close an offer that was posted after that commit.
+            let cancel_all_commit = get_commit(&write.attempt).filter(|_| is_cancel_all(&write.attempt));
+            let mut offers =
+                transaction.offers.iter().filter_map(|state| self.book.get_offer(state.offer_id));
+            if cancel_all_commit
+                .is_some_and(|commit| offers.any(|offer| offer.first_version > commit.revision))
+            {
+                continue;
+            }
             let is_changed = |offer_id| transaction.offers.iter().any(|state| state.offer_id == offer_id);
             if list_offer_ids(operation).all(is_changed)
                 && timeline.find_observed_revision(write.attempt.sent_at_us) < transaction.revision

@@ -29,7 +29,7 @@ pub(crate) struct AcknowledgedWrite {
     pub routing_id: u64,
 }
 
-/// A body that may have committed without a client's learning of it.
+/// A body that may have caused a transaction whose revision no client learned.
 pub(crate) struct UnresolvedWrite {
     pub attempt: Attempt,
     pub history_index: usize,
@@ -47,7 +47,7 @@ struct Entry {
     /// Meaningful beyond its `location` only if `is_committed`.
     write: AcknowledgedWrite,
     is_committed: bool,
-    is_unknown: bool,
+    has_unknown_effect: bool,
 }
 
 pub(crate) fn check_requests(
@@ -70,8 +70,10 @@ pub(crate) fn check_requests(
     for group in entries.chunk_by(|left, right| left.request_key == right.request_key) {
         report.counts.request_count += 1;
         match group {
-            [entry] if entry.is_committed => requests.acknowledged.push(entry.write),
-            _ if group.iter().any(|entry| entry.is_committed || entry.is_unknown) => {
+            [entry] if entry.is_committed && !entry.has_unknown_effect => {
+                requests.acknowledged.push(entry.write)
+            }
+            _ if group.iter().any(|entry| entry.is_committed || entry.has_unknown_effect) => {
                 check_group(recording, group, &mut requests, report);
             }
             _ => {}
@@ -99,10 +101,16 @@ fn scan_block(block: &Block) -> Result<(Vec<Entry>, Timeline), Error> {
                 list_offer_ids(&attempt.operation).next().or(result_offer_id).unwrap_or(revision);
             timeline.add_observation(attempt.received_at_us, revision);
         }
-        let (is_committed, is_unknown) = (commit.is_some(), attempt.outcome == Outcome::Unknown);
-        entries.push(Entry { request_key: attempt.request_key, write, is_committed, is_unknown });
+        let is_committed = commit.is_some();
+        let has_unknown_effect = attempt.outcome == Outcome::Unknown || is_cancel_all(&attempt);
+        entries.push(Entry { request_key: attempt.request_key, write, is_committed, has_unknown_effect });
     })?;
     Ok((entries, timeline))
+}
+
+/// A cancel-all may take several transactions, of which its result names only the last.
+pub(crate) fn is_cancel_all(attempt: &Attempt) -> bool {
+    matches!(attempt.operation, Operation::CancelAll { .. })
 }
 
 pub(crate) fn get_commit(attempt: &Attempt) -> Option<&Commit> {
@@ -137,6 +145,10 @@ fn check_group(recording: &Recording, group: &[Entry], requests: &mut Requests, 
         }
     }
     requests.acknowledged.push(write);
+    if is_cancel_all(&original) {
+        let attempt = Attempt { sent_at_us: write.sent_at_us, ..original };
+        requests.unresolved.push(UnresolvedWrite { attempt, history_index: original_history_index });
+    }
 }
 
 fn find_contradiction(committed: &Attempt, other: &Attempt) -> Option<ViolationKind> {

@@ -73,7 +73,14 @@ pub(crate) fn compute_effect(
             let (status, terms) = (Status::Open, terms.clone());
             (
                 offer_id,
-                Offer { version: revision, terms_version: revision, filled_quantity: 0, status, terms },
+                Offer {
+                    version: revision,
+                    first_version: revision,
+                    terms_version: revision,
+                    filled_quantity: 0,
+                    status,
+                    terms,
+                },
             )
         }
         Operation::Edit(ref edit) => (

@@ -18,7 +18,7 @@ use crate::history::{History, Recording};
 use crate::reads::index_reads;
 use crate::replay::{ReplayInput, replay_feed};
 use crate::report::{Report, ViolationKind};
-use crate::requests::check_requests;
+use crate::requests::{check_requests, is_cancel_all};
 use crate::timeline::Timeline;
 use crate::{Error, FORMAT_VERSION};
 
@@ -92,7 +92,9 @@ fn collect_causes(input: ReplayInput, report: &mut Report) -> Result<Causes, Err
     report.merge_report(output.report);
     let mut unresolved: BTreeMap<_, Vec<u64>> = BTreeMap::new();
     for (index, revision) in output.matches {
-        unresolved.entry(input.requests.unresolved[index].attempt.request_key).or_default().push(revision);
+        let attempt = &input.requests.unresolved[index].attempt;
+        let part = is_cancel_all(attempt).then_some(revision);
+        unresolved.entry((attempt.request_key, part)).or_default().push(revision);
     }
     let unresolved = unresolved.into_values().collect();
     let mut causes = Causes { requested: output.requested_revisions, unresolved, ..Causes::default() };

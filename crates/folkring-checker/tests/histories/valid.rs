@@ -137,3 +137,17 @@ fn compares_times_of_two_machines_only_beyond_the_clock_offset() {
         assert_eq!(report.violation_count, expected_count, "{report}");
     }
 }
+
+#[test]
+fn accepts_cancel_all_in_several_transactions() {
+    for is_acknowledged in [true, false] {
+        let mut builder = HistoryBuilder::with_offers(3);
+        builder.commit_operation(Operation::Post(create_terms(2)));
+        builder.apply_operation(&Operation::Cancel { offer_id: 4, member_id: 2 });
+        let attempt = builder.commit_operation(Operation::CancelAll { member_id: 2 });
+        if !is_acknowledged {
+            attempt.outcome = Outcome::Unknown;
+        }
+        assert_passed(builder);
+    }
+}

@@ -278,3 +278,12 @@ fn detects_fork_between_machines() {
     let report = check_machines(&machine_events);
     assert!(report.violations.iter().any(|violation| violation.kind == FeedFork), "{report}");
 }
+
+#[test]
+fn detects_cancel_all_that_closes_an_offer_posted_after_its_commit() {
+    assert_detected(Atomicity, |builder, _| {
+        builder.commit_operation(Operation::CancelAll { member_id: 2 });
+        builder.commit_operation(Operation::Post(create_terms(2)));
+        builder.apply_operation(&Operation::Cancel { offer_id: 7, member_id: 2 });
+    });
+}
