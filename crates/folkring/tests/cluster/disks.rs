@@ -1,0 +1,98 @@
+//! Machines that return with an empty, old or corrupt data directory.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use folkring_protocol::MachineId;
+use folkring_server::local::{Fault, LocalCluster};
+
+use crate::api::wait_until;
+use crate::support::*;
+use crate::workload::Workload;
+
+/// Small segments and a short retention force recovery through checkpoints rather than the whole log.
+const TRUNCATION_SETTINGS: &[&str] = &[
+    "revision_retention_ms=3000",
+    "replica_log_bytes=8192",
+    "sequencer_segment_bytes=8192",
+    "shard_segment_bytes=8192",
+    "shard_checkpoint_log_bytes=8192",
+    "shard_memtable_bytes=8192",
+];
+
+fn modify_stopped_machine(cluster: &LocalCluster, machine_id: u32, modify_directory: impl FnOnce(&Path)) {
+    let status = wait_until_healthy(cluster.directory());
+    cluster.inject_fault(&[machine_id], Fault::Kill).unwrap();
+    wait_until(|| {
+        !status.machines[machine_id as usize].nodes.iter().filter_map(|node| node.pid).any(is_running)
+    });
+    modify_directory(&cluster.directory().get_machine(MachineId(machine_id)).data_directory);
+    run_command(cluster.directory(), "cluster start").unwrap();
+}
+
+/// Damages every machine in turn, so the final state can come only from recovered replicas.
+fn assert_machines_recover(settings: &[&str], damage_directory: impl Fn(&Path)) {
+    let cluster = start_custom_cluster(3, settings);
+    let workload = Workload::start(cluster.directory());
+    for &machine_id in ALL_MACHINES {
+        modify_stopped_machine(&cluster, machine_id, |path| {
+            copy_directory(path, &path.with_extension("old"))
+        });
+    }
+    for &machine_id in ALL_MACHINES {
+        workload.wait_for_progress();
+        modify_stopped_machine(&cluster, machine_id, &damage_directory);
+    }
+    wait_until_healthy(cluster.directory());
+    workload.verify_results();
+}
+
+fn empty_directory(path: &Path) {
+    fs::remove_dir_all(path).unwrap();
+}
+
+fn roll_back_directory(path: &Path) {
+    empty_directory(path);
+    fs::rename(path.with_extension("old"), path).unwrap();
+}
+
+#[test]
+fn recovers_emptied_machines() {
+    assert_machines_recover(&[], empty_directory);
+}
+
+#[test]
+fn recovers_emptied_machines_after_log_truncation() {
+    assert_machines_recover(TRUNCATION_SETTINGS, empty_directory);
+}
+
+#[test]
+fn recovers_rolled_back_machines() {
+    assert_machines_recover(&[], roll_back_directory);
+}
+
+#[test]
+fn recovers_rolled_back_machines_after_log_truncation() {
+    assert_machines_recover(TRUNCATION_SETTINGS, roll_back_directory);
+}
+
+#[test]
+fn recovers_machines_with_garbage_in_every_file() {
+    assert_machines_recover(&[], |directory| {
+        for path in list_files(directory) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[b'x'; 16], (file.metadata().unwrap().len() / 2).min(5000)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn recovers_machines_with_every_file_truncated() {
+    assert_machines_recover(&[], |directory| {
+        for path in list_files(directory) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.set_len((file.metadata().unwrap().len() / 2).min(5000)).unwrap();
+        }
+    });
+}

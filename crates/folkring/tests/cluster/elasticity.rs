@@ -1,0 +1,73 @@
+//! Changes of the cluster's shape while loops clear.
+
+use folkring_protocol::{MachineId, ShardId};
+use folkring_server::local::Fault;
+use serde_json::json;
+
+use crate::api::wait_until;
+use crate::support::*;
+use crate::workload::Workload;
+
+#[test]
+fn moves_slots_to_another_shard() {
+    let cluster = start_cluster();
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    assert_command_fails(directory, "cluster move-slots 0 1023 --shard-id 9", "9");
+    run_command(directory, "cluster move-slots 0 1023 --shard-id 1").unwrap();
+    wait_until(|| directory.read_map().unwrap().slot_owners[..1024] == [ShardId(1); 1024]);
+    workload.verify_results();
+}
+
+#[test]
+fn replaces_a_machine_with_an_added_one() {
+    let cluster = start_cluster();
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    let old_pids = list_pids(&wait_until_healthy(directory));
+    assert_eq!(run_command(directory, "cluster add-machines --count 1").unwrap()["machine_ids"], json!([3]));
+    run_command(directory, "cluster remove-machine 0").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].machine_id == 1);
+    // Clearing now depends on the added machine.
+    cluster.inject_fault(&[1], Fault::Kill).unwrap();
+    workload.verify_results();
+    run_command(directory, "cluster stop").unwrap();
+    wait_until(|| !old_pids.iter().copied().any(is_running));
+}
+
+#[test]
+fn drains_a_machine_and_resumes_it() {
+    let cluster = start_custom_cluster(4, &[]);
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    let old_nodes = wait_until_healthy(directory).machines.remove(0).nodes;
+    run_command(directory, "cluster drain-machine 0").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].nodes.is_empty());
+    wait_until(|| !old_nodes.iter().filter_map(|node| node.pid).any(is_running));
+    run_command(directory, "cluster resume-machine 0").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && !status.machines[0].nodes.is_empty());
+    workload.verify_results();
+}
+
+#[test]
+fn replaces_a_destroyed_machine_without_an_operator() {
+    let cluster = start_custom_cluster(4, &["replacement_delay_ms=2000"]);
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    cluster.inject_fault(&[0], Fault::Destroy).unwrap();
+    assert!(!directory.get_machine(MachineId(0)).data_directory.exists());
+    wait_for_status(directory, |status| {
+        status.list_nodes().all(|node| node.healthy || !["shard", "sequencer"].contains(&node.role.as_str()))
+    });
+    cluster.inject_fault(&[1], Fault::Kill).unwrap();
+    workload.verify_results();
+}
+
+#[test]
+fn restarts_every_machine_in_turn() {
+    let cluster = start_cluster();
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    let old_status = wait_until_healthy(directory);
+    assert_eq!(run_command(directory, "cluster restart").unwrap()["restarted_machine_count"], 3);
+    assert!(!old_status.list_nodes().filter_map(|node| node.pid).any(is_running));
+    cluster.inject_fault(&[0], Fault::Kill).unwrap();
+    wait_for_status(directory, |status| !status.is_healthy());
+    assert_command_fails(directory, "cluster restart --timeout 1s", "not healthy");
+    workload.verify_results();
+}

@@ -1,0 +1,108 @@
+//! Crashes and network faults while loops clear. A killed node loses its unsynced writes.
+
+use folkring_server::local::Fault;
+
+use crate::api::Api;
+use crate::support::*;
+use crate::workload::Workload;
+
+/// The cluster must clear while the leader's machine has `fault`, and heal afterward.
+fn assert_clearing_continues(fault: Fault) {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    let machine_id = find_leader_machine(cluster.directory());
+    cluster.inject_fault(&[machine_id], fault).unwrap();
+    workload.wait_for_progress();
+    cluster.recover_machines(&[machine_id]).unwrap();
+    wait_until_healthy(cluster.directory());
+    workload.verify_results();
+}
+
+#[test]
+fn clears_while_leader_machine_is_killed() {
+    assert_clearing_continues(Fault::Kill);
+}
+
+#[test]
+fn clears_while_leader_machine_has_no_power() {
+    assert_clearing_continues(Fault::PowerLoss);
+}
+
+#[test]
+fn clears_while_leader_machine_is_paused() {
+    assert_clearing_continues(Fault::Pause);
+}
+
+#[test]
+fn clears_while_leader_machine_is_partitioned() {
+    assert_clearing_continues(Fault::Partition);
+}
+
+#[test]
+fn clears_while_leader_machine_cannot_send() {
+    assert_clearing_continues(Fault::OneWayPartition);
+}
+
+#[test]
+fn clears_while_leader_machine_loses_packets() {
+    assert_clearing_continues(Fault::PacketLoss { percent: 5.0 });
+}
+
+#[test]
+fn clears_while_leader_machine_has_a_slow_disk() {
+    assert_clearing_continues(Fault::SlowDisk { iops: 1 });
+}
+
+#[test]
+fn restarts_each_killed_leader() {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    for _ in 0..3 {
+        let leader = wait_until_healthy(cluster.directory())
+            .list_nodes()
+            .find(|node| node.is_leader)
+            .cloned()
+            .unwrap();
+        send_sigkill(leader.pid.unwrap());
+        workload.wait_for_progress();
+        wait_for_status(cluster.directory(), |status| {
+            status.list_nodes().all(|node| node.pid.is_some() && node.pid != leader.pid)
+        });
+    }
+    workload.verify_results();
+}
+
+#[test]
+fn keeps_loops_and_feed_positions_when_all_machines_are_killed() {
+    let cluster = start_cluster();
+    let (workload, api) = (Workload::start(cluster.directory()), Api::for_gateway(&cluster, 0));
+    let revision = api.get_revision();
+    let read_feed = |api: &Api| -> Vec<_> {
+        let has_offers = |event: &serde_json::Value| event["offers"].get(0).is_some();
+        api.follow_changes(10).filter(has_offers).take(revision as usize - 10).collect()
+    };
+    let expected_events = read_feed(&api);
+    for _ in 0..3 {
+        cluster.inject_fault(ALL_MACHINES, Fault::Kill).unwrap();
+        run_command(cluster.directory(), "cluster start").unwrap();
+        workload.wait_for_progress();
+    }
+    assert_eq!(read_feed(&Api::for_gateway(&cluster, 1)), expected_events);
+    workload.verify_results();
+}
+
+#[test]
+fn waits_for_the_operator_when_too_few_sequencers_are_certain() {
+    let cluster = start_cluster();
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    cluster.inject_fault(ALL_MACHINES, Fault::Kill).unwrap();
+    cluster.recover_machines(&[0, 1]).unwrap();
+    let status = wait_for_status(directory, |status| {
+        let problems = status.problems.join("\n");
+        problems.contains("2 of 3 sequencers answered") && problems.contains("accept-surviving-disks")
+    });
+    assert!(!status.has_leader());
+    assert_command_fails(directory, "cluster accept-surviving-disks", "--confirm");
+    run_command(directory, "cluster accept-surviving-disks --confirm").unwrap();
+    workload.verify_results();
+}

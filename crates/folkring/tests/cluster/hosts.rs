@@ -1,0 +1,182 @@
+//! A cluster from `cluster init`: TCP with mutual TLS between machines, and TLS for clients, all on loopback.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use folkring_client::{Connector, v1};
+use folkring_server::directory::{ClientAccess, ClusterDirectory};
+use serde_json::{Value, json};
+
+use crate::api::allocate_id;
+use crate::support::*;
+use crate::workload::Workload;
+
+const PORTS_PER_MACHINE: u16 = 100;
+
+/// Each host has its own copy of the bundle and its own data directory.
+struct Hosts {
+    directory: ClusterDirectory,
+    address: Ipv4Addr,
+    base_port: u16,
+    supervisors: [Option<Child>; 4],
+    _temporary: tempfile::TempDir,
+}
+
+impl Hosts {
+    fn create() -> Self {
+        // A loopback address of its own keeps this cluster's ports apart from those of concurrent tests.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let address = Ipv4Addr::new(127, high | 1, low, 1 + (allocate_id() % 250) as u8);
+        let is_free =
+            |&first: &u16| (first..first + 400).all(|port| TcpListener::bind((address, port)).is_ok());
+        let base_port = (10_000..16_000).step_by(400).find(is_free).unwrap();
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let hosts =
+            Self { directory, address, base_port, supervisors: Default::default(), _temporary: temporary };
+        let list = [0, 1, 2].map(|index| hosts.format_host(index)).join(" ");
+        let arguments =
+            format!("cluster init {list} --shards 2 --loopback-tls --set {}", SETTINGS.join(" --set "));
+        run_command(&hosts.directory, &arguments).unwrap();
+        hosts.distribute_bundle();
+        hosts
+    }
+
+    fn start() -> Self {
+        let mut hosts = Self::create();
+        for index in 0..3 {
+            assert!(hosts.initialize_machine(index));
+            hosts.start_machine(index);
+        }
+        wait_until_healthy(&hosts.directory);
+        hosts
+    }
+
+    fn format_host(&self, index: u16) -> String {
+        format!("{}:{}/rack-{}", self.address, self.base_port + index * PORTS_PER_MACHINE, index % 3)
+    }
+
+    fn get_path(&self, name: &str, index: usize) -> PathBuf {
+        self.directory.path().join(format!("host-{index}-{name}"))
+    }
+
+    fn distribute_bundle(&self) {
+        (0..4).for_each(|index| {
+            copy_directory(&self.directory.get_bundle().path, &self.get_path("bundle", index))
+        });
+    }
+
+    fn build_machine_command(&self, index: usize) -> Command {
+        let mut command = build_command(&format!("machine --json --machine-id {index} --bundle"));
+        command.arg(self.get_path("bundle", index)).arg("--data-directory").arg(self.get_path("data", index));
+        command
+    }
+
+    fn initialize_machine(&self, index: usize) -> bool {
+        let output = self.build_machine_command(index).arg("--initialize").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["initialized"].as_bool().unwrap()
+    }
+
+    fn start_machine(&mut self, index: usize) {
+        self.supervisors[index] =
+            Some(self.build_machine_command(index).stdout(Stdio::null()).spawn().unwrap());
+    }
+
+    fn stop_machine(&mut self, index: usize) {
+        if let Some(mut supervisor) = self.supervisors[index].take() {
+            let pid = rustix::process::Pid::from_child(&supervisor);
+            rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+            supervisor.wait().unwrap();
+        }
+    }
+
+    fn erase_machine(&mut self, index: usize) {
+        self.stop_machine(index);
+        std::fs::remove_dir_all(self.get_path("data", index)).unwrap();
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        (0..4).for_each(|index| self.stop_machine(index));
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn is_accepted(access: &ClientAccess) -> bool {
+    let connector = Connector::new(&access.token, access.ca_certificate_pem.as_deref()).unwrap();
+    let mut stub = connector.create_stub(&access.endpoints[0]).unwrap();
+    stub.get_identity(v1::GetIdentityRequest {}).await.is_ok()
+}
+
+#[test]
+fn clears_over_tls_and_replaces_a_disk_and_a_host() {
+    let mut hosts = Hosts::start();
+    let (workload, directory) = (Workload::start(&hosts.directory), &hosts.directory.clone());
+    let access = directory.read_admin_access().unwrap();
+    let plaintext_endpoints = vec![access.endpoints[0].replace("https:", "http:")];
+    assert!(!is_accepted(&ClientAccess { endpoints: plaintext_endpoints, ..access }));
+
+    hosts.erase_machine(0);
+    workload.wait_for_progress();
+    assert!(!hosts.initialize_machine(0));
+    hosts.start_machine(0);
+
+    let added = run_command(directory, &format!("cluster add-machines {}", hosts.format_host(3))).unwrap();
+    assert_eq!(added["machine_ids"], json!([3]));
+    hosts.distribute_bundle();
+    hosts.start_machine(3);
+    wait_until_healthy(&ClusterDirectory::new(hosts.get_path("bundle", 1)));
+    run_command(directory, "cluster remove-machine 0").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].machine_id == 1);
+    hosts.stop_machine(0);
+    hosts.stop_machine(1);
+    workload.verify_results();
+}
+
+#[test]
+fn never_founds_a_cluster_from_empty_directories() {
+    let mut hosts = Hosts::create();
+    (0..3).for_each(|index| hosts.start_machine(index));
+    let status = wait_for_status(&hosts.directory, |status| {
+        let uptimes = status.list_nodes().filter_map(|node| node.counters.get("uptime_us"));
+        uptimes.filter(|&&uptime_us| uptime_us > 3_000_000).count() >= 3
+    });
+    assert!(!status.has_leader());
+    assert!(status.problems.join("\n").contains("--initialize"), "{:?}", status.problems);
+}
+
+#[test]
+fn refuses_the_data_directory_of_another_cluster() {
+    let (mut first, second) = (Hosts::start(), Hosts::create());
+    first.stop_machine(0);
+    copy_directory(&first.get_path("data", 0), &second.directory.path().join("machine-0"));
+    assert_command_fails(&second.directory, "machine --machine-id 0", "belongs to cluster");
+    let list = [0, 1, 2].map(|index| first.format_host(index)).join(" ");
+    assert_command_fails(&first.directory, &format!("cluster init {list}"), "already contains a cluster");
+}
+
+#[test]
+fn rotates_certificates_and_token_keys() {
+    let hosts = Hosts::start();
+    let run_step = |step| {
+        run_command(&hosts.directory, &format!("cluster rotate-keys {step}")).unwrap();
+        hosts.distribute_bundle();
+        run_command(&hosts.directory, "cluster restart").unwrap();
+    };
+    let old_access = hosts.directory.read_admin_access().unwrap();
+    assert_command_fails(&hosts.directory, "cluster rotate-keys activate", "prepare");
+    run_step("prepare");
+    assert!(is_accepted(&old_access));
+    assert_command_fails(&hosts.directory, "cluster rotate-keys finish", "activate");
+    let workload = Workload::start(&hosts.directory);
+    run_step("activate");
+    workload.verify_results();
+    run_step("finish");
+
+    let access = hosts.directory.read_admin_access().unwrap();
+    assert!(is_accepted(&access));
+    assert!(!is_accepted(&ClientAccess { token: old_access.token, ..access.clone() }));
+    assert!(!is_accepted(&ClientAccess { ca_certificate_pem: old_access.ca_certificate_pem, ..access }));
+}

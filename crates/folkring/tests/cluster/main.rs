@@ -1,0 +1,12 @@
+//! Tests of a cluster's life cycle and fault tolerance, with real processes, sockets and files.
+
+#[allow(dead_code, reason = "these tests use only a part of the API tests' helpers")]
+#[path = "../api/support.rs"]
+mod api;
+mod disks;
+mod elasticity;
+mod faults;
+mod hosts;
+mod lifecycle;
+mod support;
+mod workload;
