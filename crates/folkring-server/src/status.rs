@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use folkring_protocol::map::{NodeSpec, REPLICA_COUNT};
-use folkring_protocol::{NodeId, Role, status as protocol};
+use folkring_protocol::{ClusterMap, NodeId, Role, status as protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::list_endpoints;
@@ -105,12 +105,13 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
     let mut operator = Operator::open(directory)?;
     let (leader, views) = fetch_current_views(&mut operator)?;
     let map = operator.map();
-    let mut reports: BTreeMap<NodeId, protocol::NodeStatus> = if map.is_local {
-        let reports = operator.fetch_reports(map.nodes.keys().copied())?;
+    let mut reports: BTreeMap<NodeId, protocol::NodeStatus> = if map.is_local || leader.is_none() {
+        let recipients = map.nodes.keys().filter(|node_id| map.is_local || views.contains_key(node_id));
+        let reports = operator.fetch_reports(recipients.copied())?;
         reports.into_iter().map(|(node_id, report)| (node_id, report.status)).collect()
     } else {
         views
-            .iter()
+            .values()
             .flat_map(|view| &view.nodes)
             .map(|health| (health.node_id, health.decode_status()))
             .collect()
@@ -137,25 +138,36 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
             directory: map.is_local.then_some(machine.data_directory),
         }
     });
-    let mut problems: Vec<String> = views.iter().flat_map(|view| view.problems.clone()).collect();
+    Ok(ClusterStatus {
+        endpoints: list_endpoints(operator.config(), map),
+        token_file: directory.admin_token_file(),
+        revision: views.values().map(|view| view.revision.0).max().unwrap_or(0),
+        map_version: map.version,
+        problems: list_problems(map, leader, &views),
+        machines: machines.collect(),
+    })
+}
+
+type SequencerViews = BTreeMap<NodeId, protocol::ClusterStatus>;
+
+fn list_problems(map: &ClusterMap, leader: Option<NodeId>, views: &SequencerViews) -> Vec<String> {
+    let mut problems: Vec<String> = views.values().flat_map(|view| view.problems.clone()).collect();
     problems.sort();
     problems.dedup();
     if leader.is_none() {
         let sequencer_count = map.list_nodes(Role::Sequencer).count();
         problems.insert(0, format!("no leader: {} of {sequencer_count} sequencers answered", views.len()));
+        if !map.is_local && !views.is_empty() && views.values().all(|view| view.revision.0 == 0) {
+            problems.push(
+                "a new cluster needs `folkring machine --initialize` before each host's first start".into(),
+            );
+        }
     }
-    Ok(ClusterStatus {
-        endpoints: list_endpoints(operator.config(), map),
-        token_file: directory.admin_token_file(),
-        revision: views.iter().map(|view| view.revision.0).max().unwrap_or(0),
-        map_version: map.version,
-        problems,
-        machines: machines.collect(),
-    })
+    problems
 }
 
 /// The leader with its view, or else the view of each sequencer that answers. Updates the operator's map.
-fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Vec<protocol::ClusterStatus>)> {
+fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, SequencerViews)> {
     loop {
         let mut views = operator.fetch_sequencer_views()?;
         let newest = views.iter().max_by_key(|(_, view)| view.map_version);
@@ -168,7 +180,7 @@ fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Vec<p
         let leader = views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender));
         if leader.is_some() || !has_newer_map {
             views.retain(|&sender, _| leader.is_none_or(|leader| leader == sender));
-            return Ok((leader, views.into_values().collect()));
+            return Ok((leader, views));
         }
     }
 }

@@ -24,7 +24,6 @@ use tokio_util::sync::CancellationToken;
 use crate::files::{create_private_directory, open_private_file, remove_directory, write_transient_file};
 use crate::logging::start_logging;
 use crate::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
-use crate::operator::Operator;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
@@ -32,8 +31,8 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
 const STABLE_RUN_DURATION: Duration = Duration::from_secs(5);
 /// How long a new supervisor waits for a killed one to release the locks.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often the map is reread without a signal, or requested from peers by a machine without nodes.
-const MAP_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the map is reread without a signal.
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the data of a node outlives the node's removal from the map.
 const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
 const MAX_ERROR_BYTES: u64 = 16 << 10;
@@ -141,15 +140,7 @@ struct SupervisedNode {
 
 impl Supervisor<'_> {
     async fn apply_map(&mut self) -> Result<()> {
-        let mut saved = self.machine.read_map()?;
-        if self.machine.list_nodes(&saved.map).next().is_none() && self.nodes.is_empty() {
-            // No node of a drained machine runs, so none would learn that the machine is back in service.
-            let mut operator = Operator::new(&self.machine.bundle, saved.map)?;
-            operator.refresh_map()?;
-            saved.map = operator.map().clone();
-            saved.write_if_newer(&self.machine.data_directory)?;
-        }
-        let map = saved.map;
+        let map = self.machine.read_map()?.map;
         self.stop_nodes(|node_id| !map.nodes.contains_key(&node_id)).await;
         for (node_id, role) in self.machine.list_nodes(&map) {
             self.nodes.entry(node_id).or_insert_with(|| {

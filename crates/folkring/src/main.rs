@@ -1,8 +1,5 @@
 //! The `folkring` command line. This crate parses arguments and prints results; the libraries do the work.
 
-// Removed once every command is present.
-#![allow(dead_code)]
-
 mod commands;
 mod connection;
 mod display;

@@ -65,7 +65,7 @@ pub(super) fn describe_missing_leader(consensus: &Consensus) -> String {
     }
     format!(
         "no sequencer leads: {}. An election needs a majority, and one more voter if it counts a restarted one. \
-         Start the missing sequencers or, if their disks are lost, accept the surviving disks",
+         Start the missing sequencers or, if their disks are lost, run `folkring cluster accept-surviving-disks`",
         impaired_voters.join("; ")
     )
 }

@@ -27,8 +27,8 @@ const CLIENT_PORTS: Range<u16> = 16_384..32_768;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a start waits for the remaining nodes once the cluster serves.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-/// A start fails early when a node has exited this many times in a row.
-const MAX_START_FAILURE_COUNT: u32 = 6;
+/// A start fails early when a node has exited more often than this in a row.
+const MAX_START_FAILURE_COUNT: u32 = 5;
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -73,6 +73,7 @@ impl LocalCluster {
     pub(super) fn start_machines(&self) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
         let mut serving_since = None;
+        let mut initial_failure_counts = BTreeMap::new();
         let mut supervisors = BTreeMap::<MachineId, JoinHandle<String>>::new();
         loop {
             let iteration_start = Instant::now();
@@ -96,12 +97,14 @@ impl LocalCluster {
             if is_settled {
                 return Ok(());
             }
-            let has_failed = !status.is_serving()
-                && status
-                    .list_nodes()
-                    .any(|node| node.pid.is_none() && node.failure_count >= MAX_START_FAILURE_COUNT);
+            let has_failed = status.list_nodes().fold(false, |has_failed, node| {
+                // Exits from before this start may have a cause that no longer exists.
+                let initial_count = *initial_failure_counts.entry(node.node_id).or_insert(node.failure_count);
+                has_failed
+                    || (node.pid.is_none() && node.failure_count > initial_count.max(MAX_START_FAILURE_COUNT))
+            });
             ensure!(
-                !has_failed && Instant::now() < deadline,
+                status.is_serving() || (!has_failed && Instant::now() < deadline),
                 "the cluster does not serve; its processes keep trying until `folkring cluster stop`\n{}",
                 status.describe_problems(40)
             );

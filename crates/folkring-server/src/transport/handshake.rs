@@ -3,6 +3,7 @@
 //! The socket layer authenticates the peer's host. Ports and hosts get reused, however, so each side then
 //! states its cluster, restore epoch and node id, and checks what the other side states.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,6 +107,8 @@ impl Handshaker {
         });
         match result.await {
             Ok(event) => drop(self.events.send(event).await),
+            // A tool that has its answer from another node abandons its other handshakes.
+            Err(error) if is_disconnect(&error) => {}
             Err(error) => tracing::warn!(error = format!("{error:#}"), "refused a connection"),
         }
     }
@@ -129,6 +132,11 @@ impl Handshaker {
         ensure!(hello.receiver == own.node_id, "peer addresses {:?}, not {:?}", hello.receiver, own.node_id);
         Ok(())
     }
+}
+
+fn is_disconnect(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::BrokenPipe | ErrorKind::ConnectionReset | ErrorKind::UnexpectedEof))
 }
 
 async fn limit_handshake<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {

@@ -10,7 +10,8 @@ use crate::workload::Workload;
 
 #[test]
 fn moves_slots_to_another_shard() {
-    let cluster = start_cluster();
+    // A move ends with a checkpoint, which commits only after the retention.
+    let cluster = start_custom_cluster(3, &["revision_retention_ms=3000"]);
     let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
     assert_command_fails(directory, "cluster move-slots 0 1023 --shard-id 9", "9");
     run_command(directory, "cluster move-slots 0 1023 --shard-id 1").unwrap();
@@ -22,15 +23,16 @@ fn moves_slots_to_another_shard() {
 fn replaces_a_machine_with_an_added_one() {
     let cluster = start_cluster();
     let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
-    let old_pids = list_pids(&wait_until_healthy(directory));
+    let old_machine = wait_until_healthy(directory).machines.remove(0);
     assert_eq!(run_command(directory, "cluster add-machines --count 1").unwrap()["machine_ids"], json!([3]));
     run_command(directory, "cluster remove-machine 0").unwrap();
     wait_for_status(directory, |status| status.is_healthy() && status.machines[0].machine_id == 1);
+    wait_until(|| !old_machine.nodes.iter().filter_map(|node| node.pid).any(is_running));
     // Clearing now depends on the added machine.
     cluster.inject_fault(&[1], Fault::Kill).unwrap();
     workload.verify_results();
     run_command(directory, "cluster stop").unwrap();
-    wait_until(|| !old_pids.iter().copied().any(is_running));
+    wait_until(|| !is_running(old_machine.pid.unwrap()));
 }
 
 #[test]
@@ -39,10 +41,13 @@ fn drains_a_machine_and_resumes_it() {
     let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
     let old_nodes = wait_until_healthy(directory).machines.remove(0).nodes;
     run_command(directory, "cluster drain-machine 0").unwrap();
-    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].nodes.is_empty());
-    wait_until(|| !old_nodes.iter().filter_map(|node| node.pid).any(is_running));
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].nodes.len() == 1);
+    wait_until(|| {
+        !old_nodes.iter().filter(|node| node.role != "gateway").filter_map(|node| node.pid).any(is_running)
+    });
     run_command(directory, "cluster resume-machine 0").unwrap();
-    wait_for_status(directory, |status| status.is_healthy() && !status.machines[0].nodes.is_empty());
+    run_command(directory, "cluster drain-machine 3").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[3].nodes.len() == 1);
     workload.verify_results();
 }
 

@@ -103,7 +103,7 @@ fn keeps_files_private_and_secrets_out_of_logs() {
     cluster.stop().unwrap();
     for path in list_files(cluster.directory().path()) {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
-        if path.extension().is_some_and(|extension| extension == "log") {
+        if path.parent().unwrap().ends_with("logs") {
             for line in std::fs::read_to_string(path).unwrap().lines() {
                 assert!(serde_json::from_str::<Value>(line).unwrap()["level"].is_string());
                 assert!(

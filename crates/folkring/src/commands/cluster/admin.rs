@@ -24,7 +24,7 @@ pub enum Command {
         #[arg(long, value_name = "N", conflicts_with_all = ["hosts", "hosts_file"])]
         count: Option<usize>,
     },
-    /// Move every node off a machine; `folkring cluster status` shows the progress
+    /// Move every node but the gateway off a machine; `folkring cluster status` shows the progress
     DrainMachine { machine_id: u32 },
     /// Return a drained machine to service
     ResumeMachine { machine_id: u32 },
