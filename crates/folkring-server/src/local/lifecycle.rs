@@ -56,7 +56,8 @@ pub fn allocate_addresses(existing: &[MachineAddress], machine_count: usize) -> 
         .filter(|&port| used_ports.insert(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
     let build_address = |(index, client_port)| MachineAddress {
         host: Ipv4Addr::LOCALHOST.to_string(),
-        base_port: 0,
+        // Local nodes open no TCP port, but the map identifies a machine by its host and base port.
+        base_port: client_port,
         client_port,
         failure_domain: format!("zone-{}", index % REPLICA_COUNT),
     };
