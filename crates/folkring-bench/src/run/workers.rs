@@ -3,8 +3,9 @@
 //! Feed batches and stage changes share one queue per worker, so a stage begins only after every batch that
 //! was forwarded before it.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -129,13 +130,38 @@ struct Driver {
 }
 
 impl Driver {
+    /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
     fn run(mut self) -> Measurements {
         let interval = Duration::from_micros(self.context.options.get_send_interval_us());
-        let mut next_step = Instant::now();
+        let mut input_budget = interval;
         loop {
-            let input = self.inputs.recv_timeout(next_step.saturating_duration_since(Instant::now()));
             let woken_at = Instant::now();
-            match input {
+            if self.apply_inputs(woken_at + input_budget).is_break() {
+                break;
+            }
+            let step_started_at = Instant::now();
+            if let Some(result) = self.run_step().transpose() {
+                self.stage = Stage::Waiting;
+                let _ = self.stage_results.send(result);
+            }
+            // A saturated worker gives the feed as much time as its requests, so that neither starves.
+            input_budget = interval.max(step_started_at.elapsed());
+            let busy_time = woken_at.elapsed();
+            if let Stage::Running(schedule) = &self.stage
+                && schedule.measured_us.contains(&self.context.clock.get_time_us())
+            {
+                self.busy_time += busy_time;
+            }
+            std::thread::sleep(interval.saturating_sub(busy_time));
+        }
+        let mut measurements = self.worker.into_measurements();
+        measurements[Counter::WorkerBusyUs] = self.busy_time.as_micros() as u64;
+        measurements
+    }
+
+    fn apply_inputs(&mut self, deadline: Instant) -> ControlFlow<()> {
+        loop {
+            match self.inputs.try_recv() {
                 Ok(Input::Changes(batch)) => self.worker.apply_batch(&batch),
                 Ok(Input::Load { existing_count }) => {
                     self.worker.start_loading(existing_count);
@@ -146,26 +172,13 @@ impl Driver {
                     self.worker.start_workload(Arc::clone(&schedule));
                     self.stage = Stage::Running(schedule);
                 }
-                Ok(Input::Finish) | Err(RecvTimeoutError::Disconnected) => break,
-                Err(RecvTimeoutError::Timeout) => {}
+                Ok(Input::Finish) | Err(TryRecvError::Disconnected) => return ControlFlow::Break(()),
+                Err(TryRecvError::Empty) => return ControlFlow::Continue(()),
             }
-            let step_started_at = Instant::now();
-            if step_started_at >= next_step {
-                if let Some(result) = self.run_step().transpose() {
-                    self.stage = Stage::Waiting;
-                    let _ = self.stage_results.send(result);
-                }
-                // A step that overruns the interval still leaves time to apply the feed.
-                next_step = step_started_at + interval.max(step_started_at.elapsed().mul_f32(1.25));
-            }
-            if matches!(&self.stage, Stage::Running(schedule) if schedule.measured_us.contains(&self.context.clock.get_time_us()))
-            {
-                self.busy_time += woken_at.elapsed();
+            if Instant::now() >= deadline {
+                return ControlFlow::Continue(());
             }
         }
-        let mut measurements = self.worker.into_measurements();
-        measurements[Counter::WorkerBusyUs] = self.busy_time.as_micros() as u64;
-        measurements
     }
 
     /// Returns `Some` when the stage is complete.
