@@ -5,6 +5,7 @@
 
 mod clock;
 pub mod cluster;
+pub mod demo;
 mod generator;
 mod measurements;
 mod options;

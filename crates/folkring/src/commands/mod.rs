@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod cluster;
 mod completions;
+mod demo;
 mod export;
 mod fleets;
 mod import;
@@ -23,6 +24,8 @@ use crate::globals::Globals;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Trading and solving.
+    /// Watch loops clear on a temporary cluster
+    Demo(demo::Arguments),
     /// Post the offers of a CSV file
     Import(import::Arguments),
     /// Write the open offers, or all fills, to a CSV file
@@ -69,6 +72,7 @@ impl Command {
     pub fn run(self, globals: &Globals) -> Result<()> {
         match self {
             // Trading and solving.
+            Self::Demo(arguments) => demo::run(arguments, globals),
             Self::Import(arguments) => import::run(arguments, globals),
             Self::Export(arguments) => export::run(arguments, globals),
             Self::Solve(arguments) => solve::run(arguments, globals),
