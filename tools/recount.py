@@ -14,7 +14,7 @@ import sys
 import urllib.parse
 import urllib.request
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from fractions import Fraction
 from pathlib import Path
@@ -23,6 +23,8 @@ from typing import Any
 MIN_LEG_COUNT = 3
 MAX_LEG_COUNT = 8
 MAX_ROUND_COUNT = 100_000
+# Rounding matters for small fills, so the search tries each of them separately.
+EXACT_FILL_LIMIT = 256
 
 
 class RecountError(Exception):
@@ -52,7 +54,13 @@ class Edge:
     want_good: int
     limit_give: int
     limit_receive: int
-    log_rate: float
+    rate: float
+
+    def compute_min_receive(self, given: int) -> float:
+        """Return a lower bound that ignores lots and minimum fills."""
+        return (
+            -(-given * self.limit_receive // self.limit_give) if given <= self.offer.remaining else math.inf
+        )
 
     def compute_max_give(self, received: int) -> int:
         return self.offer.round_fill_down(received * self.limit_give // self.limit_receive)
@@ -158,56 +166,77 @@ def has_integer_quantities(cycle: list[Edge]) -> bool:
     raise RecountError(f"cannot decide the cycle {[edge.offer.reference for edge in cycle]}")
 
 
-def compute_rate_bounds(edges: list[Edge], target_good: int) -> list[dict[int, float]]:
-    """Return, for each k, the best log rate from each good to target_good in at most k edges."""
-    bounds = [{target_good: 0.0}]
-    for _ in range(MAX_LEG_COUNT - 1):
-        previous, current = bounds[-1], dict(bounds[-1])
+def compute_requirements(
+    edges: list[Edge],
+    targets: list[tuple[int, float]],
+    hop_count: int,
+    get_payment: Callable[[Edge, Any], float],
+) -> dict[int, float]:
+    """Return the least amount of each good that reaches some (good, amount) target in hop_count edges."""
+    required = dict(sorted(targets, reverse=True))
+    for _ in range(hop_count):
+        previous = dict(required)
         for edge in edges:
-            log_rate = edge.log_rate + previous.get(edge.offer.give_good, -math.inf)
-            if log_rate > current.get(edge.want_good, -math.inf):
-                current[edge.want_good] = log_rate
-        bounds.append(current)
-    return bounds
+            if edge.offer.give_good in previous:
+                payment = get_payment(edge, previous[edge.offer.give_good])
+                if payment < required.get(edge.want_good, math.inf):
+                    required[edge.want_good] = payment
+        if required == previous:
+            break
+    return required
 
 
-def find_loop_through(root: Edge, edges: list[Edge]) -> list[Edge] | None:
-    bounds = compute_rate_bounds(edges, root.want_good)
-    edges_by_want_good = defaultdict(list)
+def remove_dominated_edges(edges: list[Edge]) -> list[Edge]:
+    """Keep the edges that can affect a bound. The input is sorted by descending rate."""
+    largest: dict[tuple[int, int], int] = defaultdict(int)
+    kept = []
     for edge in edges:
-        edges_by_want_good[edge.want_good].append(edge)
+        if edge.offer.remaining > largest[edge.want_good, edge.offer.give_good]:
+            largest[edge.want_good, edge.offer.give_good] = edge.offer.remaining
+            kept.append(edge)
+    return kept
 
-    def extend_path(path: list[Edge], log_rate: float, quantity: int) -> list[Edge] | None:
-        good = path[-1].offer.give_good
-        if len(path) >= MIN_LEG_COUNT and good == root.want_good and has_integer_quantities(path):
-            return path
-        if len(path) == MAX_LEG_COUNT or quantity == 0:
-            return None
-        members = {edge.offer.member_id for edge in path}
-        # The rest of the loop must bring the rate product to 1, and pay for one unit of the root's good.
-        required = max(-log_rate, -math.log(quantity) - min(root.log_rate, 0)) - 1e-9
-        bound = bounds[MAX_LEG_COUNT - len(path) - 1]
-        for edge in edges_by_want_good[good]:
-            best_log_rate = edge.log_rate + bound.get(edge.offer.give_good, -math.inf)
-            if best_log_rate >= required and edge.offer.member_id not in members:
-                loop = extend_path([*path, edge], log_rate + edge.log_rate, edge.compute_max_give(quantity))
-                if loop:
-                    return loop
+
+def find_loop_through(
+    roots: list[Edge], fills: range, path: list[Edge], edges: list[Edge]
+) -> list[Edge] | None:
+    """Extend path, which follows an offer with the alternatives roots that gives a quantity in fills."""
+    last = (path or roots)[-1].offer
+    for root in roots if len(path) + 1 >= MIN_LEG_COUNT else []:
+        if root.want_good == last.give_good and has_integer_quantities([root, *path]):
+            return [root, *path]
+    hop_count = MAX_LEG_COUNT - len(path) - 2
+    if hop_count < 0:
         return None
-
-    return extend_path([root], root.log_rate, root.offer.round_fill_down(root.offer.remaining))
+    quantity, rate = fills[-1], 1 + 1e-9
+    for edge in path:
+        quantity, rate = edge.compute_max_give(quantity), rate * edge.rate
+    edges = [edge for edge in edges if edge.offer.member_id != last.member_id]
+    best = remove_dominated_edges(edges)
+    targets = [(root.want_good, 1 / root.rate) for root in roots]
+    rates = compute_requirements(best, targets, hop_count, lambda edge, amount: float(amount / edge.rate))
+    targets = [(root.want_good, root.compute_min_receive(fills[0])) for root in roots]
+    quantities = compute_requirements(best, targets, hop_count, Edge.compute_min_receive)
+    branches = [
+        (fills, [*path, edge])
+        for edge in edges
+        if edge.want_good == last.give_good
+        and rate * edge.rate >= rates.get(edge.offer.give_good, math.inf)
+        and edge.compute_max_give(quantity) >= quantities.get(edge.offer.give_good, math.inf)
+    ]
+    if branches and len(fills) > 1 and fills[0] < EXACT_FILL_LIMIT:
+        branches = [(fills[len(fills) // 2 :], path), (fills[: len(fills) // 2], path)]
+    return next(filter(None, (find_loop_through(roots, *branch, edges) for branch in branches)), None)
 
 
 def find_remaining_loop(offers: list[Offer]) -> list[Edge] | None:
-    """Search from each offer over the later ones; a loop is found from its first offer in this order."""
-    edges = [
-        Edge(offer, good, limit_give, limit_receive, math.log(limit_give / limit_receive))
-        for offer in sorted(offers, key=lambda offer: offer.remaining)
-        for good, limit_give, limit_receive in offer.wants
-    ]
-    for index, root in enumerate(edges):
-        others = [edge for edge in edges[index:] if edge.offer.member_id != root.offer.member_id]
-        if loop := find_loop_through(root, others):
+    """Search from each offer, smallest first, and then remove it."""
+    edges = [Edge(offer, *want, rate=want[1] / want[2]) for offer in offers for want in offer.wants]
+    edges.sort(key=lambda edge: Fraction(edge.limit_receive, edge.limit_give))
+    for offer in sorted(offers, key=lambda offer: offer.remaining):
+        roots = [edge for edge in edges if edge.offer is offer]
+        edges = [edge for edge in edges if edge.offer is not offer]
+        if loop := find_loop_through(roots, range(1, offer.remaining + 1), [], edges):
             return loop
     return None
 

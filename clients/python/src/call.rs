@@ -1,6 +1,6 @@
 //! A Rust future that Python can either block on or await, so each operation is bound once.
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -8,7 +8,12 @@ use futures::future::BoxFuture;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3_async_runtimes::tokio::{future_into_py, get_runtime};
+use tokio::runtime::Runtime;
+use tokio::task::AbortHandle;
+
+use crate::notifier::schedule_callback;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime's threads start"));
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +38,7 @@ impl<'py> IntoPyObject<'py> for Output {
 }
 
 #[pyclass(frozen, generic)]
-pub struct Call(Mutex<Option<BoxFuture<'static, PyResult<Output>>>>);
+pub struct Call(Arc<Mutex<Option<BoxFuture<'static, PyResult<Output>>>>>);
 
 impl Call {
     pub fn new<T>(future: impl Future<Output = folkring_client::Result<T>> + Send + 'static) -> Self
@@ -44,13 +49,11 @@ impl Call {
             let value = result.map_err(convert_error)?;
             Ok(Output(Box::new(|python| value.into_py_any(python))))
         });
-        Self(Mutex::new(Some(future.boxed())))
+        Self(Mutex::new(Some(future.boxed())).into())
     }
 
     fn take_future(&self) -> PyResult<BoxFuture<'static, PyResult<Output>>> {
-        // A forked child has none of the runtime's threads, so its calls would never complete.
-        static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
-        if *RUNTIME_PROCESS_ID.get_or_init(std::process::id) != std::process::id() {
+        if is_forked() {
             return Err(PyRuntimeError::new_err(
                 "the parent process connected before fork(); connect only after forking, or use the spawn start method",
             ));
@@ -69,14 +72,37 @@ impl Call {
         let mut future = self.take_future()?;
         loop {
             let slice = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
-            match python.detach(|| get_runtime().block_on(slice)) {
+            match python.detach(|| RUNTIME.block_on(slice)) {
                 Ok(output) => return output,
                 Err(_) => python.check_signals()?,
             }
         }
     }
 
-    fn run_async<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        future_into_py(python, self.take_future()?)
+    /// Runs the call in the background. After `on_done` is called, `run_blocking` returns at once.
+    fn start_task(&self, on_done: Py<PyAny>) -> PyResult<Task> {
+        let (future, slot) = (self.take_future()?, self.0.clone());
+        let task = RUNTIME.spawn(async move {
+            let output = future.await;
+            *slot.lock().expect("no holder of the slot panics") = Some(std::future::ready(output).boxed());
+            schedule_callback(on_done);
+        });
+        Ok(Task(task.abort_handle()))
     }
+}
+
+#[pyclass(frozen)]
+pub struct Task(AbortHandle);
+
+#[pymethods]
+impl Task {
+    fn cancel(&self) {
+        self.0.abort();
+    }
+}
+
+/// A forked child has none of the runtime's threads, so its calls would never complete.
+pub fn is_forked() -> bool {
+    static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
+    *RUNTIME_PROCESS_ID.get_or_init(std::process::id) != std::process::id()
 }

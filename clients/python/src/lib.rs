@@ -5,6 +5,7 @@ mod book;
 mod call;
 mod connection;
 mod cycle;
+mod notifier;
 
 #[pyo3::pymodule]
 mod _native {
@@ -14,6 +15,7 @@ mod _native {
         call::Call,
         connection::Connection,
         cycle::compute_fills,
+        notifier::stop_callbacks,
     };
 
     #[pyo3::pyfunction]

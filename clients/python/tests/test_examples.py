@@ -60,7 +60,8 @@ def write_market(path: Path) -> None:
     generator = random.Random(1)
     rows = ["offer_ref,member_id,give_good,quantity,lot_size,want_good,limit_give,limit_receive"]
     for index in range(200):
-        terms = f"={index},{generator.randrange(150)},{generator.randrange(80)},{generator.randint(1, 50)},{index % 3}"
+        member_id, give_good = generator.randrange(150), generator.randrange(80)
+        terms = f"={index},{member_id},{give_good},{generator.randint(1, 50)},{index % 3}"
         rows += [f"{terms},{generator.randrange(80)},{generator.randint(5, 13)},10" for _ in range(2)]
     path.write_text("\n".join(rows) + "\n")
 

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Self, Unpack
 
+from ._awaiting import await_call
 from ._book import AsyncBook
 from ._calls import CallFactory, ConnectOptions, prepare_connection
 from ._models import FillPage, FleetStatistics, OfferPage, Receipt, WriteResult
@@ -19,7 +20,7 @@ class AsyncClient:
     async def connect(
         cls, endpoints: str | Sequence[str] | None = None, **options: Unpack[ConnectOptions]
     ) -> Self:
-        connection = await prepare_connection(endpoints, options).run_async()
+        connection = await await_call(prepare_connection(endpoints, options))
         return cls(CallFactory(connection))
 
     async def write(self, operation: Operation) -> WriteResult:
@@ -61,5 +62,5 @@ class AsyncClient:
             after_revision = page.last_revision
 
     async def open_book(self) -> AsyncBook:
-        replica = await self._calls.connection.open_replica().run_async()
+        replica = await await_call(self._calls.connection.open_replica())
         return AsyncBook(replica)

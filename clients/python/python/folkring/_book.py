@@ -2,6 +2,7 @@
 
 import math
 
+from ._awaiting import await_call
 from ._native import BookOffer, Replica
 
 
@@ -47,4 +48,4 @@ class Book(_BookQueries):
 class AsyncBook(_BookQueries):
     async def wait_for_revision(self, revision: int, timeout_s: float = math.inf) -> bool:
         """Wait until the replica has reached `revision`. Return False on timeout."""
-        return await self._replica.wait_for_revision(revision, timeout_s).run_async()
+        return await await_call(self._replica.wait_for_revision(revision, timeout_s))

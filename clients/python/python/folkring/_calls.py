@@ -8,6 +8,7 @@ from typing import Any, Generic, TypedDict, TypeVar
 
 import msgspec
 
+from ._awaiting import await_call
 from ._models import FillPage, FleetStatistics, OfferPage, ReceiptPage, WriteResult
 from ._native import Call, Connection
 from ._operations import Operation
@@ -57,7 +58,7 @@ class JsonCall(Generic[T]):
         return self._decode_response(self.call.run_blocking())
 
     async def run_async(self) -> T:
-        return self._decode_response(await self.call.run_async())
+        return self._decode_response(await await_call(self.call))
 
 
 @dataclass
