@@ -21,7 +21,9 @@ use uuid::Uuid;
 
 use crate::addresses::list_endpoints;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
-use crate::files::{create_private_directory, read_text, write_file};
+use crate::files::{
+    create_private_directory, read_text, remove_file, sync_files, write_file, write_unsynced_file,
+};
 use crate::machine::Machine;
 use crate::tls::CertificateAuthority;
 use crate::token::{self, IssuedToken};
@@ -166,7 +168,7 @@ impl ClusterDirectory {
         config.cluster_id = Uuid::from_u128(rand::random());
         config.token_public_keys = vec![token_keys.public_key];
         // An interrupted attempt may have left a map with another `cluster_id`.
-        crate::files::remove_file(&bundle.path.join("map"))?;
+        remove_file(&bundle.path.join("map"))?;
         SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_if_newer(&bundle.path)?;
         // The cluster exists from this write on.
         bundle.write_config(&config)
@@ -178,13 +180,18 @@ impl ClusterDirectory {
             return Ok(());
         }
         let authority = CertificateAuthority::from_key_pem(&self.read_secret("ca.key")?)?;
+        let mut paths = Vec::new();
         for (&machine_id, machine) in &map.machines {
             let path = self.get_bundle().machine_certificate_file(machine_id);
             if is_selected(&path) {
-                write_file(&path, authority.issue_machine_certificate(machine_id.0, &machine.address.host)?)?;
+                write_unsynced_file(
+                    &path,
+                    authority.issue_machine_certificate(machine_id.0, &machine.address.host)?,
+                )?;
+                paths.push(path);
             }
         }
-        Ok(())
+        sync_files(&paths)
     }
 
     pub(crate) fn write_admin_token(&self) -> Result<()> {

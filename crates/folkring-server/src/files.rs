@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -42,9 +42,19 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     sync_parent_directory(path)
 }
 
-/// Replaces `path` atomically, for state that has no meaning after a reboot.
-pub fn write_transient_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+/// Replaces `path` atomically, with mode 0600, but not durably.
+pub fn write_unsynced_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     replace_file(path, |file| file.write_all(contents.as_ref()))
+}
+
+/// Makes files of one directory durable. This is faster than syncing each one directly after its write.
+pub fn sync_files(paths: &[PathBuf]) -> Result<()> {
+    for path in paths {
+        File::open(path)
+            .and_then(|file| file.sync_all())
+            .with_context(|| format!("cannot sync {}", path.display()))?;
+    }
+    paths.first().map_or(Ok(()), |path| sync_parent_directory(path))
 }
 
 /// Removes the file `path` durably, if it exists.

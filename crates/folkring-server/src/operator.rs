@@ -187,10 +187,11 @@ impl Operator {
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
         let run_exchange = || {
-            tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()
-                .map(|runtime| runtime.block_on(exchange))
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map(|runtime| {
+                runtime.block_on(exchange);
+                // A name lookup cannot be cancelled, and must not extend the timeout.
+                runtime.shutdown_background();
+            })
         };
         std::thread::scope(|scope| scope.spawn(run_exchange).join())
             .map_err(|_| anyhow!("the request panicked"))??;

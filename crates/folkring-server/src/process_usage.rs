@@ -1,5 +1,8 @@
 //! A process's CPU time and memory, from `/proc`.
 
+use std::fs::File;
+use std::io::Read;
+
 pub struct ProcessUsage {
     /// User and system time since the process started.
     pub cpu_us: u64,
@@ -10,7 +13,7 @@ pub struct ProcessUsage {
 
 /// `None` if the process has exited.
 pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let status = read_proc_file(pid, "status")?;
     let parse_size = |name: &str| {
         let value = status.lines().find_map(|line| line.strip_prefix(name))?;
         Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
@@ -19,8 +22,15 @@ pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     Some(ProcessUsage { cpu_us: read_cpu_us(pid)?, resident_bytes, peak_resident_bytes })
 }
 
+/// These files report a size of 0, so `fs::read_to_string` would start with reads of 32 bytes.
+fn read_proc_file(pid: u32, name: &str) -> Option<String> {
+    let mut text = String::with_capacity(4096);
+    File::open(format!("/proc/{pid}/{name}")).ok()?.read_to_string(&mut text).ok()?;
+    Some(text)
+}
+
 fn read_cpu_us(pid: u32) -> Option<u64> {
-    let statistics = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let statistics = read_proc_file(pid, "stat")?;
     // `utime` and `stime` are fields 14 and 15. Field 2, the name in parentheses, may contain spaces.
     let fields = statistics.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use folkring_protocol::{NodeId, Role};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,8 +22,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+use uuid::Uuid;
 
-use crate::files::{create_private_directory, open_private_file, remove_directory, write_transient_file};
+use crate::files::{create_private_directory, open_private_file, remove_directory, write_unsynced_file};
 use crate::logging::start_logging;
 use crate::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
 
@@ -32,7 +35,7 @@ const STABLE_RUN_DURATION: Duration = Duration::from_secs(5);
 /// How long a new supervisor waits for a killed one to release the locks.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the map is reread without a signal.
-const MAP_POLL_INTERVAL: Duration = Duration::from_secs(30);
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long the data of a node outlives the node's removal from the map.
 const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
 const MAX_ERROR_BYTES: u64 = 16 << 10;
@@ -44,7 +47,7 @@ pub fn run_supervisor(machine: &Machine) -> Result<()> {
     machine.check_membership(&saved.map)?;
     create_private_directory(&machine.run_directory)?;
     create_private_directory(&machine.log_directory())?;
-    let _locks = lock_machine(machine)?;
+    let _locks = lock_machine(machine, saved.cluster_id)?;
     machine.bundle.read_config()?.build_settings(&saved.map)?;
     start_logging(&machine.log_directory().join("supervisor.log"))?;
     if let Err(error) = saved.write_if_newer(&machine.data_directory) {
@@ -53,7 +56,7 @@ pub fn run_supervisor(machine: &Machine) -> Result<()> {
     raise_descriptor_limit();
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    if runtime.block_on(supervise_machine(machine))? == Shutdown::Restart {
+    if runtime.block_on(supervise_machine(machine, saved.map.is_local))? == Shutdown::Restart {
         let error = std::process::Command::new(&executable).args(std::env::args_os().skip(1)).exec();
         bail!("cannot execute {}: {error}", executable.display());
     }
@@ -66,22 +69,29 @@ pub fn raise_descriptor_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
-/// The lock on the data directory excludes other supervisors; the record lock publishes the process id.
-fn lock_machine(machine: &Machine) -> Result<[File; 2]> {
-    let (directory, lock_file) =
-        (File::open(&machine.data_directory)?, open_private_file(&machine.lock_file())?);
+/// Excludes other supervisors of the same data directory or of a copy of it, and then publishes the process
+/// id through a record lock.
+fn lock_machine(machine: &Machine, cluster_id: Uuid) -> Result<(File, UnixListener, File)> {
+    let Machine { machine_id, data_directory, .. } = machine;
+    let (directory, lock_file) = (File::open(data_directory)?, open_private_file(&machine.lock_file())?);
+    retry_lock(|| directory.try_lock())
+        .with_context(|| format!("another supervisor is using {}", data_directory.display()))?;
+    let address =
+        SocketAddr::from_abstract_name(format!("folkring/{}/machine-{machine_id}", cluster_id.simple()))?;
+    let name_reservation = retry_lock(|| UnixListener::bind_addr(&address))
+        .with_context(|| format!("machine {machine_id} of this cluster is running from another directory"))?;
+    retry_lock(|| fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive))?;
+    Ok((directory, name_reservation, lock_file))
+}
+
+fn retry_lock<T, E>(try_lock: impl Fn() -> Result<T, E>) -> Result<T, E> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
-    while directory.try_lock().is_err()
-        || fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive).is_err()
-    {
-        ensure!(
-            Instant::now() < deadline,
-            "another supervisor is using {}",
-            machine.data_directory.display()
-        );
-        std::thread::sleep(LOCK_TIMEOUT / 50);
+    loop {
+        match try_lock() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(LOCK_TIMEOUT / 50),
+            result => return result,
+        }
     }
-    Ok([directory, lock_file])
 }
 
 #[derive(Debug, PartialEq)]
@@ -90,7 +100,7 @@ enum Shutdown {
     Restart,
 }
 
-async fn supervise_machine(machine: &Machine) -> Result<Shutdown> {
+async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut reload = signal(RELOAD_SIGNAL.as_raw().into())?;
     let mut restart = signal(RESTART_SIGNAL.as_raw().into())?;
@@ -111,7 +121,10 @@ async fn supervise_machine(machine: &Machine) -> Result<Shutdown> {
             _ = interrupt.recv() => break Shutdown::Exit,
             _ = restart.recv() => break Shutdown::Restart,
             _ = reload.recv() => map_poll.reset_immediately(),
-            _ = map_poll.tick() => if let Err(error) = supervisor.apply_map().await {
+            _ = map_poll.tick() => if is_local && !machine.bundle.exists() {
+                // The cluster's directory was deleted, so `cluster stop` can no longer find this process.
+                break Shutdown::Exit;
+            } else if let Err(error) = supervisor.apply_map().await {
                 tracing::warn!(error = format!("{error:#}"), "cannot apply the cluster map");
             },
             _ = state_updates.recv_many(&mut updates, usize::MAX) => supervisor.record_states(updates.drain(..)),
@@ -184,7 +197,7 @@ impl Supervisor<'_> {
         }
         let nodes = self.nodes.iter().map(|(&node_id, node)| (node_id, node.state.clone())).collect();
         let table = serde_json::json!(ProcessTable { supervisor_pid: std::process::id(), nodes });
-        if let Err(error) = write_transient_file(&self.machine.processes_file(), table.to_string()) {
+        if let Err(error) = write_unsynced_file(&self.machine.processes_file(), table.to_string()) {
             tracing::warn!(error = format!("{error:#}"), "cannot record the node processes");
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LocalCluster;
 use super::lifecycle::{signal_machines, wait_for_supervisors};
-use crate::files::{remove_directory, write_transient_file};
+use crate::files::{remove_directory, write_unsynced_file};
 use crate::machine::{Machine, RELOAD_SIGNAL};
 
 /// Network faults affect the links between nodes of different machines, not clients' connections.
@@ -93,7 +93,7 @@ impl LocalCluster {
 
     fn publish_faults(&self, faults: &ActiveFaults) -> Result<()> {
         let (machines, contents) = (self.directory.list_machines(), serde_json::to_vec(faults)?);
-        machines.iter().try_for_each(|machine| write_transient_file(&machine.faults_file(), &contents))?;
+        machines.iter().try_for_each(|machine| write_unsynced_file(&machine.faults_file(), &contents))?;
         signal_machines(&machines, RELOAD_SIGNAL);
         Ok(())
     }

@@ -93,6 +93,7 @@ impl LocalCluster {
             }
             let status = self.get_status()?;
             let is_settled = status.is_serving()
+                && status.list_nodes().all(|node| node.pid.is_some() || !node.healthy)
                 && (status.is_healthy()
                     || serving_since.get_or_insert(iteration_start).elapsed() > CATCH_UP_TIMEOUT);
             if is_settled {

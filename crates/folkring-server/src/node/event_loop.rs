@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
+use tokio::task::coop::unconstrained;
 use uuid::Uuid;
 
 use super::disk::DiskLanes;
@@ -70,7 +71,8 @@ impl EventLoop {
     /// Runs until the node stops, and then exits the process, so that nothing else runs after the error.
     pub async fn run(mut self) {
         loop {
-            if let Err(error) = poll_fn(|task| self.run_turn(task)).await {
+            // A turn bounds its own work. Tokio's budget would let heavy input starve the writes that follow it.
+            if let Err(error) = unconstrained(poll_fn(|task| self.run_turn(task))).await {
                 tracing::error!(error = format!("{error:#}"), "node stopped");
                 eprintln!("{error:#}");
                 std::process::exit(1);

@@ -19,7 +19,7 @@ use self::event_loop::EventLoop;
 use self::faults::FaultInjector;
 use crate::addresses::{bind_host_port, format_socket_name, uses_client_tls};
 use crate::bundle::ClusterConfig;
-use crate::files::remove_file;
+use crate::files::{create_private_directory, remove_file};
 use crate::gateway::{FrontEnd, FrontEndConfig, start_front_end};
 use crate::logging::start_logging;
 use crate::machine::Machine;
@@ -36,6 +36,8 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
     let map = machine.read_map()?.map;
     let role = map.nodes.get(&node_id).with_context(|| format!("node_id {node_id} is not in the map"))?.role;
     rustix::thread::set_name(&CString::new(format!("folkring-{}", role.as_str()))?)?;
+    // Logs are optional, and the data directory may have been emptied since the supervisor started.
+    let _ = create_private_directory(&machine.log_directory());
     start_logging(&machine.log_directory().join(format!("{}-{node_id}.log", role.as_str())))?;
 
     let directory = machine.node_directory(node_id);

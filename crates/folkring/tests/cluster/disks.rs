@@ -88,6 +88,13 @@ fn recovers_machines_with_garbage_in_every_file() {
 }
 
 #[test]
+fn recovers_machines_with_every_file_overwritten() {
+    assert_machines_recover(TRUNCATION_SETTINGS, |directory| {
+        list_files(directory).iter().for_each(|path| fs::write(path, [b'x'; 4096]).unwrap());
+    });
+}
+
+#[test]
 fn recovers_machines_with_every_file_truncated() {
     assert_machines_recover(&[], |directory| {
         for path in list_files(directory) {

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Api, wait_until};
 use crate::support::*;
+use crate::workload::Workload;
 
 /// A directory for `cluster start`, whose cluster stops at the end of the test.
 struct TestDirectory {
@@ -93,6 +94,29 @@ fn allows_one_supervisor_and_ends_its_nodes_with_it() {
     let machine = wait_until_healthy(cluster.directory()).machines.remove(0);
     send_sigkill(machine.pid.unwrap());
     wait_until(|| !machine.nodes.iter().any(|node| is_running(node.pid.unwrap())));
+}
+
+#[test]
+fn refuses_to_start_a_copy_of_a_running_cluster() {
+    let (cluster, copy) = (start_cluster(), TestDirectory::new(""));
+    copy_directory(&cluster.directory().get_bundle().path, &copy.directory.get_bundle().path);
+    assert_command_fails(&copy.directory, "cluster start", "running from another directory");
+}
+
+#[test]
+fn stops_when_the_directory_disappears() {
+    let (original, moved) = (TestDirectory::new("cluster"), TestDirectory::new("cluster"));
+    run_command(&original.directory, "cluster start --shards 1").unwrap();
+    let pids = list_pids(&wait_until_healthy(&original.directory));
+    std::fs::rename(original.directory.path(), moved.directory.path()).unwrap();
+    wait_until(|| !pids.iter().copied().any(is_running));
+}
+
+#[test]
+fn starts_thirty_machines_with_sixty_four_shards() {
+    let test_directory = TestDirectory::new("cluster");
+    run_command(&test_directory.directory, "cluster start --machines 30 --shards 64").unwrap();
+    Workload::start(&test_directory.directory).verify_results();
 }
 
 #[test]
