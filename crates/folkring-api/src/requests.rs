@@ -55,6 +55,7 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
             lot_size: edit.state.lot_size,
             minimum_fill: edit.state.minimum_fill,
             expires_at: edit.state.expires_at.flatten().map(Timestamp::from_unix_ms),
+            client_reference: edit.client_reference.as_deref().map(str::to_owned),
             clear_expires_at: edit.state.expires_at == Some(None),
             expected_version: edit.state.expected_version.map(|version| version.0),
         }),
@@ -98,7 +99,14 @@ pub fn decode_write(write: Write) -> Result<(RequestId, Operation), ConversionEr
             let (member_id, offer_id) = (MemberId(request.member_id), OfferId(request.offer_id));
             let state = decode_state_edit(&request)?;
             let wants = (!request.wants.is_empty()).then(|| decode_wants(request.wants));
-            (request.request_id, Operation::Edit { member_id, offer_id, edit: Edit { state, wants } })
+            (
+                request.request_id,
+                Operation::Edit {
+                    member_id,
+                    offer_id,
+                    edit: Edit { state, wants, client_reference: request.client_reference.map(Into::into) },
+                },
+            )
         }
         Write::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity }) => (
             request_id,

@@ -57,7 +57,11 @@ fn create_operations(offer: Offer) -> [Operation; 7] {
     let Offer { wants, client_reference, .. } = offer;
     let legs = vec![Leg { offer_id, version, quantity, want_index: give_good.0 }; 3];
     [
-        Operation::Edit { member_id, offer_id, edit: Edit { state, wants: Some(wants.clone()) } },
+        Operation::Edit {
+            member_id,
+            offer_id,
+            edit: Edit { state, wants: Some(wants.clone()), client_reference: Some("".into()) },
+        },
         Operation::Edit { member_id, offer_id, edit: Edit::default() },
         Operation::Post(OfferTerms {
             member_id,

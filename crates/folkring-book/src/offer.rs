@@ -57,7 +57,7 @@ pub struct OfferTerms {
     pub client_reference: CompactString,
 }
 
-/// The fields that never change after the post.
+/// The fields outside [`OfferState`] and the wants. Only `client_reference` can be edited.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferIdentity {
     pub member_id: MemberId,

@@ -28,6 +28,7 @@ pub struct Edit {
     pub state: StateEdit,
     /// Replaces all alternatives.
     pub wants: Option<Wants>,
+    pub client_reference: Option<crate::CompactString>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,11 +30,7 @@ impl OfferTerms {
     pub fn check_structure(&self) -> Result<(), Rejection> {
         check_range("quantity", self.quantity, 1..=MAX_QUANTITY)?;
         check_fill_constraints(self.lot_size, self.minimum_fill)?;
-        check_range(
-            "client_reference byte length",
-            self.client_reference.len(),
-            0..=MAX_CLIENT_REFERENCE_BYTES,
-        )?;
+        check_client_reference(&self.client_reference)?;
         check_wants(&self.wants)
     }
 }
@@ -44,7 +40,12 @@ fn check_edit(edit: &Edit) -> Result<(), Rejection> {
         check_range("quantity", quantity, 1..=MAX_QUANTITY)?;
     }
     check_fill_constraints(edit.state.lot_size.unwrap_or(0), edit.state.minimum_fill.unwrap_or(0))?;
+    edit.client_reference.as_deref().map_or(Ok(()), check_client_reference)?;
     edit.wants.as_deref().map_or(Ok(()), check_wants)
+}
+
+fn check_client_reference(client_reference: &str) -> Result<(), Rejection> {
+    check_range("client_reference byte length", client_reference.len(), 0..=MAX_CLIENT_REFERENCE_BYTES)
 }
 
 fn check_fill_constraints(lot_size: u64, minimum_fill: u64) -> Result<(), Rejection> {

@@ -154,7 +154,7 @@ impl Settings {
             relay_interval_us: interval_us,
             sequencer_interval_us: interval_us,
             verdict_hold_timeout_ms: interval_us / 100,
-            window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 20 },
+            window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 19 },
             gather_timeout_us: interval_us,
             hedge_delay_us: 4 * interval_us,
             min_in_flight_requests: 256,

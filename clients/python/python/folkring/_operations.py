@@ -44,6 +44,7 @@ class Edit(_TraderWrite, frozen=True, kw_only=True):
     minimum_fill: int | None = None
     expires_at: datetime | None = None
     clear_expires_at: bool = False
+    client_reference: str | None = None
     expected_version: int | None = None
 
     def __post_init__(self) -> None:

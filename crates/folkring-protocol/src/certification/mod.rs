@@ -7,8 +7,10 @@
 mod encoding;
 
 use bytes::Bytes;
+use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{OfferId, OfferState, Refusal, Rejection, Revision, StateOperation, UnixMillis};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub use self::encoding::append_candidate;
 use crate::batch::RequestDigest;
@@ -34,12 +36,13 @@ pub enum CandidateKind<'a> {
         #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
     },
-    /// Unless `replaces_wants`, `wants` is as validated and a newer edit's wants take precedence.
+    /// A field that the edit does not replace is as validated, and a newer edit's value takes precedence.
     Edit {
         #[serde(serialize_with = "serialize_bytes")]
         identity: &'a [u8],
         #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
+        replaces_identity: bool,
         replaces_wants: bool,
     },
     OwnerFill,
@@ -81,16 +84,29 @@ pub enum Verdict<'a> {
     Refused(Refusal),
 }
 
+/// An encoded `OfferIdentity` and encoded `Wants`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EncodedTerms<'a> {
+    #[serde(serialize_with = "serialize_bytes")]
+    pub identity: &'a [u8],
+    #[serde(serialize_with = "serialize_bytes")]
+    pub wants: &'a [u8],
+}
+
 /// What the proxy needs, beyond its validation, to build the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Patch<'a> {
     /// For `CloseOffers`, and for a loop that committed against the validated versions.
     None,
-    /// For a post, edit, fill or cancel: the resulting state, and the resulting wants if another edit
-    /// committed after the validation.
-    Offer { state: OfferState, wants: Option<&'a [u8]> },
+    /// For a post, edit, fill or cancel: the resulting state, and the resulting identity and wants if
+    /// another edit committed after the validation.
+    Offer {
+        state: OfferState,
+        #[serde(borrow)]
+        terms: Option<EncodedTerms<'a>>,
+    },
     /// For any other loop: the version that each leg committed against.
-    Versions(Vec<Revision>),
+    Versions(SmallVec<[Revision; MAX_LEG_COUNT]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -46,7 +46,11 @@ impl RequestState {
             unreachable!("a trader's write becomes a candidate only if its offer exists");
         };
         match operation {
-            Operation::Edit { edit, .. } => (identity.clone(), edit.wants.as_ref().unwrap_or(wants)),
+            Operation::Edit { edit, .. } => {
+                let client_reference =
+                    edit.client_reference.as_ref().unwrap_or(&identity.client_reference).clone();
+                (OfferIdentity { client_reference, ..*identity }, edit.wants.as_ref().unwrap_or(wants))
+            }
             _ => (identity.clone(), wants),
         }
     }
@@ -91,16 +95,17 @@ impl RequestState {
             | Operation::Fill { offer_id, .. }
             | Operation::Cancel { offer_id, .. } => *offer_id,
         };
-        let Patch::Offer { state, wants: newer_wants } = patch else {
+        let Patch::Offer { state, terms } = patch else {
             unreachable!("the verdict of a trader's write has Patch::Offer");
         };
-        let (identity, wants) = self.get_offer_terms(&request.operation);
-        Effect::Offer(Offer::from_parts(
-            offer_id,
-            identity,
-            newer_wants.map_or_else(|| wants.clone(), decode_value),
-            &state,
-        ))
+        let (identity, wants) = match terms {
+            Some(terms) => (decode_value(terms.identity), decode_value(terms.wants)),
+            None => {
+                let (identity, wants) = self.get_offer_terms(&request.operation);
+                (identity, wants.clone())
+            }
+        };
+        Effect::Offer(Offer::from_parts(offer_id, identity, wants, &state))
     }
 }
 
@@ -194,7 +199,12 @@ fn build_offer_write<'a>(
         Operation::Edit { offer_id, ref edit, .. } => {
             let (identity, wants) = encode_terms(body);
             (
-                CandidateKind::Edit { identity, wants, replaces_wants: edit.wants.is_some() },
+                CandidateKind::Edit {
+                    identity,
+                    wants,
+                    replaces_identity: edit.client_reference.is_some(),
+                    replaces_wants: edit.wants.is_some(),
+                },
                 offer_id,
                 StateOperation::Edit(edit.state),
             )

@@ -62,6 +62,9 @@ enum WriteCommand {
         scope: Scope,
         #[command(flatten)]
         terms: Terms,
+        /// Replace the text that clearing ignores
+        #[arg(long)]
+        client_reference: Option<String>,
         /// Remove the expiry
         #[arg(long, conflicts_with = "expires_at")]
         clear_expires_at: bool,
@@ -182,7 +185,7 @@ impl WriteCommand {
                 expires_at: terms.expires_at,
                 client_reference: client_reference.unwrap_or_default(),
             }),
-            Self::Edit { offer_id, terms, clear_expires_at, expected_version, .. } => {
+            Self::Edit { offer_id, terms, client_reference, clear_expires_at, expected_version, .. } => {
                 let Terms { quantity, wants, lot_size, minimum_fill, expires_at } = terms;
                 Operation::Edit(v1::EditOfferRequest {
                     request_id,
@@ -194,6 +197,7 @@ impl WriteCommand {
                     minimum_fill,
                     expires_at,
                     clear_expires_at,
+                    client_reference,
                     expected_version,
                 })
             }

@@ -11,11 +11,11 @@ use folkring_book::{
     UnixMillis,
 };
 
-use self::window::{Lookup, RecentWants, Window};
+use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
 use crate::batch::{Change, Detail, LoggedTerms, append_transaction};
-use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, Patch, Verdict};
-use crate::codec::append_value;
+use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms, Patch, Verdict};
+use crate::codec::{append_value, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 48;
@@ -62,9 +62,9 @@ pub struct Certifier {
     offers: Window<OfferState>,
     /// Keyed by 64 bits of the id. A collision only causes another validation.
     request_ids: Window<()>,
-    recent_wants: RecentWants,
+    recent_terms: RecentTerms,
     offer_buffer: Vec<ResolvedOffer>,
-    inherited_wants: Vec<u8>,
+    terms_buffer: Vec<u8>,
     slot_loads: Vec<u32>,
 }
 
@@ -75,9 +75,9 @@ impl Certifier {
             revision,
             offers: Window::new(window_entry_count, revision),
             request_ids: Window::new(window_entry_count / 2, revision),
-            recent_wants: RecentWants::new(window_entry_count),
+            recent_terms: RecentTerms::new(window_entry_count),
             offer_buffer: Vec::new(),
-            inherited_wants: Vec::new(),
+            terms_buffer: Vec::new(),
             slot_loads: vec![0; SLOT_COUNT],
         }
     }
@@ -161,18 +161,19 @@ impl Certifier {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
         self.resolve_offers(header, offers, conditions.log_time)?;
-        let mut inherited_wants = std::mem::take(&mut self.inherited_wants);
-        inherited_wants.clear();
-        let wants = self.find_inherited_wants(header, offers)?.map(|wants| {
-            inherited_wants.extend_from_slice(wants);
-            inherited_wants.as_slice()
+        // Logging an edit can evict the terms that it inherits, so they are copied.
+        let mut terms_buffer = std::mem::take(&mut self.terms_buffer);
+        terms_buffer.clear();
+        let terms = self.merge_terms(header, offers)?.map(|terms| {
+            append_value(&mut terms_buffer, &terms);
+            decode_value(&terms_buffer)
         });
-        self.log_transaction(header, offers, &build_detail(header, offers, wants)?, conditions, output)?;
+        self.log_transaction(header, offers, &build_detail(header, offers, terms)?, conditions, output)?;
         append_value(
             output.verdicts,
-            &Verdict::Committed { revision: self.revision, patch: build_patch(header, offers, wants) },
+            &Verdict::Committed { revision: self.revision, patch: build_patch(header, offers, terms) },
         );
-        self.inherited_wants = inherited_wants;
+        self.terms_buffer = terms_buffer;
         Ok(())
     }
 
@@ -232,19 +233,25 @@ impl Certifier {
         Ok(())
     }
 
-    /// For an edit that keeps the wants: those of another edit that committed after its validation.
-    fn find_inherited_wants(
-        &self,
-        header: &CandidateHeader,
+    /// The resulting terms of a trader's write, if another edit has committed since its validation.
+    fn merge_terms<'a>(
+        &'a self,
+        header: &CandidateHeader<'a>,
         offers: &[ResolvedOffer],
-    ) -> Result<Option<&[u8]>, Failure> {
-        match (&header.kind, offers) {
-            (
-                CandidateKind::Edit { replaces_wants: false, .. },
-                [ResolvedOffer { newer_terms_version: Some(version), .. }],
-            ) => self.recent_wants.get_wants(*version).map(Some).ok_or(Failure::Revalidate(*version)),
-            _ => Ok(None),
+    ) -> Result<Option<EncodedTerms<'a>>, Failure> {
+        let version = match (&header.kind, offers) {
+            (CandidateKind::CloseOffers, _) => return Ok(None),
+            (_, [ResolvedOffer { newer_terms_version: Some(version), .. }]) => *version,
+            _ => return Ok(None),
+        };
+        let mut terms = self.recent_terms.get_terms(version).ok_or(Failure::Revalidate(version))?;
+        if let CandidateKind::Edit { identity, replaces_identity: true, .. } = header.kind {
+            terms.identity = identity;
         }
+        if let CandidateKind::Edit { wants, replaces_wants: true, .. } = header.kind {
+            terms.wants = wants;
+        }
+        Ok(Some(terms))
     }
 
     /// Gives `offers` the next revision, unless there is neither a change nor an id to record.
@@ -285,7 +292,8 @@ impl Certifier {
             self.offers.record_write(offer.candidate.offer_id.0, revision, offer.candidate.state);
         }
         if let (CandidateKind::Edit { .. }, Detail::Terms(terms)) = (&header.kind, detail) {
-            self.recent_wants.record_wants(revision, terms.wants);
+            self.recent_terms
+                .record_terms(revision, EncodedTerms { identity: terms.identity, wants: terms.wants });
         }
         append_transaction(
             output.transactions,
@@ -324,12 +332,12 @@ impl ResolvedOffer {
 fn build_detail<'a>(
     header: &CandidateHeader<'a>,
     offers: &[ResolvedOffer],
-    inherited_wants: Option<&'a [u8]>,
+    terms: Option<EncodedTerms<'a>>,
 ) -> Result<Detail<'a>, Failure> {
     Ok(match header.kind {
         CandidateKind::Post { identity, wants } | CandidateKind::Edit { identity, wants, .. } => {
             let OfferState { lot_size, minimum_fill, expires_at, .. } = offers[0].candidate.state;
-            let wants = inherited_wants.unwrap_or(wants);
+            let EncodedTerms { identity, wants } = terms.unwrap_or(EncodedTerms { identity, wants });
             Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
         }
         CandidateKind::OwnerFill => match offers[0].candidate.operation {
@@ -345,7 +353,11 @@ fn build_detail<'a>(
     })
 }
 
-fn build_patch<'a>(header: &CandidateHeader, offers: &[ResolvedOffer], wants: Option<&'a [u8]>) -> Patch<'a> {
+fn build_patch<'a>(
+    header: &CandidateHeader,
+    offers: &[ResolvedOffer],
+    terms: Option<EncodedTerms<'a>>,
+) -> Patch<'a> {
     match header.kind {
         CandidateKind::Loop { .. }
             if offers.iter().any(|offer| offer.previous_version != offer.candidate.state.version) =>
@@ -353,7 +365,7 @@ fn build_patch<'a>(header: &CandidateHeader, offers: &[ResolvedOffer], wants: Op
             Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
         }
         CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,
-        _ => Patch::Offer { state: offers[0].candidate.state, wants },
+        _ => Patch::Offer { state: offers[0].candidate.state, terms },
     }
 }
 

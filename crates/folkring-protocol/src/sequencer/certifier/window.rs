@@ -4,9 +4,10 @@
 //! no newer than the set's oldest remaining one, which serves as that set's eviction floor.
 //! Values live in a ring buffer, so that recording one touches only memory that is already cached.
 
-use std::ops::Range;
-
 use folkring_book::Revision;
+
+use crate::certification::EncodedTerms;
+use crate::codec::{append_value, decode_value};
 
 const WAY_COUNT: usize = 4;
 /// The other 44 bits of a stamp hold every revision of an epoch.
@@ -96,40 +97,40 @@ impl Set {
     }
 }
 
-/// The encoded wants of recent edits. An edit that was validated before another one committed needs them.
-pub(super) struct RecentWants {
+/// The terms of recent edits. A trader's write that was validated before an edit committed needs them.
+pub(super) struct RecentTerms {
     /// The current generation, then the previous one.
-    generations: [WantsGeneration; 2],
+    generations: [TermsGeneration; 2],
     max_generation_bytes: usize,
 }
 
 #[derive(Default)]
-struct WantsGeneration {
-    /// The revision of each edit, in ascending order, with its range of `bytes`.
-    edits: Vec<(Revision, Range<usize>)>,
+struct TermsGeneration {
+    /// The revision of each edit, in ascending order, with its offset in `bytes`.
+    edits: Vec<(Revision, usize)>,
     bytes: Vec<u8>,
 }
 
-impl RecentWants {
+impl RecentTerms {
     pub fn new(max_generation_bytes: usize) -> Self {
         Self { generations: Default::default(), max_generation_bytes }
     }
 
-    pub fn record_wants(&mut self, revision: Revision, wants: &[u8]) {
+    pub fn record_terms(&mut self, revision: Revision, terms: EncodedTerms) {
         let [current, previous] = &mut self.generations;
         if current.bytes.len() + size_of_val(&current.edits[..]) > self.max_generation_bytes {
             std::mem::swap(current, previous);
             current.edits.clear();
             current.bytes.clear();
         }
-        current.edits.push((revision, current.bytes.len()..current.bytes.len() + wants.len()));
-        current.bytes.extend_from_slice(wants);
+        current.edits.push((revision, current.bytes.len()));
+        append_value(&mut current.bytes, &terms);
     }
 
-    pub fn get_wants(&self, revision: Revision) -> Option<&[u8]> {
-        self.generations.iter().find_map(|WantsGeneration { edits, bytes }| {
+    pub fn get_terms(&self, revision: Revision) -> Option<EncodedTerms<'_>> {
+        self.generations.iter().find_map(|TermsGeneration { edits, bytes }| {
             let index = edits.binary_search_by_key(&revision, |edit| edit.0).ok()?;
-            Some(&bytes[edits[index].1.clone()])
+            Some(decode_value(&bytes[edits[index].1..]))
         })
     }
 }

@@ -6,7 +6,7 @@ use folkring_book::{
 use super::candidates::{build_offer, build_request, encode_cancel, encode_candidate, encode_post};
 use crate::ShardId;
 use crate::batch::{Change, Detail, Transaction, append_transaction};
-use crate::certification::{CandidateKind, Patch, Verdict};
+use crate::certification::{CandidateKind, EncodedTerms, Patch, Verdict};
 use crate::codec::{decode_value, decode_values, encode_value};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
@@ -71,11 +71,17 @@ fn encode_loop(id: u64, versions: [u64; 3], version_check: VersionCheck) -> Vec<
     encode_candidate(build_request(id, 0, START), CandidateKind::Loop { body: b"body" }, &offers)
 }
 
-fn encode_edit(id: u64, version: u64, wants: &[u8], replaces_wants: bool) -> Vec<u8> {
+/// Replaces either the wants or the identity with `value`.
+fn encode_edit(id: u64, version: u64, value: &[u8], replaces_wants: bool) -> Vec<u8> {
     let offer = build_offer(version, START, StateOperation::Edit(StateEdit::default()));
     encode_candidate(
         build_request(id, 0, START),
-        CandidateKind::Edit { identity: b"", wants, replaces_wants },
+        CandidateKind::Edit {
+            identity: value,
+            wants: value,
+            replaces_identity: !replaces_wants,
+            replaces_wants,
+        },
         &[offer],
     )
 }
@@ -159,15 +165,19 @@ fn evicted_write_is_never_missed() {
 }
 
 #[test]
-fn edit_keeps_the_wants_of_a_concurrent_edit_or_is_revalidated() {
+fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
     let mut fixture = Fixture::new(1_024);
-    fixture.commit_candidate(&encode_edit(1, 1, b"new", true));
-    assert!(matches!(
-        fixture.commit_candidate(&encode_edit(2, 1, b"old", false)),
-        Patch::Offer { wants: Some(b"new"), .. }
-    ));
-    assert!(matches!(fixture.list_transactions()[1].detail, Detail::Terms(terms) if terms.wants == b"new"));
-    for id in 3..5 {
+    fixture.commit_candidate(&encode_edit(1, 1, b"first", true));
+    let offer = build_offer(1, START, StateOperation::OwnerFill { quantity: 1 });
+    let fill = encode_candidate(build_request(3, 0, START), CandidateKind::OwnerFill, &[offer]);
+    let expected = Some(EncodedTerms { identity: b"second", wants: b"first" });
+    for candidate in [encode_edit(2, 1, b"second", false), fill, encode_cancel(4, 1, START)] {
+        assert!(
+            matches!(fixture.commit_candidate(&candidate), Patch::Offer { terms, .. } if terms == expected)
+        );
+    }
+    assert!(matches!(fixture.list_transactions()[1].detail, Detail::Terms(terms) if terms.wants == b"first"));
+    for id in 10..13 {
         fixture.commit_candidate(&encode_edit(id, id, &[0; 8_000], true));
     }
     assert_eq!(fixture.certify_candidate(&encode_edit(5, 1, b"old", false)), build_revalidate(102));
