@@ -39,8 +39,11 @@ pub(super) fn build_cluster_status(
     if status.leader.is_none() {
         status.problems.push(describe_missing_leader(consensus));
     }
-    if consensus.log().is_disk_full(context) {
-        status.problems.push(format!("the disk of sequencer node {} is full", context.node_id));
+    if consensus.log().is_disk_nearly_full() {
+        status.problems.push(format!(
+            "the disk of sequencer node {} is nearly full, so feed positions may expire early",
+            context.node_id
+        ));
     }
     let Some(leader) = leader else { return status };
     let reports =

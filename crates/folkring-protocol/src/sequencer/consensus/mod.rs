@@ -38,6 +38,7 @@ const MAX_APPEND_BYTES: u64 = 64 << 10;
 struct HeldMessage {
     required_write_count: u64,
     to: NodeId,
+    message_type: MessageType,
     message: SequencerMessage,
 }
 
@@ -243,19 +244,22 @@ impl Consensus {
     }
 
     fn route_message(&mut self, context: &mut Context, message: raft::eraftpb::Message) {
-        let to = RaftId(message.to).node_id();
+        let (to, message_type) = (RaftId(message.to).node_id(), message.msg_type);
         // A leader's term is already durable, and a heartbeat response promises nothing. A slow disk
         // therefore never makes a follower look dead.
-        let needs_sync = !self.is_leader() && message.msg_type != MessageType::MsgHeartbeatResponse;
+        let needs_sync = !self.is_leader() && message_type != MessageType::MsgHeartbeatResponse;
         let message = self.build_message(context, to, Body::Raft(Box::new(RaftMessage::encode(message))));
         let required_write_count = self.log().count_required_writes();
         if !needs_sync || required_write_count == self.log().completed_write_count() {
             return context.send_message(to, Message::Sequencer(message));
         }
-        // Raft tolerates loss, so only the newest message per peer and write is kept. This merges
+        // Raft tolerates loss, so only the newest message per peer, type and write is kept. This merges
         // acknowledgements, and bounds the queue while the disk is stalled.
-        self.held_messages.retain(|held| (held.required_write_count, held.to) != (required_write_count, to));
-        self.held_messages.push_back(HeldMessage { required_write_count, to, message });
+        self.held_messages.retain(|held| {
+            (held.required_write_count, held.to, held.message_type)
+                != (required_write_count, to, message_type)
+        });
+        self.held_messages.push_back(HeldMessage { required_write_count, to, message_type, message });
     }
 
     fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {

@@ -51,9 +51,13 @@ pub(super) struct Retention {
 }
 
 impl EntryLog {
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.retention.frozen_bytes.is_some()
+    }
+
     /// Whether the disk is nearly full and truncation cannot stop the growth of the log.
     pub fn is_disk_full(&self, context: &Context) -> bool {
-        self.retention.frozen_bytes.is_some() && context.now < self.retention.next_checkpoint_at
+        self.is_disk_nearly_full() && context.now < self.retention.next_checkpoint_at
     }
 
     pub fn poll_retention(&mut self, context: &mut Context) {
