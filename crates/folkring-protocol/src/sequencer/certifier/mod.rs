@@ -359,9 +359,7 @@ fn build_patch<'a>(
     terms: Option<EncodedTerms<'a>>,
 ) -> Patch<'a> {
     match header.kind {
-        CandidateKind::Loop { .. }
-            if offers.iter().any(|offer| offer.previous_version != offer.candidate.state.version) =>
-        {
+        CandidateKind::Loop { .. } if offers.iter().any(|offer| offer.is_overwritten) => {
             Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
         }
         CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,

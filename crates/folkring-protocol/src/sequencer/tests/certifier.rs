@@ -180,7 +180,7 @@ fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
     for id in 10..13 {
         fixture.commit_candidate(&encode_edit(id, id, &[0; 8_000], true));
     }
-    assert_eq!(fixture.certify_candidate(&encode_edit(5, 1, b"old", false)), build_revalidate(102));
+    assert_eq!(fixture.certify_candidate(&encode_cancel(5, 1, START)), build_revalidate(102));
 }
 
 #[test]
