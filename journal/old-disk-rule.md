@@ -1,0 +1,44 @@
+# Implementing the old-disk rule on raft-rs
+
+## Problem
+
+[The model](old-disk-model.md) says what is safe: a quorum that counts a restarted voter needs one extra member,
+a restarted candidate needs a new term, and responses name the incarnation that they answer. raft-rs counts plain
+majorities and has no hook for any of this.
+
+## Options
+
+These were compared by reading the library's source. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Patch a copy of the library | About 10,700 lines to maintain for two functions |
+| Treat each restart as a lost disk | Safe, but a cold start leaves no voter, so every power loss needs an operator |
+| Withhold append responses until they form a quorum | The same responses drive flow control, so a recovering follower could not catch up while another voter is down |
+| Use `RawNode` and correct its `Ready` | A `Ready` covers many steps. A response must name the incarnation whose request was stepped, and that is lost by then. |
+| Drive `raft::Raft`, and inspect it after each step | Chosen. It depends on public but undocumented fields, hence the exact version pin. |
+
+Granted votes are withheld from the library until they form a quorum. Its commit index is lowered after each step,
+in its state and in the messages that it has just created.
+
+## What else followed
+
+- **Voter counts stay odd.** Replacing a voter by single changes passes through two or four voters. With four, one
+  of them dead, a restart needs 4 of 4. With two there is no extra member to ask for. Joint consensus keeps both
+  halves at three, and the rule applies to each.
+- **A snapshot is the state at the start of the retained log**, not at the commit index. Otherwise a new voter would
+  count without holding entries that shards may still need. The library refuses a snapshot that does not name
+  its recipient, and this one predates the recipient, so entries and snapshots carry whole memberships.
+- **The leader applies without its own sync.** `RawNode` returns only entries that are both committed and locally
+  durable, which puts the leader's disk on every commit. A stalled leader now keeps committing until it hands over.
+- **Heartbeat responses do not wait for a sync.** They promise nothing, because there is no ReadIndex.
+- **Voters campaign in a fixed order**, 50 ms apart. A split vote after a 400 ms timeout would use up the one second
+  allowed for a failover. Only an election that times out adds seeded jitter.
+- **A new cluster starts as recovering too.** Mistaking an emptied directory for a first start is then one rollback.
+
+## Cost
+
+With three voters, a lost disk followed by a restart of another voter before the replacement completes stops the
+cluster until an operator accepts the surviving disks. So does emptying one directory of a stopped cluster.
+Continuing automatically would be wrong only if a second disk had been rolled back too, but it would then lose
+acknowledged writes.
