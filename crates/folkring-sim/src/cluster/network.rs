@@ -1,0 +1,114 @@
+//! Decides whether and when each message arrives, and counts the traffic between machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkring_protocol::{Channel, MachineId, Message, NodeId};
+use rand::RngExt;
+
+use crate::{Microseconds, Random};
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: Message,
+}
+
+/// A scenario's decision about one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageFate {
+    Deliver,
+    Drop,
+    /// Keep it until [`super::Cluster::release_held_messages`].
+    Hold,
+    /// Deliver it now, and again when held messages are released.
+    DeliverAndHold,
+}
+
+/// What one machine sent to and received from other machines.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    pub message_count: u64,
+    pub byte_count: u64,
+    pub peers: BTreeSet<MachineId>,
+}
+
+type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
+
+#[derive(Default)]
+pub struct Network {
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+    /// The probability that a message is delayed by up to 4 s, so that later ones overtake it.
+    pub reordering_probability: f64,
+    /// Directed `(sender, recipient)` pairs that lose every message.
+    pub blocked_links: BTreeSet<(MachineId, MachineId)>,
+    /// Counted only with [`crate::SimulationConfig::encodes_messages`].
+    pub traffic: BTreeMap<MachineId, Traffic>,
+    filter: Option<MessageFilter>,
+    held_messages: Vec<Envelope>,
+    last_arrivals: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
+}
+
+impl Network {
+    pub fn set_filter(&mut self, filter: impl FnMut(&Envelope) -> MessageFate + 'static) {
+        self.filter = Some(Box::new(filter));
+    }
+
+    /// Gives the messages that satisfy `predicate` the given `fate`, and delivers the others.
+    pub fn intercept_messages(&mut self, fate: MessageFate, predicate: impl Fn(&Envelope) -> bool + 'static) {
+        self.set_filter(move |envelope| if predicate(envelope) { fate } else { MessageFate::Deliver });
+    }
+
+    /// Removes the filter and returns the messages that it held.
+    pub fn take_held_messages(&mut self) -> Vec<Envelope> {
+        self.filter = None;
+        std::mem::take(&mut self.held_messages)
+    }
+
+    pub fn clear_faults(&mut self) {
+        (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
+        self.blocked_links.clear();
+        self.filter = None;
+    }
+
+    /// Returns whether `envelope` continues to its recipient now.
+    pub(super) fn apply_filter(&mut self, envelope: &Envelope) -> bool {
+        let fate = self.filter.as_mut().map_or(MessageFate::Deliver, |filter| filter(envelope));
+        if matches!(fate, MessageFate::Hold | MessageFate::DeliverAndHold) {
+            self.held_messages.push(envelope.clone());
+        }
+        matches!(fate, MessageFate::Deliver | MessageFate::DeliverAndHold)
+    }
+
+    /// Each connection is first in, first out, except for the messages selected for reordering.
+    pub(super) fn select_arrival_time(
+        &mut self,
+        random: &mut Random,
+        envelope: &Envelope,
+        earliest_time: Microseconds,
+    ) -> Microseconds {
+        if random.random_bool(self.reordering_probability) {
+            return earliest_time + generate_long_delay(random);
+        }
+        let connection = (envelope.from, envelope.to, envelope.message.channel());
+        let last_arrival = self.last_arrivals.entry(connection).or_default();
+        *last_arrival = earliest_time.max(*last_arrival);
+        *last_arrival
+    }
+
+    pub(super) fn record_traffic(&mut self, sender: MachineId, recipient: MachineId, byte_count: usize) {
+        for (machine_id, peer) in [(sender, recipient), (recipient, sender)] {
+            let traffic = self.traffic.entry(machine_id).or_default();
+            traffic.message_count += 1;
+            traffic.byte_count += byte_count as u64;
+            traffic.peers.insert(peer);
+        }
+    }
+}
+
+/// Returns up to 4 s, with each order of magnitude from a millisecond on equally likely.
+pub fn generate_long_delay(random: &mut Random) -> Microseconds {
+    let maximum_delay = 1 << random.random_range(10..=22);
+    random.random_range(0..maximum_delay)
+}

@@ -1,0 +1,99 @@
+//! The committed log, reconstructed from the batches that nodes send to each other.
+//!
+//! Every transaction reaches at least one shard, so this copy is complete even when every client's
+//! subscription has expired. It is the checker's reference feed and the workload's view of the book.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision};
+use folkring_protocol::{
+    Message,
+    batch::{CommittedBatch, Detail, LoopBody, Position, Transaction},
+    codec::decode_value,
+    stream::{FetchReply, PublisherMessage},
+};
+
+use crate::Microseconds;
+
+#[derive(Debug)]
+pub struct LoggedTransaction {
+    pub revision: Revision,
+    /// When this transaction and all earlier ones had been observed.
+    pub observed_at: Microseconds,
+    pub changes: Vec<OfferChange>,
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Debug, Default)]
+pub struct CommittedLog {
+    /// Without gaps, from revision 1 on.
+    pub transactions: Vec<LoggedTransaction>,
+    /// Every version of every offer, oldest first.
+    pub offers: BTreeMap<OfferId, Vec<Offer>>,
+    /// Transactions after a gap.
+    pending: BTreeMap<Revision, LoggedTransaction>,
+    positions: BTreeMap<u64, Position>,
+}
+
+impl CommittedLog {
+    pub fn get_last_revision(&self) -> Revision {
+        Revision(self.transactions.len() as u64)
+    }
+
+    pub fn find_offer(&self, offer_id: OfferId) -> Option<&Offer> {
+        self.offers.get(&offer_id)?.last()
+    }
+
+    /// Returns the version at `revision` of each offer that existed then.
+    pub fn list_offers_at(&self, revision: Revision) -> impl Iterator<Item = &Offer> {
+        self.offers
+            .values()
+            .filter_map(move |versions| versions.iter().rfind(|offer| offer.version <= revision))
+    }
+
+    pub(crate) fn observe_message(&mut self, now: Microseconds, message: &Message) {
+        if let Message::FromPublisher(PublisherMessage::Batches { batches, .. })
+        | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } = message
+        {
+            batches.iter().for_each(|batch| self.observe_batch(now, batch));
+        }
+    }
+
+    fn observe_batch(&mut self, now: Microseconds, batch: &CommittedBatch) {
+        let position = self.positions.entry(batch.position.index).or_insert(batch.position);
+        assert_eq!(*position, batch.position, "two committed batches have the same index");
+        let last_revision = self.get_last_revision();
+        if batch.position.revision <= last_revision {
+            return;
+        }
+        for transaction in
+            batch.decode_transactions().filter(|transaction| transaction.revision > last_revision)
+        {
+            let (revision, changes) = (transaction.revision, transaction.list_offer_changes().collect());
+            let receipt = build_receipt(batch, &transaction);
+            self.pending.insert(revision, LoggedTransaction { revision, observed_at: now, changes, receipt });
+        }
+        while let Some(transaction) = self.pending.remove(&self.get_last_revision().next()) {
+            transaction.changes.iter().for_each(|change| self.apply_change(change));
+            self.transactions.push(LoggedTransaction { observed_at: now, ..transaction });
+        }
+    }
+
+    fn apply_change(&mut self, change: &OfferChange) {
+        let versions = self.offers.entry(change.offer_id()).or_default();
+        versions.push(match *change {
+            OfferChange::Whole(ref offer) => offer.clone(),
+            OfferChange::Progress { version, filled_quantity, status, .. } => {
+                let previous =
+                    versions.last().unwrap_or_else(|| panic!("{change:?} precedes the offer's post"));
+                Offer { version, filled_quantity, status, ..previous.clone() }
+            }
+        });
+    }
+}
+
+fn build_receipt(batch: &CommittedBatch, transaction: &Transaction<'_>) -> Option<Receipt> {
+    let Detail::Loop { body } = transaction.detail else { return None };
+    let spent_versions = transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
+    Some(decode_value::<LoopBody>(body).into_receipt(transaction.revision, batch.log_time, spent_versions))
+}

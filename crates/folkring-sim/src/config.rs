@@ -1,0 +1,118 @@
+//! The cluster's size, its settings and the latencies of its hardware.
+
+use folkring_protocol::{Settings, topology::TopologyOptions};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{MILLISECOND, Microseconds, Random};
+
+#[derive(Clone, Debug)]
+pub struct SimulationConfig {
+    pub seed: u64,
+    pub machine_count: usize,
+    pub topology: TopologyOptions,
+    pub settings: Settings,
+    pub maximum_network_latency: Microseconds,
+    pub maximum_disk_latency: Microseconds,
+    pub maximum_poll_delay: Microseconds,
+    /// The probability that a node is told of a closed or refused connection.
+    pub link_down_probability: f64,
+    /// Passes each message through its wire encoding, and counts traffic.
+    pub encodes_messages: bool,
+    pub is_traced: bool,
+}
+
+fn select_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
+    *values.choose(random).expect("values is not empty")
+}
+
+/// Each line is `field: [values]`. A field gets one of its values, or keeps its default.
+macro_rules! randomize_fields {
+    ($random:ident, $settings:ident, { $($field:ident: [$($value:expr),+],)* }) => {
+        $($settings.$field = select_value($random, &[$settings.$field, $($value),+]);)*
+    };
+}
+
+impl SimulationConfig {
+    /// Uses the production settings, except for smaller preallocated tables.
+    pub fn new(seed: u64, machine_count: usize, shard_count: usize) -> Self {
+        Self {
+            seed,
+            machine_count,
+            topology: TopologyOptions { shard_count: Some(shard_count), ..TopologyOptions::default() },
+            settings: Settings {
+                stale_filter_entries: 1 << 10,
+                window_entries: 1 << 10,
+                ..Settings::default()
+            },
+            maximum_network_latency: 400,
+            maximum_disk_latency: MILLISECOND,
+            maximum_poll_delay: 20,
+            link_down_probability: 0.0,
+            encodes_messages: false,
+            is_traced: false,
+        }
+    }
+
+    /// Makes a few hundred requests cause checkpoints, truncation and garbage collection.
+    pub fn shrink_retention(&mut self) {
+        self.settings = Settings {
+            revision_retention_ms: 500,
+            stream_buffer_bytes: 2_000,
+            window_entries: 64,
+            sequencer_segment_bytes: 1_000,
+            replica_log_bytes: 1_000,
+            ..self.settings
+        };
+    }
+
+    /// Selects small limits often, so that a short run reaches eviction, truncation and compaction.
+    pub(crate) fn generate(random: &mut Random) -> Self {
+        let machine_counts: &[usize] =
+            if random.random_bool(0.1) { &[20, 22, 36] } else { &[3, 3, 3, 4, 6, 9] };
+        let mut config =
+            Self::new(random.random(), select_value(random, machine_counts), random.random_range(1..=4));
+        config.topology.is_local = random.random();
+        config.topology.storage_group_count =
+            Some(random.random_range(1..=if config.machine_count < 6 { 1 } else { 2 }));
+        config.maximum_network_latency = select_value(random, &[100, 1_000, 5_000]);
+        config.maximum_disk_latency = select_value(random, &[200, 2_000, 20_000]);
+        config.maximum_poll_delay = select_value(random, &[0, 100, 2_000]);
+        config.link_down_probability = select_value(random, &[0.0, 0.5, 1.0]);
+        config.encodes_messages = random.random_bool(0.1);
+        let settings = &mut config.settings;
+        randomize_fields!(random, settings, {
+            revision_retention_ms: [500, 3_000],
+            stream_heartbeat_ms: [100],
+            stream_timeout_ms: [500],
+            stream_buffer_bytes: [500, 10_000],
+            stream_window_bytes: [4_000],
+            gateway_interval_us: [0, 8_000],
+            proxy_timeout_ms: [150],
+            request_timeout_ms: [2_000],
+            min_in_flight_requests: [4, 64],
+            max_queued_requests: [8, 100],
+            stale_filter_entries: [0, 8, 64],
+            proxy_interval_us: [4_000],
+            hedge_delay_us: [500, 30_000],
+            certify_timeout_ms: [200],
+            validation_timeout_ms: [500],
+            max_proxy_requests: [16, 1_000],
+            cancel_all_chunk_size: [1, 2],
+            gather_timeout_us: [0, 8_000],
+            relay_interval_us: [4_000],
+            sequencer_interval_us: [0, 8_000],
+            election_timeout_ms: [250],
+            verdict_hold_timeout_ms: [0, 200],
+            fence_timeout_ms: [300],
+            window_entries: [32, 64],
+            max_uncommitted_bytes: [4_000, 100_000],
+            sequencer_segment_bytes: [1_000, 2_000, 8_000],
+            fetch_bytes: [500, 5_000],
+            replica_log_bytes: [1_000, 5_000],
+            sequencer_reserved_bytes: [0, 2_000],
+            hash_comparison_interval_ms: [300, 1_000],
+            replacement_delay_ms: [0, 1_000],
+        });
+        config
+    }
+}

@@ -1,0 +1,276 @@
+//! Random faults, within the assumptions under which the cluster promises unattended recovery.
+//!
+//! Any number of nodes may crash, pause or be cut off. Synced data is lost on only one machine until the
+//! cluster is healthy again, and only one machine's clock is wrong.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{SLOT_COUNT, Slot};
+use folkring_protocol::{MachineId, NodeId, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_storage::{MemoryDiskSnapshot, MemoryFileSystem};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::{
+    Cluster, CrashKind, Microseconds, SECOND, Simulation,
+    cluster::{create_machine_address, generate_long_delay},
+    queue::EventQueue,
+    trace,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Loss, duplication and reordering of messages between nodes.
+    UnreliableNetwork,
+    /// Lost responses and delayed requests between clients and gateways.
+    UnreliableClients,
+    /// A full, partial or one-way partition.
+    Partition,
+    Pause,
+    ClockJump,
+    Crash,
+    /// A crash at a random file operation.
+    DiskCrash,
+    DiskStall,
+    FailedSync,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    CorruptDisk,
+    SlotMove,
+    /// An operator adds, drains, resumes or removes a machine.
+    MachineChange,
+}
+
+#[derive(Debug)]
+enum Repair {
+    Network,
+    Links(Vec<(MachineId, MachineId)>),
+    Node(FaultKind, NodeId),
+}
+
+#[derive(Default)]
+pub struct FaultInjector {
+    repairs: EventQueue<Repair>,
+    /// The machine that has lost synced data, and the earliest time at which it may count as recovered.
+    damaged_machine: Option<(MachineId, Microseconds)>,
+    wrong_clock_machine: Option<MachineId>,
+    disk_snapshots: BTreeMap<NodeId, MemoryDiskSnapshot>,
+    added_machine_count: usize,
+}
+
+impl FaultInjector {
+    pub fn run_due_repairs(&mut self, cluster: &mut Cluster) {
+        while self.repairs.get_next_time() <= cluster.now {
+            let repair = self.repairs.take_next_event().expect("a repair is due");
+            trace!(cluster, "fault: repair {repair:?}");
+            match repair {
+                Repair::Network => cluster.network.loss_probability = 0.0,
+                Repair::Links(links) => cluster.network.blocked_links.retain(|link| !links.contains(link)),
+                Repair::Node(FaultKind::Pause, node_id) => cluster.set_paused(node_id, false),
+                Repair::Node(FaultKind::DiskStall, node_id) => cluster.set_disk_stalled(node_id, false),
+                Repair::Node(FaultKind::FullDisk, node_id) => {
+                    cluster.hosts[&node_id].disk.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
+                }
+                Repair::Node(_, node_id) => cluster.restart_node(node_id),
+            }
+        }
+    }
+
+    pub fn inject_fault(&mut self, Simulation { cluster, clients, .. }: &mut Simulation, kind: FaultKind) {
+        let random = &mut cluster.random;
+        let duration =
+            if random.random() { generate_long_delay(random) } else { random.random_range(0..2 * SECOND) };
+        let repair_time = cluster.now + duration;
+        let mut select_probability =
+            || *[0.0, 0.01, 0.05, 0.2].choose(random).expect("the list is not empty");
+        match kind {
+            FaultKind::UnreliableNetwork => {
+                cluster.network.loss_probability = select_probability();
+                cluster.network.duplication_probability = select_probability();
+                cluster.network.reordering_probability = select_probability() / 2.0;
+                trace!(cluster, "fault: unreliable network, loss {}", cluster.network.loss_probability);
+                self.repairs.schedule_event(repair_time, Repair::Network);
+            }
+            FaultKind::UnreliableClients => {
+                clients.response_loss_probability = select_probability();
+                clients.request_delay_probability = select_probability();
+            }
+            FaultKind::Partition => {
+                let links = select_links(cluster);
+                trace!(cluster, "fault: block {links:?}");
+                cluster.network.blocked_links.extend(&links);
+                self.repairs.schedule_event(repair_time, Repair::Links(links));
+            }
+            FaultKind::ClockJump => {
+                let machine_id = *self.wrong_clock_machine.get_or_insert_with(|| select_machine(cluster));
+                let maximum_offset_ms = 10_i64.pow(cluster.random.random_range(1..11));
+                let offset_ms = cluster.random.random_range(-maximum_offset_ms..maximum_offset_ms);
+                trace!(cluster, "fault: clock of machine {machine_id} has offset {offset_ms} ms");
+                cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            }
+            FaultKind::SlotMove | FaultKind::MachineChange => {
+                let command = if kind == FaultKind::SlotMove {
+                    generate_slot_move(cluster)
+                } else {
+                    self.generate_machine_change(cluster)
+                };
+                trace!(cluster, "fault: {command:?}");
+                clients.submit_read(cluster, ReadRequest::Admin(command), None);
+            }
+            FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptDisk => {
+                self.damage_disks(cluster, kind, repair_time)
+            }
+            _ => {
+                for node_id in select_nodes(cluster) {
+                    self.inject_node_fault(cluster, kind, node_id, repair_time);
+                }
+            }
+        }
+    }
+
+    fn inject_node_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        kind: FaultKind,
+        node_id: NodeId,
+        repair_time: Microseconds,
+    ) {
+        trace!(cluster, "fault: {kind:?} of node {node_id} ({:?})", cluster.hosts[&node_id].role);
+        let (crash_kind, amount) = (cluster.select_crash_kind(), cluster.random.random_range(0..30));
+        match kind {
+            FaultKind::Pause => cluster.set_paused(node_id, true),
+            FaultKind::DiskStall => cluster.set_disk_stalled(node_id, true),
+            FaultKind::Crash => cluster.crash_node(node_id, crash_kind),
+            FaultKind::DiskCrash => return cluster.get_faulty_disk(node_id).crash_after_operations(amount),
+            FaultKind::FailedSync => return cluster.get_faulty_disk(node_id).fail_next_sync(),
+            FaultKind::FullDisk => {
+                let disk = cluster.get_faulty_disk(node_id);
+                disk.set_capacity(disk.get_used_bytes() + amount * amount * 10);
+            }
+            FaultKind::CorruptDisk => {
+                let file_name = cluster.get_faulty_disk(node_id).corrupt_random_file();
+                trace!(cluster, "fault: corrupted {file_name:?}");
+                if cluster.random.random_bool(0.7) {
+                    cluster.crash_node(node_id, crash_kind);
+                }
+            }
+            _ => {
+                cluster.crash_node(node_id, CrashKind::PowerLoss);
+                let snapshot = self.disk_snapshots.get(&node_id).filter(|_| kind == FaultKind::OldDisk);
+                cluster
+                    .get_faulty_disk(node_id)
+                    .restore_snapshot(snapshot.unwrap_or(&MemoryDiskSnapshot::default()));
+            }
+        }
+        self.repairs.schedule_event(repair_time, Repair::Node(kind, node_id));
+    }
+
+    fn damage_disks(&mut self, cluster: &mut Cluster, kind: FaultKind, repair_time: Microseconds) {
+        if kind == FaultKind::OldDisk && (self.disk_snapshots.is_empty() || cluster.random.random_bool(0.3)) {
+            self.disk_snapshots =
+                cluster.hosts.iter().map(|(id, host)| (*id, host.disk.take_snapshot())).collect();
+            return;
+        }
+        self.damaged_machine.take_if(|(_, time)| *time <= cluster.now && cluster.is_healthy());
+        let (machine_id, recovery_time) =
+            self.damaged_machine.get_or_insert_with(|| (select_machine(cluster), 0));
+        // Corruption can stay undetected for any length of time.
+        *recovery_time =
+            if kind == FaultKind::CorruptDisk { Microseconds::MAX } else { repair_time.max(*recovery_time) };
+        let mut node_ids = cluster.list_machine_nodes(*machine_id);
+        let is_whole_machine: bool = cluster.random.random();
+        if !is_whole_machine {
+            node_ids.retain(|node_id| has_disk(cluster.hosts[node_id].role) && cluster.random.random());
+        } else if kind == FaultKind::EmptyDisk {
+            cluster.reset_machine_map(*machine_id);
+        }
+        for node_id in node_ids {
+            self.inject_node_fault(cluster, kind, node_id, repair_time);
+        }
+    }
+
+    fn generate_machine_change(&mut self, cluster: &mut Cluster) -> AdminCommand {
+        let machine_id = select_machine(cluster);
+        match cluster.random.random_range(0..5) {
+            0 => AdminCommand::DrainMachine { machine_id },
+            1 => AdminCommand::RemoveMachine { machine_id },
+            2 => AdminCommand::ResumeMachine { machine_id },
+            _ => {
+                let first_index = cluster.config.machine_count + self.added_machine_count;
+                let machine_count = cluster.random.random_range(1..=3);
+                self.added_machine_count += machine_count;
+                AdminCommand::AddMachines {
+                    addresses: (first_index..first_index + machine_count)
+                        .map(create_machine_address)
+                        .collect(),
+                }
+            }
+        }
+    }
+}
+
+fn generate_slot_move(cluster: &mut Cluster) -> AdminCommand {
+    let first_slot = cluster.random.random_range(0..SLOT_COUNT as u16);
+    let last_slot = (first_slot + cluster.random.random_range(0..1_000)).min(SLOT_COUNT as u16 - 1);
+    let shard_id = ShardId(cluster.random.random_range(0..cluster.map.shards.len() as u16));
+    AdminCommand::MoveSlots { first_slot: Slot(first_slot), last_slot: Slot(last_slot), shard_id }
+}
+
+fn has_disk(role: Role) -> bool {
+    matches!(role, Role::Sequencer | Role::Shard(_))
+}
+
+/// Favors the leader and the other sequencers.
+fn select_node(cluster: &mut Cluster) -> NodeId {
+    let preferred = match cluster.random.random_range(0..5) {
+        0 => cluster.find_leader(),
+        1 => cluster.map.list_nodes(Role::Sequencer).choose(&mut cluster.random),
+        _ => None,
+    };
+    let preferred = preferred.filter(|node_id| cluster.hosts.contains_key(node_id));
+    preferred
+        .or_else(|| cluster.hosts.keys().copied().choose(&mut cluster.random))
+        .expect("the cluster has nodes")
+}
+
+fn select_machine(cluster: &mut Cluster) -> MachineId {
+    let node_id = select_node(cluster);
+    cluster.hosts[&node_id].machine_id
+}
+
+/// Selects one node, one machine, all nodes of one role or shard, or the whole cluster.
+fn select_nodes(cluster: &mut Cluster) -> Vec<NodeId> {
+    let node_id = select_node(cluster);
+    let scope = cluster.random.random_range(0..20);
+    let selected = &cluster.hosts[&node_id];
+    let hosts = cluster.hosts.iter().filter(|(other_id, other)| match scope {
+        0 => true,
+        1..3 => other.role == selected.role,
+        3..8 => other.machine_id == selected.machine_id,
+        _ => **other_id == node_id,
+    });
+    hosts.map(|(node_id, _)| *node_id).collect()
+}
+
+fn select_links(cluster: &mut Cluster) -> Vec<(MachineId, MachineId)> {
+    let isolated = select_machine(cluster);
+    let random = &mut cluster.random;
+    let side_probability = if random.random() { 0.0 } else { 0.3 };
+    let (inside, outside): (Vec<MachineId>, Vec<MachineId>) = cluster
+        .map
+        .machines
+        .keys()
+        .partition(|&&machine_id| machine_id == isolated || random.random_bool(side_probability));
+    let link_probability = if random.random_bool(0.7) { 1.0 } else { 0.5 };
+    let directions = [0..2, 0..2, 0..1, 1..2].choose(random).expect("the list is not empty").clone();
+    let mut links = Vec::new();
+    for &first in &inside {
+        for &second in outside.iter().filter(|_| random.random_bool(link_probability)) {
+            links.extend(&[(first, second), (second, first)][directions.clone()]);
+        }
+    }
+    links
+}

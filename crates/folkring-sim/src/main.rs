@@ -1,0 +1,86 @@
+//! The simulator's command line.
+
+use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant};
+
+use clap::{Parser, Subcommand};
+use folkring_sim::{FaultKind, RunOptions, SeedFailure, Summary, run_seed, run_seeds};
+
+/// Runs the cluster in a deterministic simulation with random faults.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Fault kinds to skip, separated by commas.
+    #[arg(long, global = true, value_delimiter = ',')]
+    exclude: Vec<FaultKind>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs a range of seeds, and groups the failures by message.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1_000)]
+        seed_count: u64,
+        /// The default is the number of cores.
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+        /// Prints each counter's total and the number of seeds that reached it.
+        #[arg(long)]
+        coverage: bool,
+    },
+    /// Runs one seed and prints every message, fault and client result.
+    Replay { seed: u64 },
+}
+
+fn print_failures(summary: &Summary) {
+    let mut groups: BTreeMap<String, Vec<&SeedFailure>> = BTreeMap::new();
+    for failure in &summary.failures {
+        let first_line = failure.message.lines().next().unwrap_or_default();
+        let pattern = first_line.chars().filter(|character| !character.is_ascii_digit()).take(220).collect();
+        groups.entry(pattern).or_default().push(failure);
+    }
+    for failures in groups.values() {
+        let seeds: Vec<u64> = failures.iter().take(8).map(|failure| failure.seed).collect();
+        let first_line = failures[0].message.lines().next().unwrap_or_default();
+        println!("{} failures, seeds {seeds:?}: {first_line:.400}", failures.len());
+    }
+    if let Some(failure) = summary.failures.first() {
+        println!("replay with: {}", failure.format_replay_command());
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, exclude: excluded_faults } = Arguments::parse();
+    match command {
+        Command::Replay { seed } => {
+            println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, excluded_faults }));
+            ExitCode::SUCCESS
+        }
+        Command::Run { first_seed, seed_count, threads, coverage } => {
+            if cfg!(panic = "abort") {
+                eprintln!(
+                    "this build aborts at the first failure without its seed; build with --profile simulation"
+                );
+                return ExitCode::FAILURE;
+            }
+            std::panic::set_hook(Box::new(|_| {}));
+            let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+            let start = Instant::now();
+            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            let summary = run_seeds(seeds, thread_count, &RunOptions { is_traced: false, excluded_faults });
+            for (name, total) in summary.counters.iter().filter(|_| coverage) {
+                println!("{name:44} {total:>16} in {:>7} seeds", summary.reaching_seed_counts[name]);
+            }
+            print_failures(&summary);
+            println!(
+                "{} of {} seeds failed in {:.1?}",
+                summary.failures.len(),
+                summary.seed_count,
+                start.elapsed()
+            );
+            ExitCode::from(u8::from(!summary.failures.is_empty()))
+        }
+    }
+}

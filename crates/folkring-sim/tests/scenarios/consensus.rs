@@ -1,0 +1,85 @@
+//! Elections and linearizable reads under partitions, pauses and disk stalls.
+
+use folkring_book::OfferStatus;
+use folkring_protocol::{Message, gateway::ReadResponse};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+
+use crate::fixture::{Fixture, run_scenario};
+
+#[test]
+fn deposed_leader_confirms_no_read_with_delayed_replies() {
+    run_scenario(|fixture| {
+        let leader = fixture.list_sequencers()[0];
+        let machine_id = fixture.get_machine(leader);
+        let gateway =
+            fixture.gateways.iter().copied().find(|&gateway| fixture.get_machine(gateway) == machine_id);
+        let read = fixture.build_read(None);
+        fixture.intercept_messages(MessageFate::DeliverAndHold, move |envelope| {
+            envelope.to == leader && matches!(envelope.message, Message::Sequencer(_))
+        });
+        fixture.execute_read(read.clone(), gateway).unwrap();
+        let old_replies = fixture.cluster.network.take_held_messages();
+        fixture.cluster.isolate_machine(machine_id);
+        fixture.cluster.set_paused(leader, true);
+        fixture.cancel_first_offer();
+
+        let simulation = &mut **fixture;
+        let read_id = simulation.clients.submit_read(&mut simulation.cluster, read, gateway);
+        fixture.run_for(10 * MILLISECOND);
+        fixture.cluster.set_paused(leader, false);
+        fixture.run_for(2 * MILLISECOND);
+        old_replies.into_iter().for_each(|envelope| fixture.cluster.deliver_message(envelope));
+        fixture.run_for(SECOND);
+        if let Some(Ok(ReadResponse::Offers { offers, .. })) = fixture.clients.get_read_result(read_id) {
+            assert_eq!(offers[0].status, OfferStatus::Cancelled);
+        }
+    });
+}
+
+#[test]
+fn elects_a_leader_from_a_former_candidate_and_a_longer_log() {
+    run_scenario(|fixture| {
+        let sequencers = fixture.list_sequencers();
+        fixture.isolate_node(sequencers[1]);
+        fixture.run_workload(30, 100 * MILLISECOND);
+        fixture.cluster.crash_node(sequencers[0], CrashKind::PowerLoss);
+        fixture.cluster.network.clear_faults();
+        assert!(fixture.measure_write_latency() <= 2 * SECOND);
+    });
+}
+
+#[test]
+fn commits_under_every_partition_that_leaves_two_sequencers_connected() {
+    let links = [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)];
+    for blocked_mask in
+        (1..64_u64).filter(|mask| [0b11, 0b1100, 0b11_0000].iter().any(|pair| mask & pair == 0))
+    {
+        let mut fixture = Fixture::new(SimulationConfig::new(blocked_mask, 3, 1));
+        let sequencers = fixture.list_sequencers();
+        let blocked_indexes = (0..links.len()).filter(|index| blocked_mask >> index & 1 == 1);
+        let blocked: Vec<_> = blocked_indexes.map(|index| links[index]).collect();
+        for &(from, to) in &blocked {
+            let link = (fixture.get_machine(sequencers[from]), fixture.get_machine(sequencers[to]));
+            fixture.cluster.network.blocked_links.insert(link);
+        }
+        for _ in 0..4 {
+            let latency = fixture.measure_write_latency();
+            assert!(latency <= 3 * SECOND, "a write took {latency} us with links {blocked:?} blocked");
+            fixture.run_for(300 * MILLISECOND);
+        }
+        fixture.recover_and_verify();
+    }
+}
+
+#[test]
+fn writes_continue_when_the_leaders_disk_stalls() {
+    run_scenario(|fixture| {
+        let leader = fixture.list_sequencers()[0];
+        fixture.cluster.set_disk_stalled(leader, true);
+        for _ in 0..20 {
+            assert!(fixture.measure_write_latency() <= SECOND);
+            fixture.run_for(100 * MILLISECOND);
+        }
+        assert_ne!(fixture.cluster.find_leader(), Some(leader));
+    });
+}

@@ -1,0 +1,186 @@
+//! A running cluster with offers on each shard and a loop over them that is not yet submitted.
+
+use std::ops::{Deref, DerefMut};
+
+use folkring_book::{Commit, Effect, Offer, Operation, RejectionReason, Revision, WriteRequest, WriteResult};
+use folkring_protocol::{
+    MachineId, Message, NodeId, Role,
+    gateway::{ReadRequest, ReadResponse},
+};
+use folkring_sim::{
+    CrashKind, Envelope, MessageFate, Microseconds, RequestIndex, Simulation, SimulationConfig, Workload,
+};
+
+pub struct Fixture {
+    simulation: Simulation,
+    pub offers: Vec<Offer>,
+    pub proposal: WriteRequest,
+    pub gateways: Vec<NodeId>,
+}
+
+/// Runs `scenario` on three machines with three shards, for several seeds.
+pub fn run_scenario(scenario: impl FnMut(&mut Fixture)) {
+    run_configured_scenario(|_| {}, scenario);
+}
+
+pub fn run_configured_scenario(
+    configure: impl Fn(&mut SimulationConfig),
+    mut scenario: impl FnMut(&mut Fixture),
+) {
+    for seed in 0..3 {
+        let mut config = SimulationConfig::new(seed, 3, 3);
+        configure(&mut config);
+        let mut fixture = Fixture::new(config);
+        scenario(&mut fixture);
+        fixture.recover_and_verify();
+    }
+}
+
+#[track_caller]
+pub fn expect_commit(result: WriteResult) -> Commit {
+    match result {
+        WriteResult::Committed(commit) => commit,
+        result => panic!("expected COMMITTED, got {result:?}"),
+    }
+}
+
+#[track_caller]
+pub fn expect_rejection(result: WriteResult) -> RejectionReason {
+    match result {
+        WriteResult::Rejected(rejection) => rejection.reason(),
+        result => panic!("expected REJECTED, got {result:?}"),
+    }
+}
+
+pub fn carries_log(message: &Message) -> bool {
+    matches!(message, Message::FromPublisher(_) | Message::FetchedLog { .. })
+}
+
+pub fn carries_candidates(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::Certify { candidates, .. } if !candidates.is_empty())
+}
+
+impl Fixture {
+    /// Set the environment variable `FOLKRING_TRACE` to print every event.
+    pub fn new(config: SimulationConfig) -> Self {
+        let is_traced = std::env::var_os("FOLKRING_TRACE").is_some();
+        let mut simulation = Simulation::new(SimulationConfig { is_traced, ..config });
+        simulation.wait_until_healthy();
+        let offers = simulation.post_offers(simulation.cluster.map.shards.len().clamp(3, 8));
+        let proposal =
+            simulation.workload.create_request(Operation::Propose(Workload::create_proposal(&offers, 10)));
+        Self { gateways: simulation.cluster.list_nodes(Role::Gateway), simulation, offers, proposal }
+    }
+
+    pub fn submit_proposal(&mut self, fixed_gateway: Option<NodeId>) -> RequestIndex {
+        self.simulation.submit_write(&self.proposal, fixed_gateway)
+    }
+
+    pub fn execute_proposal(&mut self, fixed_gateway: Option<NodeId>) -> WriteResult {
+        self.simulation.execute_write(&self.proposal, fixed_gateway)
+    }
+
+    pub fn build_cancel(&self) -> Operation {
+        Operation::Cancel { member_id: self.offers[0].member_id, offer_id: self.offers[0].offer_id }
+    }
+
+    pub fn build_fill(&self, quantity: u64) -> Operation {
+        Operation::Fill { member_id: self.offers[0].member_id, offer_id: self.offers[0].offer_id, quantity }
+    }
+
+    pub fn cancel_first_offer(&mut self) -> Effect {
+        self.simulation.commit_operation(self.build_cancel())
+    }
+
+    /// Returns how long a client that retries every 100 ms waits for a post.
+    pub fn measure_write_latency(&mut self) -> Microseconds {
+        let start = self.cluster.now;
+        self.clients.retry_policy.attempt_timeout_us = 100_000;
+        self.clients.retry_policy.max_backoff_us = 0;
+        self.post_offers(1);
+        self.clients.retry_policy = Default::default();
+        self.cluster.now - start
+    }
+
+    pub fn build_read(&self, revision: Option<Revision>) -> ReadRequest {
+        ReadRequest::Offers { offer_ids: self.offers.iter().map(|offer| offer.offer_id).collect(), revision }
+    }
+
+    #[track_caller]
+    pub fn assert_loop_cleared_once(&mut self) {
+        expect_commit(self.execute_proposal(None));
+        let result = self.simulation.execute_read(self.build_read(None), None);
+        let Ok(ReadResponse::Offers { offers, .. }) = result else { panic!("the read returned {result:?}") };
+        let filled_quantities: Vec<_> = offers.iter().map(|offer| offer.filled_quantity).collect();
+        assert_eq!(filled_quantities, vec![10; self.offers.len()]);
+    }
+
+    /// Returns the replicas of the first offer's shard.
+    pub fn get_replicas(&self) -> [NodeId; 3] {
+        *self.cluster.map.get_replicas(self.cluster.map.get_slot_owner(self.offers[0].offer_id.slot()))
+    }
+
+    /// Returns the leader and then the other sequencers.
+    pub fn list_sequencers(&self) -> Vec<NodeId> {
+        let leader = self.cluster.find_leader().expect("the cluster has a leader");
+        let mut sequencers = self.cluster.list_nodes(Role::Sequencer);
+        sequencers.sort_by_key(|&node_id| node_id != leader);
+        sequencers
+    }
+
+    pub fn get_machine(&self, node_id: NodeId) -> MachineId {
+        self.cluster.hosts[&node_id].machine_id
+    }
+
+    /// Drops every message from or to `node_id`, in place of any earlier filter.
+    pub fn isolate_node(&mut self, node_id: NodeId) {
+        self.intercept_messages(MessageFate::Drop, move |envelope| {
+            envelope.from == node_id || envelope.to == node_id
+        });
+    }
+
+    pub fn intercept_messages(&mut self, fate: MessageFate, predicate: impl Fn(&Envelope) -> bool + 'static) {
+        self.cluster.network.intercept_messages(fate, predicate);
+    }
+
+    pub fn cycle_power(&mut self, node_ids: impl IntoIterator<Item = NodeId>) {
+        for node_id in node_ids {
+            self.cluster.crash_node(node_id, CrashKind::PowerLoss);
+            self.cluster.restart_node(node_id);
+        }
+    }
+
+    pub fn cycle_cluster_power(&mut self) {
+        self.cycle_power(self.cluster.hosts.keys().copied().collect::<Vec<_>>());
+    }
+
+    /// Crashes the leader, waits for its successor, restarts the former and returns the latter.
+    pub fn change_leader(&mut self) -> NodeId {
+        let old_leader = self.list_sequencers()[0];
+        self.cluster.crash_node(old_leader, CrashKind::PowerLoss);
+        self.wait_until("a leader is elected", |simulation| simulation.cluster.find_leader().is_some());
+        self.cluster.restart_node(old_leader);
+        self.list_sequencers()[0]
+    }
+
+    /// Requires that the branch with the counter `name` ran, which shows that the scenario had its effect.
+    #[track_caller]
+    pub fn assert_branch_reached(&self, name: &str) {
+        let counters = self.cluster.collect_counters();
+        assert!(counters.get(name).is_some_and(|count| *count > 0), "counter {name} is zero: {counters:?}");
+    }
+}
+
+impl Deref for Fixture {
+    type Target = Simulation;
+
+    fn deref(&self) -> &Simulation {
+        &self.simulation
+    }
+}
+
+impl DerefMut for Fixture {
+    fn deref_mut(&mut self) -> &mut Simulation {
+        &mut self.simulation
+    }
+}

@@ -1,0 +1,13 @@
+//! Scripted faults. Each scenario targets one way in which a distributed database can break a promise,
+//! and ends with the recovery and history checks of a random run.
+
+mod budget;
+mod consensus;
+mod disks;
+mod feeds;
+mod fixed_seeds;
+mod fixture;
+mod placement;
+mod recovery;
+mod retries;
+mod validation;
