@@ -16,8 +16,9 @@ pub struct SimulationConfig {
     pub maximum_poll_delay: Microseconds,
     /// The probability that a node is told of a closed or refused connection.
     pub link_down_probability: f64,
-    /// Passes each message through its wire encoding, and counts traffic.
+    /// Passes each message through its wire encoding.
     pub encodes_messages: bool,
+    pub counts_traffic: bool,
     pub is_traced: bool,
 }
 
@@ -49,6 +50,7 @@ impl SimulationConfig {
             maximum_poll_delay: 20,
             link_down_probability: 0.0,
             encodes_messages: false,
+            counts_traffic: false,
             is_traced: false,
         }
     }
@@ -61,6 +63,10 @@ impl SimulationConfig {
             window_entries: 64,
             sequencer_segment_bytes: 1_000,
             replica_log_bytes: 1_000,
+            shard_segment_bytes: 1_000,
+            shard_memtable_bytes: 2_000,
+            shard_checkpoint_log_bytes: 1_000,
+            hash_comparison_interval_ms: 500,
             ..self.settings
         };
     }
@@ -112,7 +118,23 @@ impl SimulationConfig {
             sequencer_reserved_bytes: [0, 2_000],
             hash_comparison_interval_ms: [300, 1_000],
             replacement_delay_ms: [0, 1_000],
+            shard_wait_timeout_ms: [100],
+            shard_tick_ms: [50, 200],
+            shard_unsynced_bytes: [500],
+            shard_segment_bytes: [500, 1_000, 4_000, 16_000],
+            shard_memtable_bytes: [500, 1_000, 4_000],
+            shard_checkpoint_log_bytes: [200, 1_000, 4_000],
+            shard_step_count: [2, 16],
+            disk_reserve_bytes: [0, 2_000],
         });
+        if random.random_bool(0.3) {
+            randomize_fields!(random, settings, {
+                id_retention_ms: [2_000, 10_000],
+                max_log_bytes: [4_000],
+                rebalance_interval_ms: [2_000],
+                hot_shard_writes_per_s: [1],
+            });
+        }
         config
     }
 }

@@ -4,6 +4,7 @@
 //! [`run_seed`] derives a cluster, its settings, a workload and a fault schedule from one number.
 //! Scenarios script a [`Simulation`] directly. Every failed check is a panic.
 
+mod budget;
 mod clients;
 mod cluster;
 mod committed_log;
@@ -16,6 +17,7 @@ mod simulation;
 mod verification;
 mod workload;
 
+pub use budget::{BudgetRun, MachineLoad, TrafficReport};
 pub use clients::{Clients, RequestIndex};
 pub use cluster::{Cluster, CrashKind, Envelope, MessageFate, Network, Traffic};
 pub use config::SimulationConfig;

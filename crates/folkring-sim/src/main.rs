@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
-use folkring_sim::{FaultKind, RunOptions, SeedFailure, Summary, run_seed, run_seeds};
+use folkring_sim::{BudgetRun, FaultKind, RunOptions, SECOND, SeedFailure, Summary, run_seed, run_seeds};
 
 /// Runs the cluster in a deterministic simulation with random faults.
 #[derive(Parser)]
@@ -32,6 +32,13 @@ enum Command {
     },
     /// Runs one seed and prints every message, fault and client result.
     Replay { seed: u64 },
+    /// Prints each role's traffic in a large cluster, before and after the leader and 5% of machines fail.
+    Budget {
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(3..=2_000))]
+        machines: u16,
+        #[arg(long, default_value_t = 1.0)]
+        scale: f64,
+    },
 }
 
 fn print_failures(summary: &Summary) {
@@ -56,6 +63,16 @@ fn main() -> ExitCode {
     match command {
         Command::Replay { seed } => {
             println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, excluded_faults }));
+            ExitCode::SUCCESS
+        }
+        Command::Budget { machines, scale } => {
+            let mut run = BudgetRun::new(machines.into(), scale);
+            println!("steady state: {}", run.measure_traffic(SECOND));
+            run.crash_machines();
+            println!("first second after the failures: {}", run.measure_traffic(SECOND));
+            println!("next second: {}", run.measure_traffic(SECOND));
+            run.simulation.recover_and_verify();
+            println!("the history has no violation");
             ExitCode::SUCCESS
         }
         Command::Run { first_seed, seed_count, threads, coverage } => {

@@ -183,7 +183,7 @@ impl Simulation {
             for (result, request) in unresolved {
                 assert!(!is_repetition, "a write returned {result:?} after recovery\n{request:?}");
                 self.submit_write(&request, None);
-                self.run_for(MILLISECOND);
+                self.run_for(100);
             }
         }
     }

@@ -87,6 +87,10 @@ impl Simulation {
         }
         self.clients.reads.iter().for_each(|read| self.verify_read(read));
         self.verify_expiries();
+        let counters = self.cluster.collect_counters();
+        for name in ["shard_invariant_violations", "shard_hash_disputes"] {
+            assert!(!counters.contains_key(name), "replicas diverged: counter {name} is not zero");
+        }
     }
 
     /// The workload keeps a majority of the sequencers' clocks correct, so no offer may expire early.

@@ -42,6 +42,7 @@ pub enum Input {
     Read(u64, ReadRequest),
 }
 
+#[allow(clippy::large_enum_variant, reason = "boxing would allocate for each message")]
 enum Event {
     Start,
     Input(Input),
@@ -360,11 +361,10 @@ impl Cluster {
         let Some(recipient) = self.hosts.get(&envelope.to).map(|host| host.machine_id) else { return };
         let sender = self.hosts[&envelope.from].machine_id;
         if self.config.encodes_messages {
-            let bytes = encode_value(&envelope.message);
-            envelope.message = decode_value(&bytes);
-            if sender != recipient {
-                self.network.record_traffic(sender, recipient, bytes.len());
-            }
+            envelope.message = decode_value(&encode_value(&envelope.message));
+        }
+        if self.config.counts_traffic && sender != recipient {
+            self.network.record_traffic(sender, recipient, encode_value(&envelope.message).len());
         }
         let (network, random) = (&mut self.network, &mut self.random);
         let is_lost = network.blocked_links.contains(&(sender, recipient))

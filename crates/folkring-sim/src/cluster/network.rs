@@ -43,7 +43,7 @@ pub struct Network {
     pub reordering_probability: f64,
     /// Directed `(sender, recipient)` pairs that lose every message.
     pub blocked_links: BTreeSet<(MachineId, MachineId)>,
-    /// Counted only with [`crate::SimulationConfig::encodes_messages`].
+    /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
     filter: Option<MessageFilter>,
     held_messages: Vec<Envelope>,

@@ -1,0 +1,187 @@
+//! Counts each machine's messages and bytes in a large cluster under a production-like request mix.
+//!
+//! The counts are exact for the encoded messages between nodes. They exclude transport framing, TLS and
+//! client connections, and they say nothing about CPU time: simulated nodes are infinitely fast.
+
+use std::{collections::BTreeMap, fmt};
+
+use folkring_book::{Edit, MemberId, Offer, OfferChange, OfferId, Operation, StateEdit};
+use folkring_protocol::{MachineId, Role, Settings, ShardId, topology::TopologyOptions};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig, Workload};
+
+/// At scale 1: 25,000 trader writes, 6,000 new loops and 9,000 stale proposals that pass the filter.
+const REQUESTS_PER_MILLISECOND: f64 = 40.0;
+
+/// The highest value of any machine with one role. Rates count both directions.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineLoad {
+    pub machine_count: usize,
+    pub messages_per_second: u64,
+    pub bytes_per_second: u64,
+    pub peer_count: usize,
+}
+
+#[derive(Debug)]
+pub struct TrafficReport {
+    /// Storage machines are listed under `Role::Shard(ShardId(0))`.
+    pub loads: BTreeMap<Role, MachineLoad>,
+    pub transactions_per_second: u64,
+}
+
+pub struct BudgetRun {
+    pub simulation: Simulation,
+    scale: f64,
+    offer_ids: Vec<OfferId>,
+    indexed_transaction_count: usize,
+}
+
+impl BudgetRun {
+    /// Starts a cluster with the production topology and intervals, and posts a book.
+    pub fn new(machine_count: usize, scale: f64) -> Self {
+        let settings = Settings { stale_filter_entries: 0, ..Settings::for_network(machine_count) };
+        let config = SimulationConfig {
+            topology: TopologyOptions::default(),
+            settings,
+            counts_traffic: true,
+            ..SimulationConfig::new(0, machine_count, 1)
+        };
+        let mut run = Self {
+            simulation: Simulation::new(config),
+            scale,
+            offer_ids: Vec::new(),
+            indexed_transaction_count: 0,
+        };
+        run.simulation.wait_until_healthy();
+        run.submit_load(500 * MILLISECOND, Self::generate_post);
+        run.simulation.run_for(200 * MILLISECOND);
+        run.submit_load(50 * MILLISECOND, Self::generate_operation);
+        run
+    }
+
+    /// Cuts the power of the leader's machine and of 5% of the others, all in the leader's zone.
+    pub fn crash_machines(&mut self) {
+        let cluster = &mut self.simulation.cluster;
+        let leader_machine =
+            cluster.hosts[&cluster.find_leader().expect("the cluster has a leader")].machine_id;
+        let zone = cluster.map.machines[&leader_machine].zone;
+        for (&machine_id, machine) in &cluster.map.clone().machines {
+            if machine_id == leader_machine || (machine.zone == zone && cluster.random.random_bool(0.15)) {
+                cluster
+                    .list_machine_nodes(machine_id)
+                    .into_iter()
+                    .for_each(|id| cluster.crash_node(id, CrashKind::PowerLoss));
+            }
+        }
+    }
+
+    pub fn measure_traffic(&mut self, duration: Microseconds) -> TrafficReport {
+        self.simulation.cluster.network.traffic.clear();
+        let first_revision = self.simulation.cluster.log.get_last_revision();
+        self.submit_load(duration, Self::generate_operation);
+        let cluster = &self.simulation.cluster;
+        let convert_to_rate = |count: u64| count * SECOND / duration;
+        // A storage machine's shards have higher node ids than its relay.
+        let machine_roles: BTreeMap<MachineId, Role> =
+            cluster.hosts.values().map(|host| (host.machine_id, host.role)).collect();
+        let mut loads: BTreeMap<Role, MachineLoad> = BTreeMap::new();
+        for (machine_id, traffic) in &cluster.network.traffic {
+            let role = machine_roles[machine_id];
+            let load = loads
+                .entry(if matches!(role, Role::Shard(_)) { Role::Shard(ShardId(0)) } else { role })
+                .or_default();
+            load.machine_count += 1;
+            load.messages_per_second = load.messages_per_second.max(convert_to_rate(traffic.message_count));
+            load.bytes_per_second = load.bytes_per_second.max(convert_to_rate(traffic.byte_count));
+            load.peer_count = load.peer_count.max(traffic.peers.len());
+        }
+        TrafficReport {
+            loads,
+            transactions_per_second: convert_to_rate(cluster.log.get_last_revision().0 - first_revision.0),
+        }
+    }
+
+    fn submit_load(&mut self, duration: Microseconds, generate: fn(&mut Self) -> Operation) {
+        let mut gateways = self.simulation.cluster.list_nodes(Role::Gateway);
+        gateways.retain(|&gateway| self.simulation.cluster.is_running(gateway));
+        for _ in 0..duration / MILLISECOND {
+            self.index_new_offers();
+            for _ in 0..(REQUESTS_PER_MILLISECOND * self.scale).ceil() as usize {
+                let operation = generate(self);
+                let request = self.simulation.workload.create_request(operation);
+                let gateway = gateways.choose(&mut self.simulation.cluster.random).copied();
+                self.simulation.submit_write(&request, gateway);
+            }
+            self.simulation.run_for(MILLISECOND);
+        }
+    }
+
+    fn index_new_offers(&mut self) {
+        let transactions = &self.simulation.cluster.log.transactions;
+        for transaction in &transactions[self.indexed_transaction_count..] {
+            let changed_ids = transaction.changes.iter().map(OfferChange::offer_id);
+            self.offer_ids
+                .extend(changed_ids.filter(|offer_id| offer_id.post_revision() == transaction.revision));
+        }
+        self.indexed_transaction_count = transactions.len();
+    }
+
+    fn generate_post(&mut self) -> Operation {
+        let mut terms = Workload::create_terms(
+            MemberId(self.simulation.cluster.random.random_range(1..3_000_000)),
+            1_000,
+        );
+        terms.wants.truncate(1);
+        Operation::Post(terms)
+    }
+
+    fn generate_operation(&mut self) -> Operation {
+        let cluster = &mut self.simulation.cluster;
+        let (kind, leg_count) = (cluster.random.random_range(0..40), cluster.random.random_range(3..=6));
+        let offer_ids = self.offer_ids.sample(&mut cluster.random, if kind < 25 { 1 } else { leg_count });
+        let mut offers: Vec<Offer> =
+            offer_ids.filter_map(|&id| cluster.log.find_offer(id).cloned()).collect();
+        let (member_id, offer_id) = (offers[0].member_id, offers[0].offer_id);
+        match kind {
+            0..10 => self.generate_post(),
+            10..18 => {
+                let edit =
+                    Edit { state: StateEdit { quantity: Some(2_000), ..StateEdit::default() }, wants: None };
+                Operation::Edit { member_id, offer_id, edit }
+            }
+            // A fill has the size of a cancel, and keeps the small book open.
+            18..25 => Operation::Fill { member_id, offer_id, quantity: 1 },
+            _ => {
+                offers[0].version.0 -= u64::from(kind >= 31);
+                Operation::Propose(Workload::create_proposal(&offers, 1))
+            }
+        }
+    }
+}
+
+impl fmt::Display for TrafficReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} transactions/s; the busiest machine of each role:",
+            self.transactions_per_second
+        )?;
+        writeln!(formatter, "role                 machines  messages/s    MB/s  peers")?;
+        for (role, MachineLoad { machine_count, messages_per_second, bytes_per_second, peer_count }) in
+            &self.loads
+        {
+            let name = if let Role::Relay(tier) = role {
+                format!("relay ({tier:?})")
+            } else {
+                role.as_str().to_owned()
+            };
+            let megabytes = *bytes_per_second as f64 / 1e6;
+            writeln!(
+                formatter,
+                "{name:20} {machine_count:8} {messages_per_second:11} {megabytes:7.1} {peer_count:6}"
+            )?;
+        }
+        Ok(())
+    }
+}
