@@ -6,16 +6,15 @@
 mod book_follower;
 mod client;
 mod connection;
-pub mod cursor;
 mod error;
 mod feed;
 mod pool;
 mod reads;
 pub mod replica;
-pub mod retry;
 mod snapshot;
 mod writer;
 
+pub use folkring_client_core::{cursor, retry};
 pub use book_follower::{BookUpdate, LiveBook};
 pub use client::{Client, ClientOptions, WriteObserver, generate_request_id};
 pub use connection::{Connector, Stub};

@@ -2,7 +2,7 @@
 
 use folkring_book::Revision;
 use folkring_checker::event::{Event, FeedEvent};
-use folkring_client::cursor::FeedCursor;
+use folkring_client_core::cursor::FeedCursor;
 use folkring_protocol::{
     NodeId,
     batch::CommittedBatch,

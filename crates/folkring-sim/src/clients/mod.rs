@@ -7,7 +7,7 @@ mod writes;
 use std::collections::BTreeMap;
 
 use folkring_checker::event::Event;
-use folkring_client::retry::RetryPolicy;
+use folkring_client_core::retry::RetryPolicy;
 use folkring_protocol::{NodeId, Role, gateway::GatewayOutput};
 use rand::{RngExt, seq::IteratorRandom};
 

@@ -1,7 +1,7 @@
 //! Writes, with retries under the same id.
 
 use folkring_book::{Operation, UnknownCause, WriteRequest, WriteResult};
-use folkring_client::retry::{AttemptFailure, RetryDecision, RetryState};
+use folkring_client_core::retry::{AttemptFailure, RetryDecision, RetryState};
 use folkring_protocol::{NodeId, gateway::PreparedWrite};
 use rand::RngExt;
 

@@ -1,0 +1,5 @@
+//! The client's decisions, without I/O. The client re-exports them; the simulator drives them without
+//! depending on gRPC.
+
+pub mod cursor;
+pub mod retry;
