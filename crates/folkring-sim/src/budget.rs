@@ -146,8 +146,10 @@ impl BudgetRun {
         match kind {
             0..10 => self.generate_post(),
             10..18 => {
-                let edit =
-                    Edit { state: StateEdit { quantity: Some(2_000), ..StateEdit::default() }, wants: None };
+                let edit = Edit {
+                    state: StateEdit { quantity: Some(2_000), ..StateEdit::default() },
+                    ..Edit::default()
+                };
                 Operation::Edit { member_id, offer_id, edit }
             }
             // A fill has the size of a cancel, and keeps the small book open.

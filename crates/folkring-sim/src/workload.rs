@@ -127,7 +127,11 @@ impl Workload {
                 .random_bool(0.15)
                 .then(|| self.generate_optional(0.5, now_ms..now_ms + 4_000)),
         };
-        Edit { state, wants: self.generate_optional(0.3, 1..4).map(create_wants) }
+        Edit {
+            state,
+            wants: self.generate_optional(0.3, 1..4).map(create_wants),
+            client_reference: self.generate_optional(0.2, 0..1000).map(|number| number.to_string().into()),
+        }
     }
 
     fn generate_proposal(&mut self, log: &CommittedLog) -> Operation {

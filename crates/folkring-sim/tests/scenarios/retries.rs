@@ -46,7 +46,8 @@ fn retry_is_not_stale_when_the_replica_of_its_id_lags() {
 fn every_kind_of_write_repeats_its_result_after_failover_and_checkpoints() {
     run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
         let (member_id, offer_id) = (fixture.offers[0].member_id, fixture.offers[0].offer_id);
-        let edit = Edit { state: StateEdit { quantity: Some(70), ..StateEdit::default() }, wants: None };
+        let edit =
+            Edit { state: StateEdit { quantity: Some(70), ..StateEdit::default() }, ..Edit::default() };
         let operations = [
             fixture.proposal.operation.clone(),
             Operation::Post(Workload::create_terms(member_id, 5)),
@@ -135,7 +136,8 @@ fn rejection_stays_final_after_its_cause_disappears() {
             RejectionReason::QuantityExceeded
         );
         let (member_id, offer_id) = (fixture.offers[0].member_id, fixture.offers[0].offer_id);
-        let edit = Edit { state: StateEdit { quantity: Some(200), ..StateEdit::default() }, wants: None };
+        let edit =
+            Edit { state: StateEdit { quantity: Some(200), ..StateEdit::default() }, ..Edit::default() };
         fixture.commit_operation(Operation::Edit { member_id, offer_id, edit });
         assert_eq!(
             expect_rejection(fixture.execute_write(&request, None)),
