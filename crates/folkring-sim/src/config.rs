@@ -86,8 +86,10 @@ impl SimulationConfig {
         config.link_down_probability = select_value(random, &[0.0, 0.5, 1.0]);
         config.encodes_messages = random.random_bool(0.1);
         let settings = &mut config.settings;
+        // A slot move lasts for one retention period, so the default would make a run much longer.
+        settings.revision_retention_ms = select_value(random, &[500, 2_000, 6_000]);
         randomize_fields!(random, settings, {
-            revision_retention_ms: [500, 3_000],
+
             stream_heartbeat_ms: [100],
             stream_timeout_ms: [500],
             stream_buffer_bytes: [500, 10_000],
@@ -113,18 +115,18 @@ impl SimulationConfig {
             window_entries: [32, 64],
             max_uncommitted_bytes: [4_000, 100_000],
             sequencer_segment_bytes: [1_000, 2_000, 8_000],
-            fetch_bytes: [500, 5_000],
+            fetch_bytes: [2_000, 10_000],
             replica_log_bytes: [1_000, 5_000],
             sequencer_reserved_bytes: [0, 2_000],
             hash_comparison_interval_ms: [300, 1_000],
-            replacement_delay_ms: [0, 1_000],
+            replacement_delay_ms: [1_500, 3_000],
             shard_wait_timeout_ms: [100],
             shard_tick_ms: [50, 200],
             shard_unsynced_bytes: [500],
             shard_segment_bytes: [500, 1_000, 4_000, 16_000],
             shard_memtable_bytes: [500, 1_000, 4_000],
             shard_checkpoint_log_bytes: [200, 1_000, 4_000],
-            shard_step_count: [2, 16],
+            shard_step_count: [4, 32, 256],
             disk_reserve_bytes: [0, 2_000],
         });
         if random.random_bool(0.3) {

@@ -174,6 +174,7 @@ impl FaultInjector {
                 cluster.hosts.iter().map(|(id, host)| (*id, host.disk.take_snapshot())).collect();
             return;
         }
+        cluster.has_lost_synced_data = true;
         self.damaged_machine.take_if(|(_, time)| *time <= cluster.now && cluster.is_healthy());
         let (machine_id, recovery_time) =
             self.damaged_machine.get_or_insert_with(|| (select_machine(cluster), 0));

@@ -2,7 +2,8 @@
 
 use folkring_book::{Effect, MemberId, Offer, Operation, Refusal, UnknownCause, WriteRequest, WriteResult};
 use folkring_protocol::{
-    NodeId, ShardId,
+    NodeId, Role, ShardId,
+    admin::AdminCommand,
     gateway::{ReadError, ReadRequest, ReadResponse},
     query::{Scan, ScanTable},
 };
@@ -141,6 +142,7 @@ impl Simulation {
     pub fn recover_and_verify(&mut self) {
         self.cluster.clear_faults();
         (self.clients.response_loss_probability, self.clients.request_delay_probability) = (0.0, 0.0);
+        self.accept_disks_if_required();
         self.wait_until_healthy();
         self.wait_until("slot moves are complete", |simulation| simulation.cluster.map.slot_moves.is_empty());
         self.clients.retry_policy = Default::default();
@@ -162,6 +164,34 @@ impl Simulation {
         });
         self.verify_replicas();
         self.verify_history();
+    }
+
+    /// Three sequencers, of which one lost its log and another restarted, wait for their operator.
+    fn accept_disks_if_required(&mut self) {
+        let mut command_time = self.cluster.now + 3 * SECOND;
+        self.wait_until("all sequencers are healthy", |simulation| {
+            let cluster = &mut simulation.cluster;
+            let statuses: Vec<_> = cluster
+                .map
+                .list_nodes(Role::Sequencer)
+                .map(|node_id| cluster.get_status(node_id).unwrap_or_default())
+                .collect();
+            if cluster.now >= command_time
+                && statuses.iter().any(|status| status.detail.contains("has lost its log"))
+            {
+                assert!(
+                    cluster.has_lost_synced_data,
+                    "a sequencer lost its log without a fault that destroys data"
+                );
+                command_time = cluster.now + 3 * SECOND;
+                simulation.clients.submit_read(
+                    cluster,
+                    ReadRequest::Admin(AdminCommand::AcceptSurvivingDisks),
+                    None,
+                );
+            }
+            statuses.iter().all(|status| status.is_healthy)
+        });
     }
 
     /// Waits for the running requests, and then repeats each one whose client gave up.

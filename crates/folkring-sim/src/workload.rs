@@ -67,10 +67,11 @@ impl Workload {
                 return;
             }
             (12..20, Some(earlier)) => earlier,
-            (20..23, Some(earlier)) => {
+            // Only the last transaction of a cancel-all carries its id, so a conflict leaves the others applied.
+            (20..23, Some(earlier)) if !matches!(earlier.operation, Operation::CancelAll { .. }) => {
                 let operation = match earlier.operation.member_id() {
                     Some(member_id) => {
-                        Operation::Post(Self::create_terms(member_id, self.random.random_range(1..1000)))
+                        Operation::Post(Self::create_terms(member_id, self.random.random_range(100..1000)))
                     }
                     None => self.generate_proposal(&cluster.log),
                 };

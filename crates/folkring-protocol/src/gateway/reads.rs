@@ -201,8 +201,13 @@ impl Reads {
         while let Some(mut oldest) = self.reads.first_entry()
             && context.is_due(oldest.get().deadline)
         {
-            let (read_id, fallback) = (*oldest.key(), oldest.get_mut().fallback.take());
-            self.finish_read(read_id, fallback.unwrap_or(Err(ReadError::Unavailable)));
+            let (read_id, read) = (*oldest.key(), oldest.get_mut());
+            let result = match read.response.take() {
+                // A scan of sparse slots would otherwise time out at the same point on every retry.
+                Some(page @ ReadResponse::Scan { next_cursor: Some(_), .. }) => Ok(page),
+                _ => read.fallback.take().unwrap_or(Err(ReadError::Unavailable)),
+            };
+            self.finish_read(read_id, result);
         }
         self.calls.poll(context, |read_id| self.reads.contains_key(&read_id));
     }

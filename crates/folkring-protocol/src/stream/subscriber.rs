@@ -64,6 +64,8 @@ pub struct Subscriber {
     current_at: Option<Instant>,
     fetch: Option<Fetch>,
     fetch_source_index: usize,
+    /// The source that last replied `TooOld`, and when. It carries reports during the catch-up.
+    catch_up_upstream: Option<(NodeId, Instant)>,
     leader: LeaderTracker,
     acknowledge_pacer: Pacer,
     last_id: u64,
@@ -88,6 +90,7 @@ impl Subscriber {
             current_at: None,
             fetch: None,
             fetch_source_index: context.node_id.0 as usize,
+            catch_up_upstream: None,
             leader: LeaderTracker::default(),
             acknowledge_pacer: Pacer::default(),
             last_id: context.incarnation,
@@ -116,7 +119,9 @@ impl Subscriber {
     pub fn get_upstream(&self, context: &Context) -> Option<NodeId> {
         let timeout = context.settings.stream_timeout();
         let is_responsive = |link: &&Link| link.last_heard.is_some_and(|time| context.now < time + timeout);
-        self.links.iter().flatten().find(is_responsive).map(|link| link.source)
+        let catch_up_upstream = self.catch_up_upstream.filter(|&(_, time)| context.now < time + timeout * 4);
+        let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
+        link_source.or(catch_up_upstream.map(|(source, _)| source))
     }
 
     pub fn is_fetching(&self, tag: u64) -> bool {
@@ -160,6 +165,7 @@ impl Subscriber {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
+            self.catch_up_upstream = Some((from, context.now));
             match self.gap_policy {
                 GapPolicy::Fetch => self.send_fetch(context, 0, false),
                 GapPolicy::Skip => self.position = None,
@@ -168,6 +174,7 @@ impl Subscriber {
         };
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
+        self.catch_up_upstream = None;
         // The publisher's window counts whole batches, of which a slice shows only the transaction count.
         let estimate_bytes = |batch: &CommittedBatch| {
             batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize

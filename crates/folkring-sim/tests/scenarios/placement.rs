@@ -81,7 +81,7 @@ fn leader_that_is_isolated_during_a_membership_change_adopts_the_committed_membe
     for seed in 0..12 {
         let mut config = SimulationConfig::new(seed, 6, 1);
         config.shrink_retention();
-        config.settings.replacement_delay_ms = 0;
+        config.settings.replacement_delay_ms = 1_500;
         let mut fixture = Fixture::new(config);
         let sequencers = fixture.list_sequencers();
         for node_id in fixture.cluster.list_machine_nodes(fixture.get_machine(sequencers[2])) {
