@@ -1,6 +1,8 @@
 //! Checks of a finished run. The independent checker verifies the five promises; the rest of this module
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
+use std::collections::BTreeMap;
+
 use folkring_book::{
     Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot, WriteResult,
 };
@@ -21,7 +23,7 @@ use crate::{
 
 impl Simulation {
     /// Requires that every replica, not only a majority, holds the log's state of each of its offers.
-    pub(crate) fn verify_replicas(&mut self) {
+    pub fn verify_replicas(&mut self) {
         self.wait_until("every replica answers a query", |simulation| {
             let map = simulation.cluster.map.clone();
             map.shards.iter().enumerate().all(|(shard_index, shard)| {
@@ -72,10 +74,13 @@ impl Simulation {
         let report = check_events(&Header::default(), &events);
         let first_kind = report.violations.first().map(|violation| violation.kind);
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");
+        // A rejection is final for its id, so its cause need only have held for the id's first attempt.
+        let mut first_send_times = BTreeMap::new();
         for state in &self.clients.requests {
             for attempt in &state.attempts {
+                let sent_at = *first_send_times.entry(&state.request.request_id).or_insert(attempt.sent_at);
                 if let Some((WriteResult::Rejected(rejection), _)) = &attempt.result {
-                    let is_justified = is_rejection_justified(log, rejection, attempt.sent_at);
+                    let is_justified = is_rejection_justified(log, rejection, sent_at);
                     assert!(
                         is_justified,
                         "the log contradicts {:?}\n{rejection:?} of {:?}",

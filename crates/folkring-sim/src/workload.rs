@@ -16,6 +16,7 @@ use rand::{
 use crate::{Clients, Cluster, Random, committed_log::CommittedLog};
 
 const GOOD_COUNT: u32 = 3;
+/// Random requests leave the offers of higher member ids alone, so that scenarios can use those.
 const MEMBER_COUNT: u64 = 16;
 
 pub struct Workload {
@@ -159,8 +160,10 @@ impl Workload {
     fn select_offer(&mut self, log: &CommittedLog) -> Offer {
         let future_revision = Revision(log.get_last_revision().0 + self.random.random_range(1..4));
         let kind = self.random.random_range(0..100);
-        let is_eligible =
-            |versions: &&Vec<Offer>| kind < 3 || versions[versions.len() - 1].status == OfferStatus::Open;
+        let is_eligible = |versions: &&Vec<Offer>| {
+            let current = &versions[versions.len() - 1];
+            current.member_id.0 <= MEMBER_COUNT && (kind < 3 || current.status == OfferStatus::Open)
+        };
         let candidates: Vec<_> =
             log.offers.values().rev().filter(is_eligible).take(if kind < 30 { 200 } else { 12 }).collect();
         match (kind, candidates.choose(&mut self.random)) {

@@ -75,16 +75,16 @@ fn consumer_of_a_forked_log_stops() {
 }
 
 #[test]
-#[should_panic(expected = "state hash")]
-fn replica_with_a_divergent_state_is_detected() {
-    run_scenario(|fixture| {
-        deliver_modified_log(fixture, fixture.get_replicas()[0], |batch| {
-            let mut modified = Vec::new();
-            for mut transaction in batch.decode_transactions() {
-                transaction.changes[0].quantity += 1;
-                append_value(&mut modified, &transaction);
-            }
-            batch.transactions = modified.into();
-        });
+fn replica_with_a_divergent_state_is_detected_and_rebuilt() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
+    deliver_modified_log(fixture, fixture.get_replicas()[0], |batch| {
+        let mut modified = Vec::new();
+        for mut transaction in batch.decode_transactions() {
+            transaction.changes[0].quantity += 1;
+            append_value(&mut modified, &transaction);
+        }
+        batch.transactions = modified.into();
     });
+    fixture.assert_branch_reached("shard_rebuilds");
+    fixture.verify_replicas();
 }

@@ -9,9 +9,12 @@ use folkring_protocol::{
 };
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 
-use crate::fixture::{
-    Fixture, carries_candidates, expect_commit, expect_rejection, run_configured_scenario, run_scenario,
-};
+use crate::fixture::{Fixture, carries_candidates, expect_commit, expect_rejection, run_configured_scenario};
+
+/// A move ends when its destination has the versions of one retention period.
+fn shorten_slot_moves(config: &mut SimulationConfig) {
+    config.settings.revision_retention_ms = 5_000;
+}
 
 /// Starts to move the slots of the first offer and of the proposal id to their next shards.
 fn start_slot_moves(fixture: &mut Fixture) {
@@ -29,7 +32,7 @@ fn wait_for_slot_moves(fixture: &mut Fixture) {
 
 #[test]
 fn validation_from_before_a_slot_move_cannot_override_a_cancel() {
-    run_scenario(|fixture| {
+    run_configured_scenario(shorten_slot_moves, |fixture| {
         fixture.intercept_messages(MessageFate::Hold, carries_candidates);
         fixture.submit_proposal(Some(fixture.gateways[0]));
         fixture.run_for(20 * MILLISECOND);
@@ -47,12 +50,14 @@ fn validation_from_before_a_slot_move_cannot_override_a_cancel() {
 
 #[test]
 fn snapshot_is_unchanged_by_a_leader_change_during_a_slot_move() {
-    run_scenario(|fixture| {
+    run_configured_scenario(shorten_slot_moves, |fixture| {
+        start_slot_moves(fixture);
+        fixture.run_for(4 * SECOND);
+        fixture.post_offers(1);
         let revision = Some(fixture.cluster.log.get_last_revision());
         let request = ReadRequest::Scan { scan: Scan::new(ScanTable::Offers, 2), revision };
         let original = fixture.execute_read(request.clone(), None).unwrap();
         expect_commit(fixture.execute_proposal(None));
-        start_slot_moves(fixture);
         fixture.change_leader();
         wait_for_slot_moves(fixture);
         for gateway in fixture.gateways.clone() {
@@ -64,10 +69,12 @@ fn snapshot_is_unchanged_by_a_leader_change_during_a_slot_move() {
 #[test]
 fn slot_move_survives_a_cluster_power_loss_at_any_time() {
     for seed in 0..40 {
-        let mut fixture = Fixture::new(SimulationConfig::new(seed, 3, 3));
+        let mut config = SimulationConfig::new(seed, 3, 3);
+        config.settings.revision_retention_ms = 200;
+        let mut fixture = Fixture::new(config);
         expect_commit(fixture.execute_proposal(None));
         start_slot_moves(&mut fixture);
-        fixture.run_for(seed * seed * seed * 10);
+        fixture.run_for(seed * seed * seed * 25);
         fixture.cycle_cluster_power();
         wait_for_slot_moves(&mut fixture);
         fixture.wait_until_healthy();
@@ -106,7 +113,7 @@ fn leader_that_is_isolated_during_a_membership_change_adopts_the_committed_membe
 #[test]
 fn replicas_of_an_idle_shard_are_replaced_one_after_another() {
     run_configured_scenario(
-        |config| config.machine_count = 9,
+        |config| (config.machine_count, config.settings.replacement_delay_ms) = (9, 3_000),
         |fixture| {
             expect_commit(fixture.execute_proposal(None));
             for replica in fixture.get_replicas() {

@@ -92,7 +92,7 @@ fn one_wrong_clock_neither_expires_an_offer_nor_prevents_its_expiry() {
     for offset_ms in [-86_400_000, 86_400_000] {
         run_scenario(|fixture| {
             let expires_at = Some(fixture.cluster.get_true_time() + 3_000);
-            let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(1), 1) };
+            let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
             let Effect::Offer(offer) = fixture.commit_operation(Operation::Post(terms)) else {
                 unreachable!()
             };
