@@ -7,6 +7,7 @@ mod clock;
 pub mod cluster;
 pub mod demo;
 mod generator;
+mod history_file;
 mod measurements;
 mod options;
 mod reference;

@@ -93,10 +93,12 @@ pub(crate) enum Series {
     OverloadCancel,
     FeedLag,
     SendDelay,
+    /// A fleet's download of the book during the run.
+    Snapshot,
 }
 
 impl Series {
-    pub const NAMES: [&str; 10] = [
+    pub const NAMES: [&str; 11] = [
         "cleared",
         "rejected",
         "post",
@@ -107,6 +109,7 @@ impl Series {
         "overload_cancel",
         "feed_lag",
         "send_delay",
+        "snapshot",
     ];
 }
 

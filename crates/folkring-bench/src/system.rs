@@ -55,6 +55,16 @@ pub enum Sender {
     FleetClass(u8),
 }
 
+impl Sender {
+    /// 0 for the traders, then one index for each fleet class.
+    pub fn to_index(self) -> usize {
+        match self {
+            Self::Trader => 0,
+            Self::FleetClass(class_index) => 1 + usize::from(class_index),
+        }
+    }
+}
+
 /// One attempt of a write.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {

@@ -13,15 +13,18 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::conversion::{decode_result, encode_request};
-use crate::system::{Link, Request, Response, ResponseSender, Sender};
+use crate::system::{Link, Request, Response, ResponseSender};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// While this many writes wait for a stream's flow control, further ones are refused without being sent.
 const MAX_QUEUED_WRITES: usize = 65_536;
 
+/// The batches that a call has yet to send, and the number of writes in them.
+type Queue = (UnboundedSender<v1::WriteBatch>, Arc<AtomicUsize>);
+
 struct WriteStream {
-    /// The open call's queue and the number of writes in it, or the reason why no call is open.
-    queue: Mutex<Result<(UnboundedSender<v1::WriteBatch>, Arc<AtomicUsize>), &'static str>>,
+    /// The open call's queue, or the reason why no call is open.
+    queue: Mutex<Result<Queue, &'static str>>,
     responses: ResponseSender,
 }
 
@@ -69,7 +72,7 @@ impl WriteStream {
 
 pub(super) struct GatewayLink {
     streams: Vec<Arc<WriteStream>>,
-    has_text_ids: bool,
+    pub has_text_ids: bool,
     _tasks: JoinSet<()>,
 }
 
@@ -91,9 +94,8 @@ impl GatewayLink {
 
 impl Link for GatewayLink {
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
-        let senders = std::iter::once(Sender::Trader).chain((0..).map(Sender::FleetClass));
-        for (stream, sender) in self.streams.iter().zip(senders) {
-            let requests = batch.iter().filter(|request| request.sender == sender);
+        for (index, stream) in self.streams.iter().enumerate() {
+            let requests = batch.iter().filter(|request| request.sender.to_index() == index);
             let mut writes = Vec::with_capacity(requests.clone().count());
             writes.extend(requests.map(|request| encode_request(request, self.has_text_ids)));
             if !writes.is_empty() {

@@ -1,11 +1,10 @@
 //! A Folkring cluster as the system under test, through its public gRPC API.
 
 pub(crate) mod conversion;
+mod http;
 mod link;
 mod machines;
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,9 +15,9 @@ use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::token::Role;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
-use parking_lot::Mutex;
 
 use self::conversion::decode_columns;
+use self::http::HttpLink;
 use self::link::GatewayLink;
 pub use self::machines::ClusterMachines;
 use crate::system::{FeedFrame, Link, Reader, ResponseSender, SnapshotChunk, System};
@@ -26,24 +25,34 @@ use crate::workload::Workload;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 
+/// How the generator uses the API.
+#[derive(clap::Args, Clone, Copy, Debug, Default)]
+pub struct ApiOptions {
+    /// Use request ids that are not UUIDs, which the cluster remembers forever
+    #[arg(long, help_heading = "Variations")]
+    pub text_ids: bool,
+    /// Send each write as its own HTTP/JSON request, to a local cluster
+    #[arg(long, help_heading = "Variations")]
+    pub http: bool,
+}
+
 pub struct ClusterSystem {
     access: ClientAccess,
     directory: Option<ClusterDirectory>,
-    /// By subject.
-    connectors: Mutex<HashMap<String, Connector>>,
     class_count: usize,
-    has_text_ids: bool,
+    api_options: ApiOptions,
 }
 
 impl ClusterSystem {
     /// Verifies the token and discovers all gateways. With the cluster's `directory`, traders and fleets
-    /// get tokens of their own instead of that of `access`. With `has_text_ids`, request ids are not UUIDs.
+    /// get tokens of their own instead of that of `access`.
     pub fn connect(
         mut access: ClientAccess,
         directory: Option<ClusterDirectory>,
         workload: &Workload,
-        has_text_ids: bool,
+        api_options: ApiOptions,
     ) -> Result<Self> {
+        folkring_server::supervisor::raise_descriptor_limit();
         let options = ClientOptions::new(
             access.endpoints.clone(),
             access.token.clone(),
@@ -56,34 +65,24 @@ impl ClusterSystem {
         if !gateways.endpoints.is_empty() {
             access.endpoints = gateways.endpoints;
         }
-        Ok(Self {
-            access,
-            directory,
-            connectors: Mutex::default(),
-            class_count: workload.fleet_classes.len(),
-            has_text_ids,
-        })
+        Ok(Self { access, directory, class_count: workload.fleet_classes.len(), api_options })
     }
 
-    fn get_connector(&self, role: Role, subject: String) -> Result<Connector> {
-        Ok(match self.connectors.lock().entry(subject) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(entry) => {
-                let token = self
-                    .directory
-                    .as_ref()
-                    .map(|directory| directory.create_token(role, entry.key(), None, TOKEN_LIFETIME))
-                    .transpose()?;
-                let token = token.as_ref().map_or(&self.access.token, |issued| &issued.token);
-                entry.insert(Connector::new(token, self.access.ca_certificate_pem.as_deref())?).clone()
-            }
-        })
+    fn create_token(&self, role: Role, subject: &str) -> Result<String> {
+        match &self.directory {
+            Some(directory) => Ok(directory.create_token(role, subject, None, TOKEN_LIFETIME)?.token),
+            None => Ok(self.access.token.clone()),
+        }
+    }
+
+    fn create_connector(&self, token: &str) -> Result<Connector> {
+        Ok(Connector::new(token, self.access.ca_certificate_pem.as_deref())?)
     }
 
     /// Every fleet reads through a connection of its own.
     fn create_reader_stub(&self, reader: Reader) -> Result<Stub> {
-        let connector = self.get_connector(Role::Solver, format!("bench-fleet-{}", reader.fleet_index))?;
-        Ok(connector.create_stub(&self.access.endpoints[reader.endpoint_index])?)
+        let token = self.create_token(Role::Solver, &format!("bench-fleet-{}", reader.fleet_index))?;
+        Ok(self.create_connector(&token)?.create_stub(&self.access.endpoints[reader.endpoint_index])?)
     }
 }
 
@@ -93,16 +92,20 @@ impl System for ClusterSystem {
     }
 
     fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
-        let traders = self.get_connector(Role::Trader, "bench-traders".into())?;
-        let channel = traders.create_channel(&self.access.endpoints[endpoint_index])?;
-        let mut stubs = vec![traders.wrap_channel(channel.clone())];
+        let endpoint = &self.access.endpoints[endpoint_index];
+        let mut tokens = vec![self.create_token(Role::Trader, "bench-traders")?];
         for class_index in 0..self.class_count {
-            stubs.push(
-                self.get_connector(Role::Solver, format!("bench-class-{class_index}"))?
-                    .wrap_channel(channel.clone()),
-            );
+            tokens.push(self.create_token(Role::Solver, &format!("bench-class-{class_index}"))?);
         }
-        Ok(Box::new(GatewayLink::open(stubs, &responses, self.has_text_ids)))
+        let channel = self.create_connector(&tokens[0])?.create_channel(endpoint)?;
+        let stubs =
+            tokens.iter().map(|token| Ok(self.create_connector(token)?.wrap_channel(channel.clone())));
+        let link = GatewayLink::open(stubs.collect::<Result<_>>()?, &responses, self.api_options.text_ids);
+        Ok(if self.api_options.http {
+            Box::new(HttpLink::open(endpoint, tokens, link, responses)?)
+        } else {
+            Box::new(link)
+        })
     }
 
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use folkring_checker::HistoryWriter;
 use folkring_checker::event::{Attempt, Operation, Outcome, RequestKey};
 use rand::RngExt;
 use slab::Slab;
@@ -13,6 +12,7 @@ use super::request::{PendingRequest, Purpose, RequestHandle};
 use super::router::Router;
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
+use crate::history_file::History;
 use crate::system::{Request, Response, Sender};
 use crate::workload::{Random, seed_random};
 
@@ -43,7 +43,7 @@ struct OpenAttempt {
 pub(crate) struct Dispatcher {
     context: Arc<Context>,
     router: Router,
-    history: Option<HistoryWriter>,
+    history: Option<History>,
     /// Each request with the serial number of its handle.
     requests: Slab<(u32, PendingRequest)>,
     next_serial_number: u32,
@@ -63,12 +63,7 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(
-        context: Arc<Context>,
-        worker_index: usize,
-        router: Router,
-        history: Option<HistoryWriter>,
-    ) -> Self {
+    pub fn new(context: Arc<Context>, worker_index: usize, router: Router, history: Option<History>) -> Self {
         Self {
             random: seed_random(context.workload.seed, worker_index, "retries"),
             context,

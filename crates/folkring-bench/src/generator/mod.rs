@@ -26,7 +26,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail};
-use folkring_checker::HistoryWriter;
 use folkring_checker::event::OfferState;
 pub use progress::OfferFilter;
 pub(crate) use replica::ChangeBatch;
@@ -43,6 +42,7 @@ use self::request::Purpose;
 use self::router::Router;
 use self::traders::Traders;
 use crate::clock::{Clock, ms_to_us};
+use crate::history_file::History;
 use crate::measurements::{Counter, Measurements};
 use crate::options::RunOptions;
 use crate::schedule::Schedule;
@@ -106,7 +106,7 @@ impl Worker {
         context: Arc<Context>,
         index: usize,
         system: &dyn System,
-        history: Option<HistoryWriter>,
+        history: Option<History>,
     ) -> Result<Self> {
         let Context { workload, options, .. } = &*context;
         let responses = ResponseSender::new(context.clock.clone());

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use folkring_checker::HistoryWriter;
 use folkring_checker::event::{Partition, Read, SnapshotPage};
 use futures::TryStreamExt;
 
 use crate::clock::Clock;
+use crate::history_file::History;
 use crate::system::{Reader, SnapshotChunk, System};
 
 /// Generous, because a server may queue a download behind those of other fleets.
@@ -49,7 +49,7 @@ pub(super) async fn record_snapshot(
     system: &dyn System,
     reader: Reader,
     clock: &Clock,
-    (history, partition): (&mut HistoryWriter, Partition),
+    (history, partition): (&mut History, Partition),
     mut handle_chunk: impl FnMut(u64, &SnapshotChunk),
 ) -> Result<u64> {
     let sent_at_us = clock.get_time_us();

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use folkring_checker::HistoryWriter;
 use folkring_checker::event::{Header, Partition};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
@@ -20,6 +19,7 @@ use super::subscriber::{Feeds, Subscriber};
 use super::workers::{Input, WorkerThreads};
 use crate::clock::seconds_to_us;
 use crate::generator::Context;
+use crate::history_file::{History, create_history};
 use crate::measurements::Measurements;
 use crate::report::{Evidence, UsageMonitor};
 use crate::schedule::{Schedule, ScheduledEvent};
@@ -39,7 +39,7 @@ const STREAM_REQUESTS_PER_THREAD_S: f64 = 15e6;
 pub(super) struct Stages<'a> {
     context: Arc<Context>,
     generators: &'a Generators,
-    history: HistoryWriter,
+    history: History,
     partition: Partition,
     feeds: Arc<Feeds>,
     /// The indexes of this generator's feed streams among those of all generators.
@@ -72,7 +72,7 @@ impl<'a> Stages<'a> {
         let (index, count) = (options.generator_index, options.generator_count);
         let partition = Partition { index: index as u32, count: count as u32 };
         let max_clock_offset_us = (count > 1).then_some(MAX_CLOCK_OFFSET_US);
-        let history = HistoryWriter::create(
+        let history = create_history(
             history_path,
             &Header { partition, max_clock_offset_us, has_all_writes: options.exclusive },
         )

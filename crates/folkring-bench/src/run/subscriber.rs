@@ -1,11 +1,11 @@
 //! One fleet's feed stream: resumption on another server, the `fleet_stall` and `fleet_resync` events, and
 //! the record of what arrived. One subscriber per generator also decodes the frames for the workers.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use folkring_checker::HistoryWriter;
 use folkring_checker::event::{FeedEvent, Transaction};
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -16,6 +16,7 @@ use super::snapshots::download_snapshot;
 use super::workers::{Input, InputSender};
 use crate::clock::{ms_to_us, seconds_to_us};
 use crate::generator::Context;
+use crate::history_file::History;
 use crate::measurements::{Counter, Measurements, Series};
 use crate::schedule::ScheduledEvent;
 use crate::system::{FeedFrame, Reader, System};
@@ -24,8 +25,12 @@ use crate::workload::EventKind;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream that delivers nothing for this long although it is behind moves to the next server.
 const SILENCE_TIMEOUT_US: u64 = 300_000;
+/// The same after a stall, when the server may have to read old frames from its log.
+const CATCH_UP_SILENCE_TIMEOUT_US: u64 = 5_000_000;
 /// After this many consecutive errors the position is presumed expired, and the fleet downloads a snapshot.
 const MAX_RESUME_ATTEMPTS: u32 = 4;
+
+type Frames = BoxStream<'static, anyhow::Result<FeedFrame>>;
 
 /// What the subscribers of one generator share.
 pub(super) struct Feeds {
@@ -50,7 +55,7 @@ pub(super) struct Subscriber {
     reader: Reader,
     /// Present for the subscriber that decodes frames.
     workers: Option<InputSender>,
-    history: HistoryWriter,
+    history: History,
     revision: u64,
     /// Revisions after this one have arrived but are not yet recorded as a range.
     recorded_revision: u64,
@@ -69,7 +74,7 @@ impl Subscriber {
         reader: Reader,
         workers: Option<InputSender>,
         mut events: Vec<ScheduledEvent>,
-        history: HistoryWriter,
+        history: History,
     ) -> Self {
         let revision = feeds.forwarded_revision.load(Ordering::Acquire);
         events.sort_by_key(|event| std::cmp::Reverse(event.time_us.start));
@@ -139,35 +144,57 @@ impl Subscriber {
     }
 
     fn is_silent(&mut self) -> bool {
+        let timeout_us =
+            if self.recovery.is_some() { CATCH_UP_SILENCE_TIMEOUT_US } else { SILENCE_TIMEOUT_US };
         let now_us = self.get_time_us();
         self.feeds.context.progress.get_acknowledged_revision() > self.revision
             && now_us - *self.behind_since_us.get_or_insert(now_us)
-                >= SILENCE_TIMEOUT_US << self.failure_count.saturating_sub(1).min(4)
+                >= timeout_us << self.failure_count.saturating_sub(1).min(4)
     }
 
-    async fn switch_server(&mut self) -> BoxStream<'static, anyhow::Result<FeedFrame>> {
+    async fn switch_server(&mut self) -> Frames {
         tokio::time::sleep(Duration::from_millis(25) * self.failure_count.min(8)).await;
         self.failure_count += 1;
         self.measurements[Counter::FeedReconnects] += 1;
         self.reader.endpoint_index =
             (self.reader.endpoint_index + 1) % self.feeds.system.get_endpoint_count();
-        if self.recovery.is_some() && self.failure_count >= MAX_RESUME_ATTEMPTS {
-            self.resynchronize().await;
+        if self.recovery.is_some()
+            && self.failure_count >= MAX_RESUME_ATTEMPTS
+            && let Some(revision) = self.download_book(&mut futures::stream::empty().boxed()).await
+        {
+            self.set_position(revision);
         }
         self.behind_since_us = None;
         self.feeds.system.follow_feed(self.reader, self.revision)
     }
 
-    /// A failed download leaves the position unchanged and counts as a resynchronization that never ends.
-    async fn resynchronize(&mut self) {
+    /// Downloads a snapshot and returns its revision. Like the client library, the fleet receives `frames`
+    /// meanwhile, so that its position cannot expire. A failure counts as a resynchronization that never ends.
+    async fn download_book(&mut self, frames: &mut Frames) -> Option<u64> {
+        let (system, started_at_us) = (Arc::clone(&self.feeds.system), self.get_time_us());
         let minimum_revision = self.feeds.context.progress.get_acknowledged_revision().max(self.revision);
-        match download_snapshot(&*self.feeds.system, self.reader, Some(minimum_revision), |_, _| {}).await {
-            Ok(revision) => self.set_position(revision),
-            Err(_) => self.measurements.record_resync(f64::INFINITY),
+        let mut download = pin!(download_snapshot(&*system, self.reader, Some(minimum_revision), |_, _| {}));
+        let revision = loop {
+            tokio::select! {
+                result = &mut download => break result.ok(),
+                frame = frames.next() => match frame {
+                    Some(Ok(frame)) => self.handle_frame(frame),
+                    _ => {
+                        *frames = futures::stream::empty().boxed();
+                        break download.await.ok();
+                    }
+                },
+            }
+        };
+        let duration_us = revision.map(|_| self.get_time_us() - started_at_us);
+        self.measurements[Series::Snapshot].record_latency(duration_us);
+        if revision.is_none() {
+            self.measurements.record_resync(f64::INFINITY);
         }
+        revision
     }
 
-    async fn run_due_event(&mut self, frames: &mut BoxStream<'static, anyhow::Result<FeedFrame>>) -> bool {
+    async fn run_due_event(&mut self, frames: &mut Frames) -> bool {
         let now_us = self.get_time_us();
         let Some(event) = self.events.pop_if(|event| event.time_us.start <= now_us) else { return false };
         let context = Arc::clone(&self.feeds.context);
@@ -175,9 +202,7 @@ impl Subscriber {
             tokio::time::sleep(context.clock.get_duration_until(event.time_us.end)).await;
             self.get_time_us()
         } else {
-            *frames = futures::stream::empty().boxed();
-            self.resynchronize().await;
-            *frames = self.feeds.system.follow_feed(self.reader, self.revision);
+            self.download_book(frames).await;
             now_us
         };
         let limit_us = context.workload.pass.max_resync_s.map_or(u64::MAX, seconds_to_us);

@@ -10,9 +10,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use folkring_checker::HistoryWriter;
 
 use crate::generator::{ChangeBatch, Context, Worker};
+use crate::history_file::History;
 use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
 use crate::system::System;
@@ -51,7 +51,7 @@ pub(super) struct WorkerThreads {
 
 impl WorkerThreads {
     /// Must be called inside the runtime on which the links run.
-    pub fn spawn(context: &Arc<Context>, system: &dyn System, history: &HistoryWriter) -> Result<Self> {
+    pub fn spawn(context: &Arc<Context>, system: &dyn System, history: &History) -> Result<Self> {
         let local_count = context.worker_count / context.options.generator_count;
         let first_index = context.options.generator_index * local_count;
         let (result_sender, stage_results) = mpsc::channel();

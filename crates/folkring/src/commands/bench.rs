@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use folkring_bench::cluster::{ClusterMachines, ClusterSystem};
+use folkring_bench::cluster::{ApiOptions, ClusterMachines, ClusterSystem};
 use folkring_bench::{Report, RunOptions, ScaleSearch, Servers, Workload, run_benchmark, run_reference};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
 
@@ -26,9 +26,6 @@ pub struct Arguments {
     /// Print one row for each measured second
     #[arg(long)]
     timeline: bool,
-    /// Use request ids that are not UUIDs, which the cluster remembers forever
-    #[arg(long)]
-    text_ids: bool,
     /// Search for the highest passing scale, starting at --scale, on a new temporary cluster for each run
     #[arg(long, conflicts_with_all = ["coordinator", "ideal_cleared_per_s"])]
     find_max_scale: bool,
@@ -37,6 +34,8 @@ pub struct Arguments {
     reference: bool,
     #[command(flatten)]
     run: RunOptions,
+    #[command(flatten)]
+    api: ApiOptions,
     /// Machines of the temporary cluster [default: 3]
     #[arg(long, help_heading = "Temporary cluster")]
     machines: Option<u32>,
@@ -95,8 +94,12 @@ fn run_on_cluster(
     globals: &Globals,
 ) -> Result<Report> {
     let is_temporary = !globals.is_cluster_named();
-    let options =
-        RunOptions { scale, exclusive: arguments.run.exclusive || is_temporary, ..arguments.run.clone() };
+    let options = RunOptions {
+        scale,
+        max_batch_size: if arguments.api.http { 1 } else { arguments.run.max_batch_size },
+        exclusive: arguments.run.exclusive || is_temporary,
+        ..arguments.run.clone()
+    };
     let has_faults = !options.resolve_workload(workload)?.faults.is_empty();
     let (access, machines) = if is_temporary {
         anyhow::ensure!(options.generator_count == 1, "several generators need --directory or --endpoint");
@@ -113,7 +116,7 @@ fn run_on_cluster(
         (globals.resolve_access()?, directory.map(ClusterMachines::open).transpose()?)
     };
     let directory = machines.as_ref().map(|machines| machines.directory().clone());
-    let system = ClusterSystem::connect(access, directory, workload, arguments.text_ids)?;
+    let system = ClusterSystem::connect(access, directory, workload, arguments.api)?;
     run_benchmark(
         workload,
         &options,
