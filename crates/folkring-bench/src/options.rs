@@ -42,9 +42,9 @@ pub struct RunOptions {
     /// Worker threads of this generator [default: by request rate and core count]
     #[arg(long, help_heading = "Generator")]
     pub worker_count: Option<usize>,
-    /// Each worker sends to one server per interval [default: 500, or 1000 with several generators]
-    #[arg(long, help_heading = "Generator")]
-    pub send_interval_us: Option<u64>,
+    /// Each worker sends to one server per interval
+    #[arg(long, default_value_t = 1000, help_heading = "Generator")]
+    pub send_interval_us: u64,
     /// The most non-hot offers that this generator retains; it samples a larger share of the book
     #[arg(long, default_value_t = 100_000_000, help_heading = "Generator")]
     pub max_replica_offers: u64,
@@ -105,7 +105,7 @@ impl RunOptions {
             ("--feed-count", self.feed_count.unwrap_or(1) as f64, 1.0, 100_000.0),
             ("--max-batch-size", self.max_batch_size as f64, 1.0, 4096.0),
             ("--worker-count", self.worker_count.unwrap_or(1) as f64, 1.0, 256.0),
-            ("--send-interval-us", self.send_interval_us.unwrap_or(500) as f64, 10.0, 100_000.0),
+            ("--send-interval-us", self.send_interval_us as f64, 10.0, 100_000.0),
             ("--max-replica-offers", self.max_replica_offers as f64, 1000.0, 4e9),
             ("--generator-count", generator_count as f64, 1.0, 10_000.0),
         ] {
@@ -117,10 +117,6 @@ impl RunOptions {
         resolved.bursts.retain(|burst| burst.start_s < duration_s);
         resolved.events.retain(|event| event.start_s < duration_s);
         Ok(resolved)
-    }
-
-    pub(crate) fn get_send_interval_us(&self) -> u64 {
-        self.send_interval_us.unwrap_or(if self.generator_count > 1 { 1000 } else { 500 })
     }
 
     pub(crate) fn print_progress(&self, message: impl std::fmt::Display) {

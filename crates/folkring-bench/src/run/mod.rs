@@ -28,8 +28,8 @@ use crate::system::System;
 use crate::workload::Workload;
 
 /// One worker thread is started for each of these base and peak request rates.
-const BASE_REQUESTS_PER_WORKER_S: f64 = 100_000.0;
-const PEAK_REQUESTS_PER_WORKER_S: f64 = 250_000.0;
+const BASE_REQUESTS_PER_WORKER_S: f64 = 25_000.0;
+const PEAK_REQUESTS_PER_WORKER_S: f64 = 60_000.0;
 /// A reference run of a larger book uses this size, and its result is extrapolated.
 const MAX_REFERENCE_OFFER_COUNT: f64 = 6e6;
 
@@ -103,7 +103,7 @@ fn choose_worker_count(workload: &Workload, options: &RunOptions) -> usize {
         base_rate * Schedule::new(workload, 0).find_peak_multiplier(|burst| burst.proposal_multiplier);
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
-    options.worker_count.unwrap_or((required_count as usize).clamp(1, count_cores().div_ceil(2)))
+    options.worker_count.unwrap_or((required_count as usize).clamp(1, count_cores().div_ceil(3)))
 }
 
 fn find_ideal_rate(

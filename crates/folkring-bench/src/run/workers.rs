@@ -132,7 +132,7 @@ struct Driver {
 impl Driver {
     /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
     fn run(mut self) -> Measurements {
-        let interval = Duration::from_micros(self.context.options.get_send_interval_us());
+        let interval = Duration::from_micros(self.context.options.send_interval_us);
         let mut input_budget = interval;
         loop {
             let woken_at = Instant::now();
