@@ -40,6 +40,8 @@ define_id! {
 }
 
 impl Revision {
+    pub const MAX_EPOCH: u32 = (1 << (u64::BITS - SLOT_BITS - EPOCH_SHIFT)) - 1;
+
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }

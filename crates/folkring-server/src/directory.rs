@@ -143,12 +143,21 @@ impl ClusterDirectory {
         Ok(directory)
     }
 
+    pub(crate) fn check_unused(&self, map: &ClusterMap) -> Result<()> {
+        let has_data =
+            map.machines.keys().any(|&machine_id| self.get_machine(machine_id).data_directory.exists());
+        ensure!(
+            !self.get_bundle().exists() && !has_data,
+            "{} already contains a cluster",
+            self.path.display()
+        );
+        Ok(())
+    }
+
     /// Writes a new cluster with a new identity and new keys. The caller holds the directory's lock.
     pub fn create_cluster(&self, map: ClusterMap, mut config: ClusterConfig) -> Result<()> {
         let bundle = self.get_bundle();
-        let has_data =
-            map.machines.keys().any(|&machine_id| self.get_machine(machine_id).data_directory.exists());
-        ensure!(!bundle.exists() && !has_data, "{} already contains a cluster", self.path.display());
+        self.check_unused(&map)?;
         create_private_directory(&bundle.path)?;
         create_private_directory(&self.secret_file(""))?;
 

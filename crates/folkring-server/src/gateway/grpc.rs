@@ -105,6 +105,7 @@ impl Router {
             "GetActivity" => call_unary!(get_activity),
             "GetClusterStatus" => call_unary!(get_cluster_status),
             "RunAdminCommand" => call_unary!(run_admin_command),
+            "ReadBackup" => call_unary!(read_backup),
             "RevokeToken" => call_unary!(revoke_token),
             "StreamSnapshot" => {
                 create_response(service.stream_snapshot(caller, Message::decode(request)?).await?)

@@ -1,6 +1,7 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
 mod bench;
+mod backup;
 mod check;
 mod cluster;
 mod completions;
@@ -13,6 +14,7 @@ mod node;
 mod offer;
 mod propose;
 mod receipts;
+mod restore;
 mod solve;
 mod token;
 mod watch;
@@ -60,6 +62,10 @@ pub enum Command {
     Machine(machine::Arguments),
     /// Create and revoke access tokens
     Token(token::Arguments),
+    /// Back up a running cluster to a directory or to S3
+    Backup(backup::Arguments),
+    /// Create a new cluster from a backup
+    Restore(restore::Arguments),
     /// Run one node; only a supervisor uses this command
     #[command(hide = true)]
     Node(node::Arguments),
@@ -93,6 +99,8 @@ impl Command {
             Self::Cluster(arguments) => cluster::run(arguments, globals),
             Self::Machine(arguments) => machine::run(arguments, globals),
             Self::Token(arguments) => token::run(arguments, globals),
+            Self::Backup(arguments) => backup::run(arguments, globals),
+            Self::Restore(arguments) => restore::run(arguments, globals),
             Self::Node(arguments) => node::run(arguments, globals),
             Self::CleanupGuard => folkring_server::local::run_cleanup_guard(),
         }

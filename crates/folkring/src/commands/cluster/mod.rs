@@ -8,6 +8,7 @@ mod status;
 
 use anyhow::Result;
 
+pub use self::init::HostOptions;
 use crate::globals::Globals;
 
 #[derive(clap::Args)]

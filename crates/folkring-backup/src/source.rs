@@ -1,0 +1,41 @@
+//! Reads backup data from a running cluster.
+
+use anyhow::{Context, Result, ensure};
+use folkring_client::{Client, v1};
+use folkring_protocol::codec::encode_value;
+use folkring_protocol::shard::backup::{BackupRequest, BackupStart};
+use serde::de::DeserializeOwned;
+
+pub struct Source {
+    client: Client,
+    pub cluster_id: String,
+}
+
+async fn call_gateway(client: &Client, request: BackupRequest) -> folkring_client::Result<v1::BackupData> {
+    let request = v1::ReadBackupRequest { request: encode_value(&request) };
+    client.call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await }).await
+}
+
+impl Source {
+    /// `client` needs the admin role.
+    pub async fn new(client: Client) -> Result<Self> {
+        let cluster_id = call_gateway(&client, BackupRequest::Start).await?.cluster_id;
+        Ok(Self { client, cluster_id })
+    }
+
+    /// Selects the current commit revision for a snapshot.
+    pub async fn start_snapshot(&self) -> Result<BackupStart> {
+        self.read_data(BackupRequest::Start).await
+    }
+
+    pub(crate) async fn read_data<T: DeserializeOwned>(&self, request: BackupRequest) -> Result<T> {
+        let v1::BackupData { cluster_id, data } = call_gateway(&self.client, request).await?;
+        ensure!(
+            cluster_id == self.cluster_id,
+            "an endpoint serves cluster {cluster_id}, not cluster {}",
+            self.cluster_id
+        );
+        postcard::from_bytes(&data)
+            .context("the gateway's response does not decode; use the cluster's release")
+    }
+}

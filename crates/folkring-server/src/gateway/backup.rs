@@ -1,0 +1,47 @@
+//! The call through which `folkring backup` reads slots and the log.
+
+use std::collections::BTreeMap;
+
+use folkring_api::v1;
+use folkring_book::Slot;
+use folkring_protocol::codec::encode_value;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanItems, ScanTable};
+use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart};
+
+use super::Service;
+use super::auth::Caller;
+use super::error::{ApiError, ApiResult};
+use super::reads::read_core;
+
+impl Service {
+    pub async fn read_backup(
+        &self,
+        caller: &Caller,
+        request: v1::ReadBackupRequest,
+    ) -> ApiResult<v1::BackupData> {
+        caller.check_admin_access()?;
+        let request = postcard::from_bytes(&request.request).map_err(|error| {
+            ApiError::invalid_argument(format!("request is not a backup request of this release: {error}"))
+        })?;
+        let data = match request {
+            BackupRequest::Start => {
+                read_core!(let ReadResponse::Revision(revision) = self, ReadRequest::Revision);
+                let map = self.core.view.borrow().map.clone();
+                let slots_by_shard: BTreeMap<_, _> = map.slot_owners.iter().zip((0..).map(Slot)).collect();
+                encode_value(&BackupStart { revision, shard_slots: slots_by_shard.into_values().collect() })
+            }
+            BackupRequest::Page { revision, cursor, end_slot, limit } => {
+                let scan = Scan { table: ScanTable::Backup, cursor, end_slot, limit };
+                let request = ReadRequest::Scan { scan, revision: Some(revision) };
+                read_core!(let ReadResponse::Scan { items: ScanItems::Backup(chunks), next_cursor, .. } = self, request);
+                encode_value(&BackupPage { chunks, next_cursor })
+            }
+            BackupRequest::Log { after_revision } => {
+                read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
+                encode_value(&batches)
+            }
+        };
+        Ok(v1::BackupData { cluster_id: self.cluster_id.to_string(), data })
+    }
+}
