@@ -52,6 +52,7 @@ fn open_bucket(bucket_and_prefix: &str) -> Result<Arc<dyn ObjectStore>> {
         "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT for a service other than Amazon S3"
     );
     // This fails only if a provider is already installed.
+    #[allow(deprecated, reason = "ring builds with only a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }

@@ -64,6 +64,6 @@ pub async fn execute_restore(
     }
     ensure!(revision == plan.revision, "the archived log ends at revision {revision}, not {}", plan.revision);
     let digest = restore.compute_digest();
-    restore.write_checkpoints()?;
+    restore.write_checkpoints(revision)?;
     Ok(digest)
 }

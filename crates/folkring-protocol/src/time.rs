@@ -10,6 +10,11 @@ pub struct Instant(pub u64);
 impl Instant {
     pub const NEVER: Self = Self(u64::MAX);
 
+    /// The next multiple of `period`. Timers that use it share their wakeups.
+    pub fn round_up(self, period: Duration) -> Self {
+        Self((self.0 + 1).next_multiple_of(period.as_micros().max(1) as u64))
+    }
+
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

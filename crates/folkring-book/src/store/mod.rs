@@ -4,6 +4,7 @@
 //! an undo log. A closed offer stays until no retained revision shows it open; its owner keeps the final
 //! version elsewhere. `journal/offer-store.md` has the measurements behind the layout.
 
+mod blocks;
 mod record;
 mod table;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod undo;
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
+use smallvec::SmallVec;
 use thiserror::Error;
 
 pub use self::record::{OfferRecord, StoredOffer};
@@ -21,7 +23,7 @@ use self::undo::{ChunkedQueue, UndoLog, UndoPosition};
 use crate::{MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};
 
 /// Closed offers that one call of [`OfferStore::collect_garbage`] removes.
-const MAX_REMOVALS_PER_STEP: usize = 512;
+const MAX_REMOVALS_PER_STEP: u32 = 64;
 
 /// A committed change does not fit the stored state. The store must not be used afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
@@ -121,8 +123,8 @@ impl OfferStore {
         let offer_id = record.offer_id;
         check_update(&record, record.version, record.filled_quantity, record.quantity)?;
         let table = &mut self.tables[offer_id.slot().index()];
-        if let Some(last_id) = table.get_last_id().filter(|&last_id| last_id >= offer_id) {
-            return Err(InvariantError::IdNotAscending { offer_id, last_id });
+        if offer_id <= table.last_id {
+            return Err(InvariantError::IdNotAscending { offer_id, last_id: table.last_id });
         }
         self.expiries.extend(get_expiry_key(&record));
         self.open_count += 1;
@@ -197,9 +199,8 @@ impl OfferStore {
 
     /// Overlaps the cache misses of upcoming accesses to a few dozen offers.
     #[inline]
-    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId> + Clone) {
-        offer_ids.clone().for_each(|offer_id| self.tables[offer_id.slot().index()].prefetch_index(offer_id));
-        offer_ids.for_each(|offer_id| self.tables[offer_id.slot().index()].prefetch_record(offer_id));
+    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
+        table::prefetch_lookups(&self.tables, &offer_ids.collect::<SmallVec<[_; 64]>>());
     }
 
     /// Returns `None` if the offer does not exist, or was closed at or before the oldest revision.
@@ -277,6 +278,10 @@ impl OfferStore {
         };
         let Some(mark) = self.marks.front().filter(is_due) else { return false };
         self.oldest_revision = mark.revision;
+        let due_count =
+            mark.closed_sequence.wrapping_sub(self.next_closed_sequence).min(MAX_REMOVALS_PER_STEP);
+        let sequences = (0..due_count).map(|offset| self.next_closed_sequence.wrapping_add(offset));
+        self.prefetch_offers(sequences.map(|sequence| *self.closed_ids.get_item(sequence)));
         for _ in 0..MAX_REMOVALS_PER_STEP {
             if self.next_closed_sequence == mark.closed_sequence {
                 self.closed_ids.truncate_before(mark.closed_sequence);

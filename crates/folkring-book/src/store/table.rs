@@ -2,10 +2,13 @@
 //!
 //! Offer ids ascend within a slot, so appending keeps the records sorted for scans. They are divided into
 //! segments that each have their own hash index, so no rehash or compaction touches more than one
-//! segment's records. A lookup reads one index entry and one record. A member's offers are found by
+//! segment's records. A lookup reads one index entry, one block address and one record. A member's offers are found by
 //! scanning one tag byte per record.
 
+use smallvec::SmallVec;
+
 use super::OfferRecord;
+use super::blocks::{RecordList, prefetch_address, prefetch_value};
 use crate::{MemberId, OfferId};
 
 /// An index entry is a fingerprint above a record index, or `EMPTY_ENTRY`.
@@ -27,24 +30,13 @@ fn compute_tag(member_id: MemberId) -> u8 {
     (mix_bits(member_id.0) % 127) as u8 + 1
 }
 
-#[inline]
-fn prefetch_address<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
-
 #[derive(Debug, Default)]
 struct Segment {
     /// At most the first record's id, and above every id of the previous segment.
     first_id: OfferId,
     /// Linear probing, at most half full.
     index: Box<[u16]>,
-    records: Vec<OfferRecord>,
+    records: RecordList,
     tags: Vec<u8>,
     removed_count: usize,
 }
@@ -96,9 +88,6 @@ impl Segment {
 
     fn append_record(&mut self, record: OfferRecord) {
         let record_count = self.records.len();
-        if record_count == self.records.capacity() {
-            self.records.reserve_exact((record_count / 4 + 2).min(MAX_RECORD_COUNT - record_count));
-        }
         self.tags.push(compute_tag(record.member_id()));
         self.records.push(record);
         if 2 * self.records.len() > self.index.len() {
@@ -112,11 +101,16 @@ impl Segment {
         self.records.len() - self.removed_count
     }
 
-    fn compact_records(&mut self) {
-        let mut tags = self.tags.iter();
-        self.records.retain(|_| tags.next() != Some(&REMOVED_TAG));
+    /// Drops the removed records, and appends the retained ones of `successor`.
+    fn compact_records(&mut self, successor: Self) {
+        self.tags.extend(successor.tags);
+        let records =
+            std::mem::take(&mut self.records).into_records().chain(successor.records.into_records());
+        records
+            .zip(&self.tags)
+            .filter(|(_, tag)| **tag != REMOVED_TAG)
+            .for_each(|(record, _)| self.records.push(record));
         self.tags.retain(|&tag| tag != REMOVED_TAG);
-        self.records.shrink_to_fit();
         self.removed_count = 0;
         self.rebuild_index();
     }
@@ -136,32 +130,13 @@ pub(super) struct SlotTable {
     /// The wrapping sum of the open offers' hashes.
     pub hash: u64,
     pub open_count: usize,
+    pub last_id: OfferId,
 }
 
 impl SlotTable {
     #[inline]
     fn find_segment(&self, offer_id: OfferId) -> Option<usize> {
         self.segments.partition_point(|segment| segment.first_id <= offer_id).checked_sub(1)
-    }
-
-    #[inline]
-    pub fn prefetch_index(&self, offer_id: OfferId) {
-        let Some(segment) = self.find_segment(offer_id).map(|index| &self.segments[index]) else { return };
-        prefetch_address(&segment.index[Segment::hash_id(offer_id).0 & (segment.index.len() - 1)]);
-    }
-
-    /// For an absent offer, this prefetches the memory that its post writes.
-    #[inline]
-    pub fn prefetch_record(&self, offer_id: OfferId) {
-        let Some(segment) = self.find_segment(offer_id).map(|index| &self.segments[index]) else { return };
-        let record_index = segment.probe_index(offer_id, |_| true).unwrap_or_else(|| {
-            prefetch_address(segment.tags.as_ptr_range().end);
-            segment.records.len()
-        });
-        let address = segment.records.as_ptr().wrapping_add(record_index).cast::<u8>();
-        for offset in [0, 64, size_of::<OfferRecord>() - 1] {
-            prefetch_address(address.wrapping_add(offset));
-        }
     }
 
     #[inline]
@@ -186,14 +161,11 @@ impl SlotTable {
         Some((&mut segment.records[record_index], &mut self.hash))
     }
 
-    pub fn get_last_id(&self) -> Option<OfferId> {
-        Some(self.segments.last()?.records.last()?.offer_id)
-    }
-
-    /// `record` must be open, and its id above [`Self::get_last_id`].
+    /// `record` must be open, and its id above `last_id`.
     pub fn append_record(&mut self, record: OfferRecord) {
         self.hash = self.hash.wrapping_add(record.compute_hash());
         self.open_count += 1;
+        self.last_id = record.offer_id;
         if self.segments.last().is_none_or(|last| last.records.len() == MAX_RECORD_COUNT) {
             self.segments.push(Segment { first_id: record.offer_id, ..Segment::default() });
         }
@@ -222,12 +194,9 @@ impl SlotTable {
             self.segments.remove(segment_index);
         } else if let Some(previous_index) = segment_index.checked_sub(1).filter(fits) {
             let segment = self.segments.remove(segment_index);
-            let previous = &mut self.segments[previous_index];
-            previous.records.extend(segment.records);
-            previous.tags.extend(segment.tags);
-            previous.compact_records();
+            self.segments[previous_index].compact_records(segment);
         } else {
-            self.segments[segment_index].compact_records();
+            self.segments[segment_index].compact_records(Segment::default());
         }
     }
 
@@ -249,10 +218,36 @@ impl SlotTable {
             } else {
                 0
             };
-            std::iter::zip(&segment.tags[start..], &segment.records[start..])
+            std::iter::zip(&segment.tags[start..], start..)
                 .filter(move |&(&tag, _)| tag & tag_mask == expected_tag && tag != REMOVED_TAG)
-                .map(|(_, record)| record)
+                .map(|(_, record_index)| &segment.records[record_index])
                 .filter(move |record| member_id.is_none_or(|member_id| record.member_id() == member_id))
         })
+    }
+}
+
+/// Walks the lookups of all `offer_ids` in lockstep, one dependent load at a time, so that their cache
+/// misses overlap. For an absent offer, it prefetches the memory that its post writes.
+pub(super) fn prefetch_lookups(tables: &[SlotTable], offer_ids: &[OfferId]) {
+    let get_table = |offer_id: OfferId| &tables[offer_id.slot().index()];
+    for &offer_id in offer_ids {
+        get_table(offer_id).segments.iter().rev().take(2).for_each(|segment| prefetch_value(segment));
+    }
+    let mut lookups = SmallVec::<[_; 64]>::new();
+    for &offer_id in offer_ids {
+        let table = get_table(offer_id);
+        let Some(segment) = table.find_segment(offer_id).map(|index| &table.segments[index]) else {
+            continue;
+        };
+        prefetch_address(&segment.index[Segment::hash_id(offer_id).0 & (segment.index.len() - 1)]);
+        lookups.push((offer_id, segment, 0));
+    }
+    for (offer_id, segment, record_index) in &mut lookups {
+        *record_index = segment.probe_index(*offer_id, |_| true).unwrap_or(segment.records.len());
+        segment.records.prefetch_block_address(*record_index);
+    }
+    for &(_, segment, record_index) in &lookups {
+        segment.records.prefetch_record(record_index);
+        prefetch_address(segment.tags.as_ptr().wrapping_add(record_index));
     }
 }

@@ -51,7 +51,7 @@ impl ShardState {
                 dropped_slots.into_iter().for_each(|slot| self.clear_slot(slot));
             }
             Some(Control::IdHorizon(horizon)) => {
-                self.metadata.id_horizon = self.metadata.id_horizon.max(*horizon)
+                self.metadata.horizons.id_time = self.metadata.horizons.id_time.max(*horizon)
             }
             Some(Control::CompareHashes) | None => {}
         }

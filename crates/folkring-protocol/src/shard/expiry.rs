@@ -40,12 +40,12 @@ impl ExpiryNotifier {
         let expiries = state.offers.list_expiries(self.cursor).take_while(|expiry| expiry.0 <= due_time);
         let due: Vec<_> = expiries.take(limit).collect();
         self.next_check_at =
-            context.now + if due.len() == limit { tick / BACKLOG_NOTICE_COUNT } else { tick };
+            context.now.round_up(if due.len() == limit { tick / BACKLOG_NOTICE_COUNT } else { tick });
         context.request_poll(self.next_check_at);
 
         let (Some(&(_, first_id)), Some(&(last_time, last_id))) = (due.first(), due.last()) else { return };
         if std::mem::replace(&mut self.cursor, (last_time, OfferId(last_id.0 + 1))) == Default::default() {
-            self.next_retry_at = context.now + tick * RETRY_TICK_COUNT;
+            self.next_retry_at = context.now.round_up(tick) + tick * (RETRY_TICK_COUNT - 1);
             if self.first_reported.replace(first_id) == Some(first_id) {
                 context.count_event("shard_expiry_retries");
                 self.target_index += 1;

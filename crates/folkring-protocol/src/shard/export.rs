@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::{EntryStamp, TABLE_BITS, Table, is_loop_result, parse_id_time, parse_key};
 use super::query::{QueryPlan, get_slot_start};
-use super::state::{ShardState, StateMetadata};
+use super::state::{Horizons, ShardState};
 use crate::DiskLane;
 use crate::codec::{append_value, decode_value, decode_values};
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
@@ -31,13 +31,13 @@ pub enum SlotRecord<'a> {
         table: Table,
         key: (u64, u64),
         id_time: Option<UnixMillis>,
+        #[serde(serialize_with = "crate::codec::serialize_bytes")]
         value: &'a [u8],
     },
     /// What the source may already have deleted. It can be ahead of the scan's revision.
     Horizons {
         log_time: UnixMillis,
-        id_horizon: UnixMillis,
-        receipt_horizon: Revision,
+        horizons: Horizons,
     },
 }
 
@@ -77,12 +77,12 @@ impl ShardState {
         if end_cursor.slot == scan.cursor.slot {
             return QueryPlan::Reply(build_reply(chunks, end_cursor));
         }
-        let StateMetadata { log_time, id_horizon, receipt_horizon, .. } = self.metadata;
+        let horizons = SlotRecord::Horizons {
+            log_time: self.metadata.log_time,
+            horizons: self.metadata.horizons.clone(),
+        };
         for slot in (scan.cursor.slot.0..end_cursor.slot.0).map(Slot) {
-            append_value(
-                chunks.entry(slot).or_default(),
-                &SlotRecord::Horizons { log_time, id_horizon, receipt_horizon },
-            );
+            append_value(chunks.entry(slot).or_default(), &horizons);
         }
         let last_key = Table::Fills.build_key(Slot(end_cursor.slot.0 - 1), u64::MAX, u64::MAX);
         self.plan_read(DiskLane::Background, move |history| {
@@ -109,10 +109,9 @@ impl ShardState {
         for record in decode_values(chunk) {
             match record {
                 SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
-                SlotRecord::Horizons { log_time, id_horizon, receipt_horizon } => {
+                SlotRecord::Horizons { log_time, horizons } => {
                     self.imported_log_time = self.imported_log_time.max(log_time);
-                    self.metadata.id_horizon = self.metadata.id_horizon.max(id_horizon);
-                    self.metadata.receipt_horizon = self.metadata.receipt_horizon.max(receipt_horizon);
+                    self.metadata.horizons.merge(horizons);
                 }
                 SlotRecord::History { table, key: (high, low), id_time, value } => {
                     let key = table.build_key(slot, high, low);

@@ -13,7 +13,7 @@ use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::history::RetentionPolicy;
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
-use crate::{Context, DiskLane, Instant, Pacer};
+use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
 /// In `shard_tick`s: the interval of free-space checks, and the delay after a job found the disk full.
@@ -52,8 +52,8 @@ pub struct Maintenance {
     is_checking_space: bool,
     pub is_disk_full: bool,
     retry_at: Instant,
-    tick_pacer: Pacer,
-    space_pacer: Pacer,
+    next_tick_at: Instant,
+    next_space_check_at: Instant,
 }
 
 impl Maintenance {
@@ -75,8 +75,8 @@ impl Maintenance {
             is_checking_space: false,
             is_disk_full: false,
             retry_at: Instant::default(),
-            tick_pacer: Pacer::default(),
-            space_pacer: Pacer::default(),
+            next_tick_at: Instant::default(),
+            next_space_check_at: Instant::default(),
         }
     }
 
@@ -91,7 +91,11 @@ impl Maintenance {
 
     pub fn poll(&mut self, context: &mut Context, state: &mut ShardState) {
         let tick = context.settings.shard_tick();
-        if !self.is_checking_space && self.space_pacer.poll_periodic(context, tick * SLOW_TICK_COUNT) {
+        let is_tick = context.now >= self.next_tick_at;
+        self.next_tick_at = context.now.round_up(tick);
+        context.request_poll(self.next_tick_at);
+        if !self.is_checking_space && context.now >= self.next_space_check_at {
+            self.next_space_check_at = context.now.round_up(tick * SLOW_TICK_COUNT);
             self.is_checking_space = true;
             let file_system = self.file_system.clone();
             self.run_job(context, move || {
@@ -107,7 +111,7 @@ impl Maintenance {
             let log = self.log.clone();
             self.run_job(context, move || MaintenanceOutcome::LogMaintained(log.run_maintenance()));
         }
-        let is_tick = self.tick_pacer.poll_periodic(context, tick);
+
         let needs_flush = state.history.get_memtable_bytes() >= context.settings.shard_memtable_bytes;
         if !state.history.is_flushing() && (is_tick || needs_flush) {
             if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
@@ -150,16 +154,16 @@ impl Maintenance {
     fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState) {
         let metadata = &state.metadata;
         let (fill_horizon, rewrite_horizon) = match context.settings.fill_retention_ms {
-            0 => (0, metadata.id_horizon),
+            0 => (0, metadata.horizons.id_time),
             retention_ms => {
                 let fill_horizon = metadata.log_time.saturating_sub(retention_ms);
-                (fill_horizon, fill_horizon.min(metadata.id_horizon))
+                (fill_horizon, fill_horizon.min(metadata.horizons.id_time))
             }
         };
         let Some(job) = state.history.begin_compaction(metadata.log_time, rewrite_horizon) else { return };
         let policy = RetentionPolicy {
             slots: metadata.slots.required.clone(),
-            id_horizon: metadata.id_horizon,
+            id_horizon: metadata.horizons.id_time,
             fill_horizon,
             receipt_horizon: Revision(0),
         };
@@ -210,7 +214,7 @@ impl Maintenance {
             return;
         }
         let mut summary = checkpoint.scan.summary.clone();
-        summary.metadata.receipt_horizon = state.metadata.receipt_horizon;
+        summary.metadata.horizons.receipt_revision = state.metadata.horizons.receipt_revision;
         if has_expired {
             summary.oldest_revision = revision;
         }
@@ -256,7 +260,8 @@ impl Maintenance {
                     "shard_history_compactions"
                 });
                 state.history.finish_job(job);
-                state.metadata.receipt_horizon = state.metadata.receipt_horizon.max(policy.receipt_horizon);
+                state.metadata.horizons.receipt_revision =
+                    state.metadata.horizons.receipt_revision.max(policy.receipt_horizon);
                 if let Some(checkpoint) =
                     self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)
                 {

@@ -44,6 +44,9 @@ use crate::status::RoleStatus;
 use crate::stream::{DurableReport, GapPolicy, StreamEvent, Subscriber};
 use crate::{Context, DiskCompletion, DiskLane, Instant, Message, NodeConfig, NodeId, RoleMachine, ShardId};
 
+/// A durable report is repeated at the next `shard_tick` in case it was lost, and then at this period.
+const IDLE_REPORT_TICK_COUNT: u32 = 5;
+
 /// Messages between shard replicas. The pages of a copy are ordinary queries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
@@ -194,8 +197,9 @@ impl Shard {
         };
         let current = Some((upstream, report.clone()));
         if current != self.last_report || context.now >= self.next_report_at {
+            let tick_count = if current == self.last_report { IDLE_REPORT_TICK_COUNT } else { 1 };
+            self.next_report_at = context.now.round_up(context.settings.shard_tick() * tick_count);
             self.last_report = current;
-            self.next_report_at = context.now + context.settings.shard_tick();
             context.send_message(upstream, Message::Durable(vec![report]));
         }
         context.request_poll(self.next_report_at);

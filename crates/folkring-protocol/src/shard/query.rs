@@ -40,6 +40,7 @@ impl ShardState {
             return QueryPlan::Reply(ShardReply::RevisionExpired { oldest_revision });
         }
         let required_revision = if reads_offers { revision } else { self.revision() };
+        let find_receipt_position = |revision| self.metadata.horizons.find_receipt_position(revision);
         let can_read = |slot| self.slots().can_read_at(slot, required_revision);
         match query {
             ShardQuery::Offers(offer_ids) if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) => {
@@ -51,9 +52,11 @@ impl ShardState {
                 let limit = scan.limit.clamp(1, step_count as u32);
                 self.plan_scan(revision, Scan { end_slot, limit, ..scan }, step_count)
             }
-            ShardQuery::Receipts { after_revision, .. } if after_revision < self.metadata.receipt_horizon => {
+            ShardQuery::Receipts { after_revision, .. }
+                if find_receipt_position(after_revision) > after_revision =>
+            {
                 QueryPlan::Reply(ShardReply::RevisionExpired {
-                    oldest_revision: self.metadata.receipt_horizon,
+                    oldest_revision: find_receipt_position(after_revision),
                 })
             }
             ShardQuery::Receipts { slots, after_revision, limit } if slots.is_subset(&self.slots().held) => {

@@ -133,8 +133,10 @@ impl ClusterRestore {
         digest
     }
 
-    pub fn write_checkpoints(self) -> Result<(), RestoreError> {
+    /// `revision` is the last one that was restored.
+    pub fn write_checkpoints(self, revision: Revision) -> Result<(), RestoreError> {
         for (mut state, file_system) in self.shards {
+            state.metadata.horizons.restored_revisions.insert(revision);
             flush_history(&mut state)?;
             let mut scan = CheckpointScan::new(&state, LogPosition::default());
             let mut file = CheckpointFile::new(&file_system);

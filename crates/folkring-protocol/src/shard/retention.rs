@@ -47,7 +47,7 @@ impl Retention {
     fn mark_revision(&mut self, settings: &Settings, state: &mut ShardState, clock_ms: u64) -> bool {
         let is_due = clock_ms >= self.next_mark_ms;
         if is_due {
-            self.next_mark_ms = clock_ms + settings.shard_tick_ms;
+            self.next_mark_ms = clock_ms + settings.shard_tick_ms / 2;
             state.offers.mark_revision(state.revision(), clock_ms);
         }
         is_due

@@ -1,5 +1,7 @@
 //! The replicated state of one shard at one log position.
 
+use std::collections::BTreeSet;
+
 use folkring_book::store::OfferStore;
 use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_storage::{HistoryKey, HistoryStore, Indexing};
@@ -12,15 +14,44 @@ use crate::ShardId;
 use crate::batch::Position;
 use crate::codec::decode_value;
 
+/// The parts of the history that are missing on purpose.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Horizons {
+    /// UUIDv7 ids before this time may have been deleted.
+    pub id_time: UnixMillis,
+    /// Receipts up to this revision may have been deleted.
+    pub receipt_revision: Revision,
+    /// For each earlier epoch, the revision after which a restore abandoned its transactions.
+    pub restored_revisions: BTreeSet<Revision>,
+}
+
+impl Horizons {
+    pub fn merge(&mut self, other: Self) {
+        self.id_time = self.id_time.max(other.id_time);
+        self.receipt_revision = self.receipt_revision.max(other.receipt_revision);
+        self.restored_revisions.extend(other.restored_revisions);
+    }
+
+    /// Returns the first position at or after `revision` from which receipts can be followed. A consumer at
+    /// an abandoned position may have settled loops that this cluster does not have.
+    pub fn find_receipt_position(&self, revision: Revision) -> Revision {
+        let is_abandoned =
+            self.restored_revisions.range(..revision).any(|restored| restored.epoch() == revision.epoch());
+        self.receipt_revision.max(if is_abandoned {
+            Revision::from_epoch(revision.epoch() + 1)
+        } else {
+            revision
+        })
+    }
+}
+
 /// Everything but the offers and the history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StateMetadata {
     pub(super) position: Position,
     pub(super) log_time: UnixMillis,
     pub(super) slots: SlotOwnership,
-    pub(super) id_horizon: UnixMillis,
-    /// Receipts up to this revision may have been deleted.
-    pub(super) receipt_horizon: Revision,
+    pub(super) horizons: Horizons,
     pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
 }
 

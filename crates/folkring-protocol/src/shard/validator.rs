@@ -175,7 +175,7 @@ impl ShardState {
     fn answer_id_check(&self, settings: &Settings, key: RequestKey) -> Result<Answer, Box<DeferredCheck>> {
         let id_time = get_id_time(&key);
         let answer_if_absent = match id_time {
-            Some(id_time) if id_time < self.metadata.id_horizon => Answer::IdExpired,
+            Some(id_time) if id_time < self.metadata.horizons.id_time => Answer::IdExpired,
             None if self.permanent_id_count >= settings.permanent_ids_per_shard => Answer::IdAbsentOverQuota,
             _ => Answer::IdAbsent,
         };

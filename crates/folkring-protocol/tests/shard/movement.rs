@@ -126,7 +126,7 @@ fn restores_a_revision_inside_a_batch_to_another_shard_count() {
             .log
             .iter()
             .for_each(|batch| restore.apply_batch(batch, backup_revision, target_revision).unwrap());
-        restore.write_checkpoints().unwrap();
+        restore.write_checkpoints(target_revision).unwrap();
     }
     // An empty disk in a restored cluster must not count as an empty book.
     target.disks[&target.get_first_replica()].wipe_disk();

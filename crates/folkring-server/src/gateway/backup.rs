@@ -42,6 +42,6 @@ impl Service {
                 encode_value(&batches)
             }
         };
-        Ok(v1::BackupData { cluster_id: self.cluster_id.to_string(), data })
+        Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })
     }
 }

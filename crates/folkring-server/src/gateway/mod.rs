@@ -10,6 +10,7 @@
 
 mod admin;
 mod auth;
+mod backup;
 mod console;
 mod core_link;
 mod error;

@@ -1,7 +1,7 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
-mod bench;
 mod backup;
+mod bench;
 mod check;
 mod cluster;
 mod completions;

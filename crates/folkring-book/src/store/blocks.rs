@@ -1,0 +1,89 @@
+//! A list of records in blocks of equal size.
+//!
+//! Thousands of slots grow at the same rate. With one vector each, they free sizes that none of them can
+//! use again, and copy every record several times.
+
+use std::ops::{Index, IndexMut};
+
+use super::OfferRecord;
+
+const BLOCK_LENGTH: usize = 32;
+
+#[inline]
+pub(super) fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+/// Prefetches every cache line of a value of up to 128 bytes.
+#[inline]
+pub(super) fn prefetch_value<T>(address: *const T) {
+    for offset in [0, size_of::<T>() / 2, size_of::<T>() - 1] {
+        prefetch_address(address.cast::<u8>().wrapping_add(offset));
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RecordList {
+    blocks: Vec<Vec<OfferRecord>>,
+    length: usize,
+}
+
+impl RecordList {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn push(&mut self, record: OfferRecord) {
+        if self.length.is_multiple_of(BLOCK_LENGTH) {
+            // The first block grows on demand, so that a small book stays small.
+            self.blocks.push(Vec::with_capacity(self.length.min(BLOCK_LENGTH)));
+        }
+        self.blocks[self.length / BLOCK_LENGTH].push(record);
+        self.length += 1;
+    }
+
+    /// Frees each block as soon as it is consumed, so a list that is built from the records reuses it.
+    pub fn into_records(self) -> impl Iterator<Item = OfferRecord> {
+        self.blocks.into_iter().flatten()
+    }
+
+    pub fn partition_point(&self, is_before: impl Fn(&OfferRecord) -> bool) -> usize {
+        let block_index = self.blocks.partition_point(|block| is_before(&block[0])).checked_sub(1);
+        block_index.map_or(0, |index| index * BLOCK_LENGTH + self.blocks[index].partition_point(is_before))
+    }
+
+    #[inline]
+    pub fn prefetch_block_address(&self, index: usize) {
+        prefetch_value(self.blocks.as_ptr().wrapping_add(index / BLOCK_LENGTH));
+    }
+
+    /// `index` may be the length.
+    #[inline]
+    pub fn prefetch_record(&self, index: usize) {
+        if let Some(block) = self.blocks.get(index / BLOCK_LENGTH) {
+            prefetch_value(block.as_ptr().wrapping_add(index % BLOCK_LENGTH));
+        }
+    }
+}
+
+impl Index<usize> for RecordList {
+    type Output = OfferRecord;
+
+    #[inline]
+    fn index(&self, index: usize) -> &OfferRecord {
+        &self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH]
+    }
+}
+
+impl IndexMut<usize> for RecordList {
+    #[inline]
+    fn index_mut(&mut self, index: usize) -> &mut OfferRecord {
+        &mut self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH]
+    }
+}
