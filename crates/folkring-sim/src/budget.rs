@@ -3,7 +3,7 @@
 //! The counts are exact for the encoded messages between nodes. They exclude transport framing, TLS and
 //! client connections, and they say nothing about CPU time: simulated nodes are infinitely fast.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use folkring_book::{Edit, MemberId, Offer, OfferChange, OfferId, Operation, StateEdit};
 use folkring_protocol::{MachineId, Role, Settings, ShardId, topology::TopologyOptions};
@@ -15,10 +15,12 @@ use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, Simulation
 const REQUESTS_PER_MILLISECOND: f64 = 40.0;
 
 /// The highest value of any machine with one role. Rates count both directions.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct MachineLoad {
     pub machine_count: usize,
     pub messages_per_second: u64,
+    /// The parts of `messages_per_second`, largest first.
+    pub message_rates: Vec<(u64, Arc<str>)>,
     pub bytes_per_second: u64,
     pub peer_count: usize,
 }
@@ -92,7 +94,16 @@ impl BudgetRun {
                 .entry(if matches!(role, Role::Shard(_)) { Role::Shard(ShardId(0)) } else { role })
                 .or_default();
             load.machine_count += 1;
-            load.messages_per_second = load.messages_per_second.max(convert_to_rate(traffic.message_count));
+            let messages_per_second = convert_to_rate(traffic.message_counts.values().sum());
+            if messages_per_second > load.messages_per_second {
+                load.messages_per_second = messages_per_second;
+                load.message_rates = traffic
+                    .message_counts
+                    .iter()
+                    .map(|(name, count)| (convert_to_rate(*count), name.clone()))
+                    .collect();
+                load.message_rates.sort_by(|left, right| right.cmp(left));
+            }
             load.bytes_per_second = load.bytes_per_second.max(convert_to_rate(traffic.byte_count));
             load.peer_count = load.peer_count.max(traffic.peers.len());
         }
@@ -169,9 +180,11 @@ impl fmt::Display for TrafficReport {
             "{} transactions/s; the busiest machine of each role:",
             self.transactions_per_second
         )?;
-        writeln!(formatter, "role                 machines  messages/s    MB/s  peers")?;
-        for (role, MachineLoad { machine_count, messages_per_second, bytes_per_second, peer_count }) in
-            &self.loads
+        writeln!(formatter, "role                 machines  messages/s    MB/s  peers  most frequent")?;
+        for (
+            role,
+            MachineLoad { machine_count, messages_per_second, message_rates, bytes_per_second, peer_count },
+        ) in &self.loads
         {
             let name = if let Role::Relay(tier) = role {
                 format!("relay ({tier:?})")
@@ -179,9 +192,11 @@ impl fmt::Display for TrafficReport {
                 role.as_str().to_owned()
             };
             let megabytes = *bytes_per_second as f64 / 1e6;
+            let rates: String =
+                message_rates.iter().take(6).map(|(rate, name)| format!(" {name} {rate}")).collect();
             writeln!(
                 formatter,
-                "{name:20} {machine_count:8} {messages_per_second:11} {megabytes:7.1} {peer_count:6}"
+                "{name:20} {machine_count:8} {messages_per_second:11} {megabytes:7.1} {peer_count:6} {rates}"
             )?;
         }
         Ok(())

@@ -23,6 +23,9 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value_t = 1_000)]
         seed_count: u64,
+        /// Starts no further seed after this time.
+        #[arg(long)]
+        duration_s: Option<u64>,
         /// The default is the number of cores.
         #[arg(long)]
         threads: Option<NonZero<usize>>,
@@ -75,7 +78,7 @@ fn main() -> ExitCode {
             println!("the history has no violation");
             ExitCode::SUCCESS
         }
-        Command::Run { first_seed, seed_count, threads, coverage } => {
+        Command::Run { first_seed, seed_count, duration_s, threads, coverage } => {
             if cfg!(panic = "abort") {
                 eprintln!(
                     "this build aborts at the first failure without its seed; build with --profile simulation"
@@ -85,7 +88,8 @@ fn main() -> ExitCode {
             std::panic::set_hook(Box::new(|_| {}));
             let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
             let start = Instant::now();
-            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            let seeds = (first_seed..first_seed.saturating_add(seed_count))
+                .take_while(|_| duration_s.is_none_or(|limit| start.elapsed().as_secs() < limit));
             let summary = run_seeds(seeds, thread_count, &RunOptions { is_traced: false, excluded_faults });
             for (name, total) in summary.counters.iter().filter(|_| coverage) {
                 println!("{name:44} {total:>16} in {:>7} seeds", summary.reaching_seed_counts[name]);

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Mutex,
 };
@@ -94,7 +93,11 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
 }
 
 /// Runs `seeds` on `thread_count` threads. A failing seed does not stop the others.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize, options: &RunOptions) -> Summary {
+pub fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    thread_count: usize,
+    options: &RunOptions,
+) -> Summary {
     let state = Mutex::new((seeds, Summary::default()));
     let lock_state = || state.lock().expect("no thread panics while it holds the lock");
     let run_remaining_seeds = || {

@@ -366,7 +366,7 @@ impl Cluster {
             envelope.message = decode_value(&encode_value(&envelope.message));
         }
         if self.config.counts_traffic && sender != recipient {
-            self.network.record_traffic(sender, recipient, encode_value(&envelope.message).len());
+            self.network.record_traffic(self.now, sender, recipient, &envelope);
         }
         let (network, random) = (&mut self.network, &mut self.random);
         let is_lost = network.blocked_links.contains(&(sender, recipient))

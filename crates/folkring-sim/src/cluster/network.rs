@@ -1,8 +1,11 @@
 //! Decides whether and when each message arrives, and counts the traffic between machines.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use folkring_protocol::{Channel, MachineId, Message, NodeId};
+use folkring_protocol::{Channel, MachineId, Message, NodeId, codec::encode_value};
 use rand::RngExt;
 
 use crate::{Microseconds, Random};
@@ -25,10 +28,12 @@ pub enum MessageFate {
     DeliverAndHold,
 }
 
-/// What one machine sent to and received from other machines.
+/// What one machine sent to and received from other machines. The messages of one poll to one node count
+/// as one, because the transport sends them with one write.
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
-    pub message_count: u64,
+    /// By the variant of the first message.
+    pub message_counts: BTreeMap<Arc<str>, u64>,
     pub byte_count: u64,
     pub peers: BTreeSet<MachineId>,
 }
@@ -48,6 +53,9 @@ pub struct Network {
     filter: Option<MessageFilter>,
     held_messages: Vec<Envelope>,
     last_arrivals: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
+    last_writes: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
+    /// By the first byte of the encoding.
+    variant_names: BTreeMap<u8, Arc<str>>,
 }
 
 impl Network {
@@ -97,11 +105,23 @@ impl Network {
         *last_arrival
     }
 
-    pub(super) fn record_traffic(&mut self, sender: MachineId, recipient: MachineId, byte_count: usize) {
+    pub(super) fn record_traffic(
+        &mut self,
+        now: Microseconds,
+        sender: MachineId,
+        recipient: MachineId,
+        Envelope { from, to, message }: &Envelope,
+    ) {
+        let bytes = encode_value(message);
+        let is_new_write = self.last_writes.insert((*from, *to, message.channel()), now) != Some(now);
+        let name = self
+            .variant_names
+            .entry(bytes[0])
+            .or_insert_with(|| format!("{message:?}").split([' ', '(']).next().unwrap_or_default().into());
         for (machine_id, peer) in [(sender, recipient), (recipient, sender)] {
             let traffic = self.traffic.entry(machine_id).or_default();
-            traffic.message_count += 1;
-            traffic.byte_count += byte_count as u64;
+            *traffic.message_counts.entry(name.clone()).or_default() += u64::from(is_new_write);
+            traffic.byte_count += bytes.len() as u64;
             traffic.peers.insert(peer);
         }
     }

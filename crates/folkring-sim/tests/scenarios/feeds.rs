@@ -80,7 +80,7 @@ fn replica_with_a_divergent_state_is_detected_and_rebuilt() {
     deliver_modified_log(fixture, fixture.get_replicas()[0], |batch| {
         let mut modified = Vec::new();
         for mut transaction in batch.decode_transactions() {
-            transaction.changes[0].quantity += 1;
+            transaction.changes[0].filled_quantity += 1;
             append_value(&mut modified, &transaction);
         }
         batch.transactions = modified.into();
