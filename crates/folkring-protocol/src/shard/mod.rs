@@ -16,6 +16,7 @@ mod import;
 mod integrity;
 mod log_writer;
 mod maintenance;
+mod peers;
 mod query;
 mod reader;
 mod rebuild;
@@ -34,7 +35,7 @@ use self::copy::{CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
 use self::import::SlotImporter;
-use self::integrity::{Integrity, list_peers};
+use self::integrity::Integrity;
 use self::reader::Reader;
 use self::rebuild::{Rebuild, RebuildStage};
 use self::replica::{Completion, Generation, JobOutcome, Replica};
@@ -69,6 +70,8 @@ pub struct Shard {
     expiry_notifier: ExpiryNotifier,
     integrity: Integrity,
     importer: SlotImporter,
+    /// The replica has applied the end of the log at least once since it was opened or rebuilt.
+    has_caught_up: bool,
     /// The sequencers no longer have the next batch.
     is_log_truncated: bool,
     peer_search: SourceSearch,
@@ -98,6 +101,7 @@ impl Shard {
             expiry_notifier: ExpiryNotifier::default(),
             integrity: Integrity::new(quarantine_reason),
             importer: SlotImporter::default(),
+            has_caught_up: false,
             is_log_truncated: false,
             peer_search: SourceSearch::default(),
             rebuild: None,
@@ -116,6 +120,9 @@ impl Shard {
     }
 
     fn restart_subscription(&mut self) {
+        if !self.has_caught_up {
+            self.subscriber.mark_behind();
+        }
         let state = &self.replica.state;
         self.subscriber
             .restart_at(Some(state.position()), Some((state.shard_id, state.slots().required.clone())));
@@ -127,7 +134,7 @@ impl Shard {
             Some("the log that it needs is truncated; copying another replica")
         } else if self.replica.is_waiting_for_disk(&context.settings) {
             Some("waiting for its disk")
-        } else if self.replica.state.position().index == 0 || !self.subscriber.is_current(context) {
+        } else if !self.has_caught_up || !self.subscriber.is_current(context) {
             Some("catching up with the log")
         } else if !self.replica.state.slots().has_owned_slots() {
             Some("copying slots from another replica")
@@ -147,7 +154,11 @@ impl Shard {
                 Some(StreamEvent::Batch(batch)) => transaction_count += self.apply_batch(context, batch)?,
                 Some(StreamEvent::Truncated) => self.is_log_truncated = true,
                 Some(StreamEvent::Started(_)) => unreachable!("the subscriber always has a position"),
-                None => break,
+                None => {
+                    self.has_caught_up |=
+                        self.subscriber.is_current(context) && self.replica.state.slots().map_version > 0;
+                    break;
+                }
             }
             batch_count += 1;
         }
@@ -203,65 +214,6 @@ impl Shard {
             context.send_message(upstream, Message::Durable(vec![report]));
         }
         context.request_poll(self.next_report_at);
-    }
-
-    fn needs_rebuild(&self) -> bool {
-        self.is_log_truncated || self.integrity.is_quarantined()
-    }
-
-    fn handle_shard_message(&mut self, context: &mut Context, from: NodeId, message: ShardMessage) {
-        let state = &self.replica.state;
-        match message {
-            ShardMessage::StateHash { index, hash, needs_reply } => {
-                if needs_reply {
-                    self.integrity.reply_with_hash(context, from, index);
-                }
-                self.integrity.record_peer_hash(context, &self.replica, from, index, hash);
-            }
-            ShardMessage::BeginCopy if self.integrity.is_trusted() && state.slots().has_owned_slots() => {
-                self.replica.retention.pin_revision(context, state, state.revision());
-                let source = CopySource {
-                    metadata: state.metadata.clone(),
-                    oldest_revision: state.offers.oldest_revision(),
-                };
-                context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
-            }
-            ShardMessage::BeginCopy => {}
-            ShardMessage::CopySource(source) if !self.needs_rebuild() => {
-                self.importer.handle_source(from, &source);
-            }
-            ShardMessage::CopySource(source) => {
-                // The copy must contain everything that this replica has reported as durable.
-                let min_index = state.position().index + u64::from(!self.integrity.is_quarantined());
-                let is_peer = list_peers(context, state.shard_id).contains(&from);
-                if self.rebuild.is_none() && is_peer && source.metadata.position.index >= min_index.max(1) {
-                    self.last_generation.0 += 1;
-                    let (generation, shard_id) = (self.last_generation, state.shard_id);
-                    self.rebuild =
-                        Some(Rebuild::begin(context, &self.directory, generation, shard_id, (from, *source)));
-                }
-            }
-        }
-    }
-
-    fn advance_rebuild(&mut self, context: &mut Context) {
-        let Some(mut rebuild) = self.rebuild.take() else {
-            let shard_id = self.replica.state.shard_id;
-            return self.peer_search.poll(context, |context| list_peers(context, shard_id));
-        };
-        rebuild.poll(context, &self.directory);
-        match rebuild.stage {
-            RebuildStage::Failed => rebuild.discard(context, &self.directory),
-            RebuildStage::Active => {
-                context.count_event("shard_rebuilds");
-                self.replica = *rebuild.replica.expect("an active generation exists");
-                (self.integrity, self.importer) = Default::default();
-                (self.is_log_truncated, self.has_inactive_generations) = (false, true);
-                self.restart_subscription();
-            }
-            _ => return self.rebuild = Some(rebuild),
-        }
-        context.request_poll(context.now);
     }
 
     fn handle_outcome(

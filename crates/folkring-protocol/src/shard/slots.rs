@@ -30,6 +30,12 @@ pub struct SlotOwnership {
 }
 
 impl SlotOwnership {
+    pub fn without_data(map: &ClusterMap, shard_id: ShardId) -> Self {
+        let mut ownership = Self { map_version: map.version, ..Self::default() };
+        ownership.apply_map(map, shard_id);
+        ownership
+    }
+
     /// Returns the slots that are no longer required.
     pub fn apply_map(&mut self, map: &ClusterMap, shard_id: ShardId) -> Vec<Slot> {
         let all_slots = (0..SLOT_COUNT as u16).map(Slot);

@@ -105,6 +105,11 @@ impl Subscriber {
         self.fetch = None;
     }
 
+    /// Makes [`Self::is_current`] false until a source confirms it again.
+    pub fn mark_behind(&mut self) {
+        self.current_at = None;
+    }
+
     /// Events that are left in the queue are not acknowledged, which stops the source at its window.
     pub fn take_event(&mut self) -> Option<StreamEvent> {
         self.events.pop_front()

@@ -91,6 +91,26 @@ fn replica_that_missed_a_move_reports_no_durability_until_it_has_the_slots() {
     cluster.assert_all_current();
 }
 
+#[test]
+fn new_shard_starts_after_the_first_log_entry_was_truncated() {
+    let mut map = create_map(2);
+    map.slot_owners.fill(ShardId(0));
+    let mut cluster = Cluster::new(4, map, create_settings());
+    cluster.start_log();
+    let new_replicas = cluster.map.shards[1].replicas;
+    new_replicas.into_iter().for_each(|replica| cluster.cut_power(replica));
+    cluster.commit_transactions(200);
+    begin_move(&mut cluster, ShardId(1));
+    cluster.wait_until_durable();
+    cluster.truncate_log();
+    for replica in new_replicas {
+        cluster.disks[&replica].wipe_disk();
+        cluster.start_replica(replica);
+    }
+    finish_move(&mut cluster);
+    cluster.assert_all_current();
+}
+
 fn export_chunks(cluster: &mut Cluster, revision: Revision) -> (Vec<(Slot, bytes::Bytes)>, StateDigest) {
     let (mut chunks, mut digest) = (Vec::new(), StateDigest::default());
     for page in cluster.scan_table(0, revision, ScanTable::Backup) {

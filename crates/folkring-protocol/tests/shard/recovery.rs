@@ -104,6 +104,18 @@ fn empty_replica_neither_answers_nor_reports_until_it_has_copied_a_peer() {
 }
 
 #[test]
+fn empty_replica_is_not_healthy_while_it_replays_a_relay_buffer() {
+    let settings = folkring_protocol::Settings { stream_buffer_bytes: 1 << 20, ..create_settings() };
+    let mut cluster = Cluster::with_history(4, settings);
+    let replica = cluster.get_first_replica();
+    cluster.cut_power(replica);
+    cluster.disks[&replica].wipe_disk();
+    cluster.start_replica(replica);
+    cluster.wait_until(|cluster| cluster.is_healthy(replica));
+    assert_eq!(cluster.processes[&replica].node.get_status().role.revision, cluster.get_revision());
+}
+
+#[test]
 fn crash_at_any_step_of_a_rebuild_keeps_the_old_state() {
     let mut cluster = Cluster::with_history(5, create_settings());
     let replica = cluster.get_first_replica();

@@ -1,0 +1,108 @@
+//! Messages from other replicas, and the decisions of when and from where to rebuild.
+
+use super::copy::CopySource;
+use super::integrity::list_peers;
+use super::rebuild::{Rebuild, RebuildStage};
+use super::slots::SlotOwnership;
+use super::{Shard, ShardMessage};
+use crate::map::SlotSet;
+use crate::{Context, Message, NodeId};
+
+impl Shard {
+    pub(super) fn needs_rebuild(&self) -> bool {
+        self.is_log_truncated || self.integrity.is_quarantined()
+    }
+
+    pub(super) fn handle_shard_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: ShardMessage,
+    ) {
+        let state = &self.replica.state;
+        match message {
+            ShardMessage::StateHash { index, hash, needs_reply } => {
+                if needs_reply {
+                    self.integrity.reply_with_hash(context, from, index);
+                }
+                self.integrity.record_peer_hash(context, &self.replica, from, index, hash);
+            }
+            ShardMessage::BeginCopy if self.integrity.is_trusted() && state.slots().has_owned_slots() => {
+                self.replica.retention.pin_revision(context, state, state.revision());
+                let source = CopySource {
+                    metadata: state.metadata.clone(),
+                    oldest_revision: state.offers.oldest_revision(),
+                };
+                context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
+            }
+            ShardMessage::BeginCopy => {}
+            ShardMessage::CopySource(source) if !self.needs_rebuild() => {
+                self.importer.handle_source(from, &source);
+            }
+            ShardMessage::CopySource(source) => {
+                if self.rebuild.is_none()
+                    && let Some(source) = self.accept_rebuild_source(context, from, *source)
+                {
+                    self.last_generation.0 += 1;
+                    let (generation, shard_id) = (self.last_generation, state.shard_id);
+                    self.rebuild =
+                        Some(Rebuild::begin(context, &self.directory, generation, shard_id, (from, source)));
+                }
+            }
+        }
+    }
+
+    /// A shard that was added after the start of the log was truncated has no replica to copy. It needs no data
+    /// either, only a position, which any other shard can give.
+    fn is_new_shard(&self, context: &Context) -> bool {
+        let state = &self.replica.state;
+        state.slots().held == SlotSet::default() && !context.map().slot_owners.contains(&state.shard_id)
+    }
+
+    fn accept_rebuild_source(
+        &self,
+        context: &Context,
+        from: NodeId,
+        mut source: CopySource,
+    ) -> Option<CopySource> {
+        let (state, metadata) = (&self.replica.state, &mut source.metadata);
+        // The copy must contain everything that this replica has reported as durable.
+        let min_index = state.position().index + u64::from(!self.integrity.is_quarantined());
+        if metadata.position.index < min_index.max(1) {
+            return None;
+        }
+        if !list_peers(context, state.shard_id).contains(&from) {
+            if !self.is_new_shard(context) || metadata.slots.map_version != context.map().version {
+                return None;
+            }
+            metadata.slots = SlotOwnership::without_data(context.map(), state.shard_id);
+        }
+        Some(source)
+    }
+
+    pub(super) fn advance_rebuild(&mut self, context: &mut Context) {
+        let Some(mut rebuild) = self.rebuild.take() else {
+            let mut search = std::mem::take(&mut self.peer_search);
+            search.poll(context, |context| {
+                let other_shard = self.is_new_shard(context).then(|| context.map().slot_owners[0]);
+                let shard_ids = other_shard.into_iter().chain([self.replica.state.shard_id]);
+                shard_ids.flat_map(|shard_id| list_peers(context, shard_id)).collect()
+            });
+            return self.peer_search = search;
+        };
+        rebuild.poll(context, &self.directory);
+        match rebuild.stage {
+            RebuildStage::Failed => rebuild.discard(context, &self.directory),
+            RebuildStage::Active => {
+                context.count_event("shard_rebuilds");
+                self.replica = *rebuild.replica.expect("an active generation exists");
+                (self.integrity, self.importer) = Default::default();
+                (self.is_log_truncated, self.has_inactive_generations) = (false, true);
+                self.has_caught_up = false;
+                self.restart_subscription();
+            }
+            _ => return self.rebuild = Some(rebuild),
+        }
+        context.request_poll(context.now);
+    }
+}
