@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision};
+use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision, Slot};
 use folkring_protocol::{
     Message,
     batch::{CommittedBatch, Detail, LoopBody, Position, Transaction},
@@ -21,6 +21,7 @@ pub struct LoggedTransaction {
     /// When this transaction and all earlier ones had been observed.
     pub observed_at: Microseconds,
     pub changes: Vec<OfferChange>,
+    pub slots: Vec<Slot>,
     pub receipt: Option<Receipt>,
 }
 
@@ -38,6 +39,10 @@ pub struct CommittedLog {
 impl CommittedLog {
     pub fn get_last_revision(&self) -> Revision {
         Revision(self.transactions.len() as u64)
+    }
+
+    pub fn find_transaction(&self, revision: Revision) -> Option<&LoggedTransaction> {
+        self.transactions.get(revision.0.checked_sub(1)? as usize).or_else(|| self.pending.get(&revision))
     }
 
     pub fn find_offer(&self, offer_id: OfferId) -> Option<&Offer> {
@@ -70,8 +75,9 @@ impl CommittedLog {
             batch.decode_transactions().filter(|transaction| transaction.revision > last_revision)
         {
             let (revision, changes) = (transaction.revision, transaction.list_offer_changes().collect());
-            let receipt = build_receipt(batch, &transaction);
-            self.pending.insert(revision, LoggedTransaction { revision, observed_at: now, changes, receipt });
+            let (slots, receipt) = (transaction.list_slots().collect(), build_receipt(batch, &transaction));
+            self.pending
+                .insert(revision, LoggedTransaction { revision, observed_at: now, changes, slots, receipt });
         }
         while let Some(transaction) = self.pending.remove(&self.get_last_revision().next()) {
             transaction.changes.iter().for_each(|change| self.apply_change(change));

@@ -151,7 +151,7 @@ impl FaultInjector {
                 disk.set_capacity(disk.get_used_bytes() + amount * amount * 10);
             }
             FaultKind::CorruptDisk => {
-                let file_name = cluster.get_faulty_disk(node_id).corrupt_random_file();
+                let file_name = cluster.get_damaged_disk(node_id).corrupt_random_file();
                 trace!(cluster, "fault: corrupted {file_name:?}");
                 if cluster.random.random_bool(0.7) {
                     cluster.crash_node(node_id, crash_kind);
@@ -161,7 +161,7 @@ impl FaultInjector {
                 cluster.crash_node(node_id, CrashKind::PowerLoss);
                 let snapshot = self.disk_snapshots.get(&node_id).filter(|_| kind == FaultKind::OldDisk);
                 cluster
-                    .get_faulty_disk(node_id)
+                    .get_damaged_disk(node_id)
                     .restore_snapshot(snapshot.unwrap_or(&MemoryDiskSnapshot::default()));
             }
         }
@@ -174,7 +174,7 @@ impl FaultInjector {
                 cluster.hosts.iter().map(|(id, host)| (*id, host.disk.take_snapshot())).collect();
             return;
         }
-        cluster.has_lost_synced_data = true;
+
         self.damaged_machine.take_if(|(_, time)| *time <= cluster.now && cluster.is_healthy());
         let (machine_id, recovery_time) =
             self.damaged_machine.get_or_insert_with(|| (select_machine(cluster), 0));

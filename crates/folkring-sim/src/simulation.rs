@@ -180,7 +180,7 @@ impl Simulation {
                 && statuses.iter().any(|status| status.detail.contains("has lost its log"))
             {
                 assert!(
-                    cluster.has_lost_synced_data,
+                    cluster.hosts.values().any(|host| host.has_lost_synced_data),
                     "a sequencer lost its log without a fault that destroys data"
                 );
                 command_time = cluster.now + 3 * SECOND;

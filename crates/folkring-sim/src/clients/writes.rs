@@ -87,6 +87,9 @@ impl Clients {
     ) {
         let state = &mut self.requests[request_index.0];
         trace!(cluster, "client: ticket {ticket} result: {} {result:?}", state.request.request_id);
+        if let WriteResult::Committed(commit) = &result {
+            cluster.verify_acknowledgement(commit.revision);
+        }
         let attempt = state.attempts.iter_mut().find(|attempt| attempt.ticket == ticket);
         attempt.expect("the ticket belongs to this request").result = Some((result.clone(), cluster.now));
         if !cluster.random.random_bool(self.response_loss_probability) {

@@ -1,5 +1,6 @@
 //! The simulated machines. This module drives each [`Node`] as the server's event loop does.
 
+mod durability;
 mod network;
 mod supervisor;
 
@@ -8,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use folkring_book::UnixMillis;
+use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::{
     Action, ClusterMap, DiskCompletion, DiskJob, DiskLane, Instant, MachineId, Message, Node, NodeId, Role,
     codec::{decode_value, encode_value},
@@ -76,7 +77,10 @@ pub struct Host {
     pub disk: MemoryFileSystem,
     /// Whether a disk fault was injected. Otherwise the node has no reason to stop itself.
     pub may_stop: bool,
+    pub has_lost_synced_data: bool,
     pub start_count: u64,
+    /// The highest revision that any of its processes has reported as durable.
+    reported_revision: Revision,
     process: Option<Process>,
     is_held_down: bool,
     is_paused: bool,
@@ -92,13 +96,14 @@ pub struct Cluster {
     pub map: Arc<ClusterMap>,
     pub clock_offsets_ms: BTreeMap<MachineId, i64>,
     pub log: CommittedLog,
-    pub has_lost_synced_data: bool,
+
     pub event_count: u64,
     pub last_active_node: NodeId,
     pub(crate) random: Random,
     pub(crate) gateway_outputs: VecDeque<(NodeId, GatewayOutput)>,
     pub(crate) probe_replies: Vec<Message>,
-    initial_map: Arc<ClusterMap>,
+    /// Oldest first.
+    map_history: Vec<Arc<ClusterMap>>,
     machine_maps: BTreeMap<MachineId, Arc<ClusterMap>>,
     queue: EventQueue<ScheduledEvent>,
     /// The counters of processes that have ended.
@@ -128,12 +133,12 @@ impl Cluster {
             map: map.clone(),
             clock_offsets_ms: BTreeMap::new(),
             log: CommittedLog::default(),
-            has_lost_synced_data: false,
+
             event_count: 0,
             last_active_node: PROBE_NODE_ID,
             gateway_outputs: VecDeque::new(),
             probe_replies: Vec::new(),
-            initial_map: map,
+            map_history: vec![map],
             machine_maps: BTreeMap::new(),
             queue: EventQueue::default(),
             ended_counters: BTreeMap::new(),
@@ -357,6 +362,13 @@ impl Cluster {
 
     fn send_message(&mut self, mut envelope: Envelope) {
         self.log.observe_message(self.now, &envelope.message);
+        if let Message::Durable(reports) = &envelope.message
+            && let [report] = &reports[..]
+            && report.replica == envelope.from
+        {
+            let host = self.get_host(envelope.from);
+            host.reported_revision = host.reported_revision.max(report.durable_revision);
+        }
         if envelope.to == PROBE_NODE_ID {
             return self.probe_replies.push(envelope.message);
         }

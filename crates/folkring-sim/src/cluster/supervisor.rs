@@ -52,6 +52,12 @@ impl Cluster {
         &host.disk
     }
 
+    /// Like [`Self::get_faulty_disk`], for a fault that destroys synced data.
+    pub fn get_damaged_disk(&mut self, node_id: NodeId) -> &MemoryFileSystem {
+        self.get_host(node_id).has_lost_synced_data = true;
+        self.get_faulty_disk(node_id)
+    }
+
     /// Blocks both directions between `machine_id` and every other machine.
     pub fn isolate_machine(&mut self, machine_id: MachineId) {
         for &other in self.map.machines.keys().filter(|&&other| other != machine_id) {
@@ -110,8 +116,8 @@ impl Cluster {
 
     /// Makes a machine forget the maps that it has saved, as after the replacement of its disk.
     pub fn reset_machine_map(&mut self, machine_id: MachineId) {
-        if self.initial_map.machines.contains_key(&machine_id) {
-            self.apply_machine_map(machine_id, self.initial_map.clone());
+        if self.map_history[0].machines.contains_key(&machine_id) {
+            self.apply_machine_map(machine_id, self.map_history[0].clone());
         }
     }
 
@@ -127,6 +133,8 @@ impl Cluster {
                 role: spec.role,
                 disk: MemoryFileSystem::new(self.random.random()),
                 may_stop: false,
+                has_lost_synced_data: false,
+                reported_revision: Default::default(),
                 start_count: 0,
                 process: None,
                 is_held_down: false,
@@ -152,7 +160,7 @@ impl Cluster {
             settings: Arc::new(self.config.settings.clone()),
             file_system: Arc::new(host.disk.clone()),
             seed: self.random.random(),
-            is_first_start: host.start_count == 0 && self.initial_map.nodes.contains_key(&node_id),
+            is_first_start: host.start_count == 0 && self.map_history[0].nodes.contains_key(&node_id),
         };
         self.get_host(node_id).start_count += 1;
         let node = match Node::open(config) {
@@ -168,6 +176,7 @@ impl Cluster {
             deferred_events: Vec::new(),
             peers: Default::default(),
         });
+        self.verify_recovered_replica(node_id);
         self.schedule_poll(0, node_id);
     }
 

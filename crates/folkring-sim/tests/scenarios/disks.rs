@@ -21,7 +21,7 @@ fn lose_one_copy(fixture: &mut Fixture, damaged_index: usize, is_wiped: bool) {
     let original = expect_commit(fixture.execute_proposal(None));
     fixture.isolate_node(intact);
     fixture.cycle_power([damaged]);
-    fixture.cluster.get_faulty_disk(damaged).restore_snapshot(&snapshot);
+    fixture.cluster.get_damaged_disk(damaged).restore_snapshot(&snapshot);
     let revision = fixture.cluster.log.get_last_revision();
     fixture.run_workload(50, 100 * MILLISECOND);
     assert_eq!(fixture.cluster.log.get_last_revision(), revision);
@@ -64,7 +64,7 @@ fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
         let request_index = fixture.submit_proposal(None);
         fixture.run_for(100 * MILLISECOND);
         fixture.cycle_power([wiped]);
-        fixture.cluster.get_faulty_disk(wiped).restore_snapshot(&snapshot);
+        fixture.cluster.get_damaged_disk(wiped).restore_snapshot(&snapshot);
         fixture.cluster.set_disk_stalled(wiped, true);
         fixture.run_for(SECOND);
         fixture.cluster.release_held_messages();
@@ -94,7 +94,7 @@ fn node_with_corrupt_files_rebuilds_from_its_peers() {
         fixture.run_workload(200, 10 * MILLISECOND);
         for node_id in [&fixture.list_sequencers()[..], &fixture.get_replicas()].concat() {
             fixture.cycle_power([node_id]);
-            let disk = fixture.cluster.get_faulty_disk(node_id);
+            let disk = fixture.cluster.get_damaged_disk(node_id);
             disk.list_files().unwrap().iter().for_each(|name| disk.corrupt_byte(name, 60).unwrap());
             fixture.wait_until_healthy();
         }

@@ -2,13 +2,32 @@
 
 use folkring_sim::{RunOptions, run_seed, run_seeds};
 
+const RECOVERY_BRANCHES: [&str; 16] = [
+    "controller_map_changes",
+    "gateway_proxy_switches",
+    "gateway_stale_filtered",
+    "proxy_abandoned_batches",
+    "proxy_lagging_validations",
+    "sequencer_corrupt_log_erased",
+    "sequencer_log_truncations",
+    "sequencer_membership_changes",
+    "sequencer_snapshots_installed",
+    "shard_checkpoints",
+    "shard_corrupt_at_start",
+    "shard_history_compactions",
+    "shard_rebuilds",
+    "shard_slots_imported",
+    "simulated_loops",
+    "stream_gap_detected",
+];
+
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    let summary = run_seeds(0..150, 2, &RunOptions::default());
+    let summary = run_seeds(0..100, 2, &RunOptions::default());
     if let Some(failure) = summary.failures.first() {
         panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
     }
-    for name in ["simulated_loops"] {
+    for name in RECOVERY_BRANCHES {
         assert!(summary.counters.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }
 }

@@ -1,0 +1,45 @@
+//! Checks the acknowledgement rule, which no client can observe: the sequencers' log repairs a shard that
+//! was acknowledged too early, unless that log is lost as well.
+
+use folkring_book::Revision;
+use folkring_protocol::{NodeId, Role};
+
+use super::Cluster;
+
+impl Cluster {
+    /// Requires that a majority of each touched shard has reported `revision` as durable.
+    pub(crate) fn verify_acknowledgement(&self, revision: Revision) {
+        let has_reported = |replica: &&NodeId| {
+            self.hosts.get(replica).is_some_and(|host| host.reported_revision >= revision)
+        };
+        let transaction = self.log.find_transaction(revision);
+        for &slot in &transaction
+            .unwrap_or_else(|| panic!("revision {revision} was acknowledged before it was published"))
+            .slots
+        {
+            let is_durable = self.map_history.iter().any(|map| {
+                map.get_replicas(map.get_slot_owner(slot)).iter().filter(has_reported).count() >= 2
+            });
+            assert!(
+                is_durable,
+                "revision {revision} was acknowledged before slot {slot} was durable on a majority"
+            );
+        }
+    }
+
+    /// Requires that a replica with an undamaged disk has recovered every transaction that it reported.
+    pub(super) fn verify_recovered_replica(&self, node_id: NodeId) {
+        let host = &self.hosts[&node_id];
+        let (Role::Shard(shard_id), Some(status)) = (host.role, self.get_status(node_id)) else { return };
+        if host.has_lost_synced_data {
+            return;
+        }
+        let was_always_owned =
+            |&slot| self.map_history.iter().all(|map| map.get_slot_owner(slot) == shard_id);
+        let reported = self.log.transactions.iter().take(host.reported_revision.0 as usize);
+        let lost = reported
+            .skip(status.revision.0 as usize)
+            .find(|transaction| transaction.slots.iter().any(was_always_owned));
+        assert!(lost.is_none(), "replica {node_id} lost a transaction that it reported as durable\n{lost:?}");
+    }
+}
