@@ -97,6 +97,7 @@ impl Cluster {
                 map.slot_moves.len()
             );
             self.map = map.clone();
+            self.map_history.push(map.clone());
             self.start_idle_machines();
         }
         if map.version > self.machine_maps[&machine_id].version {

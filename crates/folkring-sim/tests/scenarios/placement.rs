@@ -1,8 +1,8 @@
 //! Slot moves and the replacement of nodes.
 
-use folkring_book::RejectionReason;
+use folkring_book::{RejectionReason, WriteResult};
 use folkring_protocol::{
-    Role, ShardId,
+    Message, Role, ShardId,
     admin::AdminCommand,
     gateway::ReadRequest,
     query::{Scan, ScanTable},
@@ -28,6 +28,22 @@ fn start_slot_moves(fixture: &mut Fixture) {
 
 fn wait_for_slot_moves(fixture: &mut Fixture) {
     fixture.wait_until("slot moves are complete", |simulation| simulation.cluster.map.slot_moves.is_empty());
+}
+
+#[test]
+fn former_owner_of_a_slot_rejects_nothing_for_a_proxy_with_an_old_map() {
+    run_configured_scenario(shorten_slot_moves, |fixture| {
+        let proxies = fixture.cluster.list_nodes(Role::Proxy);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            proxies.contains(&envelope.to) && matches!(envelope.message, Message::Map(_))
+        });
+        start_slot_moves(fixture);
+        wait_for_slot_moves(fixture);
+        fixture.run_for(SECOND);
+        assert!(!matches!(fixture.execute_proposal(Some(fixture.gateways[0])), WriteResult::Rejected(_)));
+        fixture.cluster.clear_faults();
+        fixture.assert_loop_cleared_once();
+    });
 }
 
 #[test]
