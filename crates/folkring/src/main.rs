@@ -41,3 +41,7 @@ fn main() -> ExitCode {
 fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Runtime::new()?.block_on(future)
 }
+
+/// Requests are allocated on one thread and freed on another, which is slow in glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
