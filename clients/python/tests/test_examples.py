@@ -90,3 +90,21 @@ def test_recount_confirms_an_imported_and_solved_file(
         )
     finally:
         run_command("cluster", "stop")
+
+
+def test_busy_solvers_stop_cleanly(client: Client) -> None:
+    command = ["folkring", "solve", "--duration-s", "2"]
+    solvers = [subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) for _ in range(4)]
+    while any(solver.poll() is None for solver in solvers):
+        client.write_batch(
+            Post(member_id=index, give_good=index % 3, quantity=1, wants=[Want((index + 1) % 3, 1, 1)])
+            for index in range(30)
+        )
+    assert [(solver.returncode, solver.communicate()[1]) for solver in solvers] == [(0, b"")] * 4
+
+
+def test_demo_passes_and_leaves_no_file(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    assert run_command("demo", "--duration-s", 3)["passed"]
+    assert not list(tmp_path.iterdir())

@@ -57,6 +57,8 @@ struct Writer {
     observer: Option<WriteObserver>,
     pending: FxHashMap<u64, PendingWrite>,
     next_sequence: u64,
+    /// No pending write has an earlier deadline.
+    next_deadline_us: u64,
     unsent: Vec<u64>,
     streams: Vec<(Arc<Gateway>, mpsc::UnboundedSender<v1::WriteBatch>)>,
     stream_tasks: JoinSet<()>,
@@ -75,6 +77,7 @@ pub(crate) fn spawn_writer(
         observer,
         pending: FxHashMap::default(),
         next_sequence: 0,
+        next_deadline_us: 0,
         unsent: Vec::new(),
         streams: Vec::new(),
         stream_tasks: JoinSet::new(),
@@ -197,6 +200,7 @@ impl Writer {
             ) {
                 RetryDecision::RetryAt(retry_us) => {
                     write.deadline_us = retry_us;
+                    self.next_deadline_us = self.next_deadline_us.min(retry_us);
                     return;
                 }
                 RetryDecision::ReportRefused => result.set_outcome(Outcome::Refused),
@@ -222,6 +226,12 @@ impl Writer {
 
     fn handle_deadlines(&mut self) {
         let now_us = self.pool.get_time_us();
+        if now_us < self.next_deadline_us {
+            return;
+        }
+        let later_deadlines =
+            self.pending.values().map(|write| write.deadline_us).filter(|&deadline_us| deadline_us > now_us);
+        self.next_deadline_us = later_deadlines.fold(now_us + self.pool.policy.attempt_timeout_us, u64::min);
         let mut timeouts = Vec::new();
         for (&sequence, write) in self.pending.iter().filter(|(_, write)| write.deadline_us <= now_us) {
             match &write.gateway {

@@ -12,13 +12,13 @@ use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
 use rustc_hash::FxHashMap;
 
 use crate::quantities::{LOG_TOLERANCE, compute_log_rate};
-use crate::valuation::{PriceSample, estimate_log_values};
+use crate::valuation::{PriceSample, propagate_values, refine_values};
 
 /// Margins are fixed-point numbers, rounded up so that no feasible cycle is pruned.
 pub(crate) const MARGIN_UNITS: f64 = (1 << 22) as f64;
 /// Keeps every margin within `i32`: a rate's logarithm is below 44.
 const MAX_LOG_VALUE: f64 = 200.0;
-const PRICE_SAMPLE_SIZE: usize = 31;
+const PRICE_SAMPLE_SIZE: usize = 16;
 
 pub(crate) type VertexIndex = u32;
 
@@ -54,8 +54,12 @@ pub(crate) struct Graph {
 impl Graph {
     pub fn build(book: &BookReplica) -> Self {
         let mut graph = Self::default();
-        let samples = graph.sample_prices(book);
-        for (vertex, log_value) in graph.vertices.iter_mut().zip(estimate_log_values(&samples)) {
+        let mut samples = graph.sample_prices(book);
+        let mut values = propagate_values(&samples);
+        refine_values(&samples, &mut values);
+        graph.sample_best_prices(book, &values, &mut samples);
+        refine_values(&samples, &mut values);
+        for (vertex, log_value) in graph.vertices.iter_mut().zip(values) {
             vertex.log_value = log_value.clamp(-MAX_LOG_VALUE, MAX_LOG_VALUE);
         }
         let mut edge_lists = vec![(Vec::new(), Vec::new()); graph.vertices.len()];
@@ -90,6 +94,35 @@ impl Graph {
             }
         }
         samples
+    }
+
+    /// Replaces each good's sample by its offers with the highest margins under `values`.
+    fn sample_best_prices(&self, book: &BookReplica, values: &[f64], samples: &mut [PriceSample]) {
+        let mut thresholds = vec![[f64::NEG_INFINITY; 2]; samples.len()];
+        samples.fill_with(PriceSample::default);
+        for (_, offer) in book.iter() {
+            for want in offer.wants() {
+                let goods = [want.good, offer.give_good].map(|good| self.vertex_indexes[&good]);
+                let log_rate = compute_log_rate(want);
+                for (side, sign) in [(0, 1.0), (1, -1.0)] {
+                    let (good, entry) = (goods[side] as usize, (goods[1 - side], sign * log_rate));
+                    let get_rank = |entry: &(u32, f64)| sign * (values[entry.0 as usize] + entry.1);
+                    if get_rank(&entry) <= thresholds[good][side] {
+                        continue;
+                    }
+                    let entries = if side == 0 { &mut samples[good].bids } else { &mut samples[good].asks };
+                    entries.push(entry);
+                    if entries.len() == 2 * PRICE_SAMPLE_SIZE {
+                        let (_, boundary, _) = entries
+                            .select_nth_unstable_by(PRICE_SAMPLE_SIZE, |left, right| {
+                                get_rank(right).total_cmp(&get_rank(left))
+                            });
+                        thresholds[good][side] = get_rank(boundary);
+                        entries.truncate(PRICE_SAMPLE_SIZE);
+                    }
+                }
+            }
+        }
     }
 
     pub fn get_vertex(&self, index: VertexIndex) -> &Vertex {

@@ -8,6 +8,7 @@ mod quantities;
 mod runner;
 mod search;
 mod solver;
+mod sweep;
 mod valuation;
 
 pub use quantities::{LegLimits, Quantities, compute_quantities};

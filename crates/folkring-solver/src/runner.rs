@@ -74,8 +74,9 @@ pub async fn run_solver(
     };
     let run_until_cancelled = async move {
         tokio::select! {
-            report = runner.run(stop, progress) => report,
+            biased;
             _ = cancelled => Ok(SolverReport::default()),
+            report = runner.run(stop, progress) => report,
         }
     };
     let thread =
@@ -113,17 +114,18 @@ impl Runner {
                     ..self.report
                 });
             }
+            let can_search = !is_idle && self.has_capacity();
             tokio::select! {
                 biased;
                 Some(first) = self.proposals.next() => {
-                    self.handle_result(first)?;
+                    self.handle_result(first, stop)?;
                     while let Some(Some(next)) = self.proposals.next().now_or_never() {
-                        self.handle_result(next)?;
+                        self.handle_result(next, stop)?;
                     }
                 }
                 Some(update) = updates.recv() => self.handle_update(update, stop)?,
-                () = tokio::task::yield_now(), if !is_idle && self.has_capacity() => {}
-                () = tokio::time::sleep(REJECTION_BACKOFF), if !self.rejected.is_empty() => {}
+                () = tokio::task::yield_now(), if can_search => {}
+                () = wait_for_backoff(), if !can_search && !self.rejected.is_empty() => {}
             }
         }
     }
@@ -159,8 +161,14 @@ impl Runner {
         false
     }
 
-    fn handle_result(&mut self, (legs, result): (Vec<Leg>, v1::WriteResult)) -> Result<()> {
-        if matches!(result.reason(), Reason::Unauthenticated | Reason::PermissionDenied) {
+    fn handle_result(
+        &mut self,
+        (legs, result): (Vec<Leg>, v1::WriteResult),
+        stop: StopCondition,
+    ) -> Result<()> {
+        let is_denied = matches!(result.reason(), Reason::Unauthenticated | Reason::PermissionDenied);
+        let has_timed_out = matches!(result.outcome(), Outcome::Refused | Outcome::Unknown);
+        if is_denied || (has_timed_out && stop == StopCondition::Idle) {
             return Err(Error::new(result.reason(), result.message));
         }
         if result.outcome() == Outcome::Committed {
@@ -196,6 +204,11 @@ impl Runner {
             self.solver.release_offer(offer_id);
         }
     }
+}
+
+/// Sleeps in a task: the solver thread can outlive the runtime's timer, and polling a timer then panics.
+async fn wait_for_backoff() {
+    let _ = tokio::spawn(async { tokio::time::sleep(REJECTION_BACKOFF).await }).await;
 }
 
 async fn propose_loop(client: Client, legs: Vec<Leg>) -> (Vec<Leg>, v1::WriteResult) {

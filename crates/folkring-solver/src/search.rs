@@ -26,8 +26,9 @@ pub(crate) struct SearchLimits {
     /// The number of edges followed per path length, best margins first.
     pub beam_width: usize,
     pub max_step_count: usize,
-    /// Whether to drop paths with a negative prefix sum, which requires that every offer becomes a seed.
-    pub prunes_prefixes: bool,
+    /// In a sweep every offer becomes a seed, so only rotations that start at the seed matter. Otherwise they
+    /// may also start one leg before or after it.
+    pub is_sweep: bool,
 }
 
 pub(crate) enum SearchResult {
@@ -132,15 +133,20 @@ impl<'a> Search<'a> {
         let max_quantity = LegLimits::new(seed, 0).round_down(u128::MAX)?;
         let mut seed_edges: SmallVec<[(Edge, Edge); 1]> = (0..seed.wants().len())
             .map(|want_index| self.graph.build_edges(seed_index, seed, want_index))
-            .filter(|(edge, _)| !self.limits.prunes_prefixes || edge.margin() >= 0)
+            .filter(|(edge, _)| !self.limits.is_sweep || edge.margin() >= 0)
             .collect();
         seed_edges.sort_unstable();
         let (best_edge, _) = *seed_edges.first()?;
-        let min_margin = if self.limits.prunes_prefixes { -best_edge.margin() } else { i64::MIN };
-        let closing_edges = self.collect_closing_edges(&seed_edges);
-        if closing_edges.is_empty() {
-            return None;
-        }
+        let best_suffix_margin = (seed_edges.iter())
+            .filter_map(|(_, edge)| {
+                Some(
+                    edge.margin()
+                        + self.graph.get_vertex(edge.other_vertex).incoming.first()?.margin().max(0),
+                )
+            })
+            .max()?;
+        let min_margin = -if self.limits.is_sweep { best_edge.margin() } else { best_suffix_margin.max(0) };
+        let (mut closing_edges, mut best_prefix_margin) = (ClosingEdges::default(), i64::MIN);
         self.states.push(State {
             vertex: best_edge.other_vertex,
             max_margin: 0,
@@ -150,6 +156,11 @@ impl<'a> Search<'a> {
         let mut layer = 0..1;
         for _ in 0..MAX_LEG_COUNT - 2 {
             layer = self.expand_layer(layer, seed.member_id, min_margin);
+            let prefix_margin = self.states.get(layer.start)?.max_margin;
+            if prefix_margin > best_prefix_margin {
+                best_prefix_margin = prefix_margin;
+                closing_edges = self.collect_closing_edges(&seed_edges, prefix_margin);
+            }
             for state_index in layer.clone() {
                 let Some(edges) = closing_edges.get(&self.states[state_index].vertex) else { continue };
                 for parallel_edges in edges.chunk_by(|left, right| left.1 == right.1) {
@@ -171,11 +182,7 @@ impl<'a> Search<'a> {
     /// The part of a leg's margin that quantities up to `max_quantity` cannot realize. Only sweeps, which must
     /// prove that no loop exists, compute it.
     fn compute_rounding_loss(&self, leg: &LegLimits, max_quantity: u64) -> i64 {
-        if self.limits.prunes_prefixes {
-            (leg.compute_log_rate_loss(max_quantity) * MARGIN_UNITS) as i64
-        } else {
-            0
-        }
+        if self.limits.is_sweep { (leg.compute_log_rate_loss(max_quantity) * MARGIN_UNITS) as i64 } else { 0 }
     }
 
     fn get_available_offer(&self, edge: &Edge, seed_member: MemberId) -> Option<&'a ReplicaOffer> {
@@ -184,13 +191,14 @@ impl<'a> Search<'a> {
     }
 
     /// Reads no offer, because most of these edges never meet the forward pass.
-    fn collect_closing_edges(&mut self, seed_edges: &[(Edge, Edge)]) -> ClosingEdges {
+    fn collect_closing_edges(&mut self, seed_edges: &[(Edge, Edge)], prefix_margin: i64) -> ClosingEdges {
         let mut closing_edges = ClosingEdges::default();
         let edge_count = self.limits.beam_width.div_ceil(seed_edges.len());
         for &(_, seed_edge) in seed_edges {
             let incoming = self.graph.get_vertex(seed_edge.other_vertex).incoming.iter().take(edge_count);
             closing_edges.reserve(incoming.len().min(64));
-            for &edge in incoming.take_while(|_| self.count_steps(1)) {
+            let min_margin = -prefix_margin - seed_edge.margin();
+            for &edge in incoming.take_while(|edge| edge.margin() >= min_margin && self.count_steps(1)) {
                 closing_edges.entry(edge.other_vertex).or_default().push((edge, seed_edge));
             }
         }

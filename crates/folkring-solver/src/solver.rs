@@ -11,14 +11,9 @@ use rustc_hash::FxHashSet;
 
 use crate::graph::Graph;
 use crate::search::{Search, SearchLimits, SearchResult};
+use crate::sweep::Sweep;
 
-const RECENT_LIMITS: SearchLimits =
-    SearchLimits { beam_width: 32, max_step_count: 1 << 10, prunes_prefixes: false };
-const SWEEP_LIMITS: [SearchLimits; 3] = [
-    SearchLimits { beam_width: 32, max_step_count: 1 << 10, prunes_prefixes: true },
-    SearchLimits { beam_width: 1 << 10, max_step_count: 1 << 15, prunes_prefixes: true },
-    SearchLimits { beam_width: usize::MAX / 2, max_step_count: 1 << 21, prunes_prefixes: true },
-];
+const RECENT_LIMITS: SearchLimits = SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: false };
 /// Older posts and edits are left to the sweep.
 const MAX_RECENT_COUNT: usize = 1 << 14;
 const MIN_INSERTIONS_PER_REBUILD: usize = 256;
@@ -32,16 +27,6 @@ pub enum SearchStep {
     Idle,
 }
 
-#[derive(Default)]
-struct Sweep {
-    level: usize,
-    visited_count: OfferIndex,
-    has_found_loop: bool,
-    /// Whether the replica or the reservations changed during this sweep.
-    is_outdated: bool,
-    truncated_count: u64,
-}
-
 pub struct Solver {
     book: BookReplica,
     graph: Graph,
@@ -50,7 +35,6 @@ pub struct Solver {
     reserved: FxHashSet<OfferId>,
     recent: VecDeque<OfferIndex>,
     sweep: Sweep,
-    sweep_position: OfferIndex,
 }
 
 impl Solver {
@@ -59,11 +43,10 @@ impl Solver {
         Self {
             graph: Graph::build(&book),
             insertions_until_rebuild: book.len().max(MIN_INSERTIONS_PER_REBUILD),
+            sweep: Sweep::new(book.index_limit(), start_position),
             book,
             reserved: FxHashSet::default(),
             recent: VecDeque::new(),
-            sweep: Sweep::default(),
-            sweep_position: start_position,
         }
     }
 
@@ -74,7 +57,7 @@ impl Solver {
     /// The seeds of the latest sweep whose search reached its step limit. If the solver is idle and this is
     /// 0, no loop remains.
     pub fn truncated_search_count(&self) -> u64 {
-        self.sweep.truncated_count
+        self.sweep.truncated_count()
     }
 
     pub fn apply_frame(&mut self, changes: &[OfferChange], last_revision: Revision) {
@@ -85,17 +68,24 @@ impl Solver {
         }
         self.book.advance_revision(last_revision);
         if self.insertions_until_rebuild == 0 {
-            // Frees the old graph first, which halves the peak memory.
-            self.graph = Graph::default();
-            self.graph = Graph::build(&self.book);
-            self.insertions_until_rebuild = self.book.len().max(MIN_INSERTIONS_PER_REBUILD);
+            self.rebuild_graph();
         }
     }
 
+    fn rebuild_graph(&mut self) {
+        // Frees the old graph first, which halves the peak memory.
+        self.graph = Graph::default();
+        self.graph = Graph::build(&self.book);
+        self.insertions_until_rebuild = self.book.len().max(MIN_INSERTIONS_PER_REBUILD);
+    }
+
     fn apply_change(&mut self, change: &OfferChange) {
-        self.sweep.is_outdated = true;
         if let OfferChange::Progress { status: OfferStatus::Open, .. } = change {
-            self.book.apply_change(change);
+            let offer = self.book.apply_change(change).and_then(|index| self.book.get_by_index(index));
+            // A fill creates a loop only by leaving a remainder that is exempt from the minimum fill.
+            if offer.is_some_and(|offer| offer.remaining_quantity() < offer.minimum_fill()) {
+                self.sweep.invalidate_results();
+            }
             return;
         }
         if let Some(index) = self.book.find_index(change.offer_id())
@@ -107,6 +97,7 @@ impl Solver {
             && let Some(offer) = self.book.get_by_index(index)
         {
             self.graph.insert_offer(index, offer);
+            self.sweep.add_seed(index);
             self.insertions_until_rebuild = self.insertions_until_rebuild.saturating_sub(1);
             self.enqueue_seed(index);
         }
@@ -121,7 +112,8 @@ impl Solver {
 
     /// Makes an offer of a found loop available again, once the replica reflects the proposal's result.
     pub fn release_offer(&mut self, offer_id: OfferId) {
-        self.sweep.is_outdated |= self.reserved.remove(&offer_id);
+        self.reserved.remove(&offer_id);
+        self.sweep.repeat_pass();
     }
 
     /// Searches from this offer soon, as from a new one.
@@ -133,34 +125,30 @@ impl Solver {
 
     /// Searches from one seed, which is the last leg of a found loop.
     pub fn search_next(&mut self) -> SearchStep {
-        let recent_seed = self.recent.pop_back().map(|index| (index, RECENT_LIMITS));
-        let Some((seed_index, limits)) = recent_seed.or_else(|| self.advance_sweep()) else {
+        let result = if let Some(seed_index) = self.recent.pop_back() {
+            Search::new(&self.book, &self.graph, &self.reserved, RECENT_LIMITS).find_loop(seed_index)
+        } else if let Some(seed_index) = self.sweep.select_seed() {
+            self.search_sweep_seed(seed_index)
+        } else {
             return SearchStep::Idle;
         };
-        match Search::new(&self.book, &self.graph, &self.reserved, limits).find_loop(seed_index) {
-            SearchResult::Found(legs) => {
-                self.reserved.extend(legs.iter().map(|leg| leg.offer_id));
-                self.sweep.has_found_loop |= recent_seed.is_none();
-                return SearchStep::Found(legs);
-            }
-            SearchResult::StepLimitReached if recent_seed.is_none() => self.sweep.truncated_count += 1,
-            SearchResult::StepLimitReached | SearchResult::NotFound => {}
+        let SearchResult::Found(legs) = result else { return SearchStep::Searching };
+        if legs.iter().any(|leg| self.reserved.contains(&leg.offer_id)) {
+            return SearchStep::Searching;
         }
-        SearchStep::Searching
+        self.reserved.extend(legs.iter().map(|leg| leg.offer_id));
+        SearchStep::Found(legs)
     }
 
-    fn advance_sweep(&mut self) -> Option<(OfferIndex, SearchLimits)> {
-        if self.sweep.visited_count >= self.book.index_limit() {
-            let level = match self.sweep {
-                Sweep { has_found_loop: true, .. } => 0,
-                Sweep { level, .. } if level + 1 < SWEEP_LIMITS.len() => level + 1,
-                Sweep { is_outdated: true, .. } => 0,
-                _ => return None,
-            };
-            self.sweep = Sweep { level, ..Sweep::default() };
+    fn search_sweep_seed(&mut self, seed_index: OfferIndex) -> SearchResult {
+        if self.sweep.take_level_change() {
+            self.rebuild_graph();
         }
-        self.sweep_position = self.sweep_position.wrapping_add(1).checked_rem(self.book.index_limit())?;
-        self.sweep.visited_count += 1;
-        Some((self.sweep_position, SWEEP_LIMITS[self.sweep.level]))
+        // The exhaustive search includes reserved offers, so that its failure still holds after their release.
+        let excluded = if self.sweep.is_exhaustive() { &FxHashSet::default() } else { &self.reserved };
+        let result =
+            Search::new(&self.book, &self.graph, excluded, self.sweep.limits()).find_loop(seed_index);
+        self.sweep.record_result(seed_index, &result);
+        result
     }
 }

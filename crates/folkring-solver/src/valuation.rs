@@ -3,7 +3,6 @@
 //! Rates between different pairs of goods are not comparable until they are expressed in one unit of value.
 //! The estimate affects only the order and speed of the search, never which loops exist.
 
-/// Rounds of median smoothing after the breadth-first estimate.
 const ROUND_COUNT: usize = 12;
 
 /// A sample of one good's offers as `(other good, ln(value of this good / value of the other))` at their
@@ -14,29 +13,42 @@ pub(crate) struct PriceSample {
     pub asks: Vec<(u32, f64)>,
 }
 
-pub(crate) fn estimate_log_values(samples: &[PriceSample]) -> Vec<f64> {
-    let mut values = propagate_values(samples);
-    let mut estimates = Vec::new();
+/// Moves each value to the price at which as many bids lie above as asks below. That minimizes the sum of
+/// the positive margins, and only offers with a positive margin start a sweep's search.
+pub(crate) fn refine_values(samples: &[PriceSample], values: &mut [f64]) {
+    let (mut bids, mut asks) = (Vec::new(), Vec::new());
     for _ in 0..ROUND_COUNT {
         for (good, sample) in samples.iter().enumerate() {
-            let medians = [&sample.bids, &sample.asks].map(|side| {
-                estimates.clear();
-                estimates.extend(side.iter().map(|&(other, difference)| values[other as usize] + difference));
-                (!side.is_empty())
-                    .then(|| *estimates.select_nth_unstable_by(side.len() / 2, f64::total_cmp).1)
-            });
-            values[good] = match medians {
-                [Some(bid), Some(ask)] => f64::midpoint(bid, ask),
-                [bid, ask] => bid.or(ask).unwrap_or(0.0),
+            for (prices, side) in [(&mut bids, &sample.bids), (&mut asks, &sample.asks)] {
+                prices.clear();
+                prices.extend(side.iter().map(|&(other, difference)| values[other as usize] + difference));
+                prices.sort_unstable_by(f64::total_cmp);
+            }
+            bids.reverse();
+            let matched_count = bids.iter().zip(&asks).take_while(|(bid, ask)| bid > ask).count();
+            let lower = bids
+                .get(matched_count)
+                .into_iter()
+                .chain(asks[..matched_count].last())
+                .copied()
+                .reduce(f64::max);
+            let upper = asks
+                .get(matched_count)
+                .into_iter()
+                .chain(bids[..matched_count].last())
+                .copied()
+                .reduce(f64::min);
+            values[good] = match (lower, upper) {
+                (Some(lower), Some(upper)) => f64::midpoint(lower, upper),
+                _ => lower.or(upper).unwrap_or(0.0),
             };
         }
     }
-    values
 }
 
-/// Assigns values along a breadth-first spanning forest. An offer may be sampled by only one of its goods,
+/// Assigns initial values along a breadth-first spanning forest. An offer may be sampled by only one of its goods,
 /// so each is also followed in reverse; otherwise a rare good would start a tree with an unrelated origin.
-fn propagate_values(samples: &[PriceSample]) -> Vec<f64> {
+pub(crate) fn propagate_values(samples: &[PriceSample]) -> Vec<f64> {
     let mut neighbors = vec![Vec::new(); samples.len()];
     for (good, sample) in samples.iter().enumerate() {
         for &(other, difference) in sample.bids.iter().chain(&sample.asks) {

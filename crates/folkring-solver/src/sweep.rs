@@ -1,0 +1,107 @@
+//! Schedules searches from all offers, in passes of increasing effort.
+//!
+//! Fills and closures only remove loops, so a failed search is not repeated at its level. A post or edit
+//! can create a loop through any offer, so then everything is searched again after the last pass.
+
+use folkring_client::replica::OfferIndex;
+
+use crate::search::{SearchLimits, SearchResult};
+
+const SWEEP_LIMITS: [SearchLimits; 3] = [
+    SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: true },
+    SearchLimits { beam_width: 1 << 10, max_step_count: 1 << 15, is_sweep: true },
+    SearchLimits { beam_width: usize::MAX / 2, max_step_count: 1 << 21, is_sweep: true },
+];
+
+#[derive(Default)]
+pub(crate) struct Sweep {
+    /// For each offer index, the lowest level at which its search has not failed.
+    seed_levels: Vec<u8>,
+    level: u8,
+    position: usize,
+    visited_count: usize,
+    needs_repetition: bool,
+    is_outdated: bool,
+    has_level_changed: bool,
+    truncated_count: u64,
+}
+
+impl Sweep {
+    pub fn new(index_limit: OfferIndex, position: u32) -> Self {
+        Self { seed_levels: vec![0; index_limit as usize], position: position as usize, ..Self::default() }
+    }
+
+    pub fn limits(&self) -> SearchLimits {
+        SWEEP_LIMITS[usize::from(self.level)]
+    }
+
+    pub fn is_exhaustive(&self) -> bool {
+        usize::from(self.level) + 1 == SWEEP_LIMITS.len()
+    }
+
+    pub fn truncated_count(&self) -> u64 {
+        self.truncated_count
+    }
+
+    /// Whether a wider pass has begun on a book without new offers. With the easy loops gone, a new estimate
+    /// of the values makes that pass much cheaper, and no feed waits for it.
+    pub fn take_level_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_level_changed)
+    }
+
+    /// Records a post or an edit.
+    pub fn add_seed(&mut self, index: OfferIndex) {
+        self.seed_levels.resize(self.seed_levels.len().max(index as usize + 1), 0);
+        self.seed_levels[index as usize] = 0;
+        self.invalidate_results();
+    }
+
+    pub fn invalidate_results(&mut self) {
+        self.is_outdated = true;
+    }
+
+    /// Makes the sweep return to the seeds that had a loop.
+    pub fn repeat_pass(&mut self) {
+        self.needs_repetition = true;
+    }
+
+    pub fn record_result(&mut self, seed_index: OfferIndex, result: &SearchResult) {
+        if let SearchResult::Found(_) = result {
+            self.needs_repetition |= !self.is_exhaustive();
+        } else {
+            self.seed_levels[seed_index as usize] = self.level + 1;
+            self.truncated_count +=
+                u64::from(self.is_exhaustive() && matches!(result, SearchResult::StepLimitReached));
+        }
+    }
+
+    pub fn select_seed(&mut self) -> Option<OfferIndex> {
+        loop {
+            while self.visited_count < self.seed_levels.len() {
+                let start = (self.position + 1) % self.seed_levels.len();
+                let offset = self.seed_levels[start..].iter().position(|&level| level <= self.level);
+                self.position = offset.map_or(self.seed_levels.len() - 1, |offset| start + offset);
+                self.visited_count += self.position + 1 - start;
+                if offset.is_some() {
+                    return Some(self.position as OfferIndex);
+                }
+            }
+            self.start_pass()?;
+        }
+    }
+
+    fn start_pass(&mut self) -> Option<()> {
+        if self.needs_repetition {
+            self.needs_repetition = false;
+        } else if !self.is_exhaustive() {
+            self.level += 1;
+            self.has_level_changed = !self.is_outdated;
+        } else if self.is_outdated {
+            *self = Self::new(self.seed_levels.len() as OfferIndex, self.position as u32);
+        } else {
+            return None;
+        }
+        self.visited_count = 0;
+        Some(())
+    }
+}
