@@ -1,0 +1,25 @@
+# CSV import
+
+An invalid file must import nothing, the rows of one offer may be far apart, memory is bounded, and repeating an
+import must add nothing.
+
+**Grouping.** A map of all references grows with the file, and requiring adjacent rows would break a file that someone
+sorted in a spreadsheet. Rows are hashed into 512 partitions in one temporary file; neither alternative was built.
+600,000 offers needed 58 MiB to import and 28 MiB to export (`benchmarks/commands.py`).
+
+**Ids.** Three choices were considered:
+
+| Request id | Problem |
+|---|---|
+| Hash of the file and the row number | Saving the file again, or appending a row, duplicates everything. |
+| Hash of `offer_ref` | A second file that reuses a reference fails with `ID_CONFLICT` halfway, and no API call checks trader ids in advance. |
+| Hash of `offer_ref` and terms (chosen) | A changed row is a new offer. The result reports how many were new. |
+
+**Cost.** I expected parsing to dominate. Of the client's 9 us per offer, 39% was in libc, mostly `malloc` and `free`
+across threads, and 5% was the writer's deadline scan, which now runs only when a deadline is due (not timed again by
+itself). No CSV function reached 2%.
+
+**Silent misreads.** The `csv` crate accepts an unclosed quote and absorbs the rest of the file, so the reader appends an
+end marker. `1.000` and `01/02/2030` have two readings and are errors. Of 68 generated variants of a sample, 44 gave
+the clean result and 17 an error with its cause; 6 differed because the text or the rows did; one, `3E+00`, was refused
+needlessly and is now accepted.
