@@ -220,6 +220,8 @@ pub(crate) struct Evidence {
     pub warmup_s: f64,
     pub ignored_keys: Vec<String>,
     pub notes: Vec<String>,
+    /// Errors that fail the run without ending it.
+    pub errors: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -266,7 +268,7 @@ impl Report {
         };
         let mut report = Self {
             passed: false,
-            failures: Vec::new(),
+            failures: evidence.errors,
             workload: workload.name.clone(),
             scale: options.scale,
             warmup_s: evidence.warmup_s,
@@ -309,7 +311,7 @@ impl Report {
             report.measured.insert(criterion.key, criterion.measured);
             report.ignored_keys.extend(criterion.passed.is_none().then(|| format!("pass.{}", criterion.key)));
         }
-        report.failures = criteria::list_failures(&report);
+        report.failures.extend(criteria::list_failures(&report));
         report.passed = report.failures.is_empty();
         report
     }

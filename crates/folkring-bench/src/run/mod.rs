@@ -46,6 +46,13 @@ pub fn run_benchmark(
     let generators = Generators::join(options, xxh3_64(&postcard::to_stdvec(&inputs)?))?;
     let servers = servers.filter(|_| options.generator_index == 0);
     let mut evidence = Evidence::default();
+    let count_entries =
+        |workload: &Workload| workload.bursts.len() + workload.events.len() + workload.faults.len();
+    if let omitted_count @ 1.. = count_entries(workload) - count_entries(&resolved) {
+        evidence
+            .notes
+            .push(format!("bursts, events and faults that start after the run ends: {omitted_count}"));
+    }
     let has_faults =
         options.external_faults || servers.as_ref().is_some_and(|servers| servers.can_inject_faults());
     if generators.agree_on_maximum(has_faults.into())? == 0

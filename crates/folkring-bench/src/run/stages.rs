@@ -122,12 +122,11 @@ impl<'a> Stages<'a> {
         self.run_workload(&schedule, servers, evidence)?;
 
         self.generators.agree_on_maximum(0)?;
-        self.context.options.print_progress("reading the final book");
-        let started_at = Instant::now();
-        let (revision, offer_count) = self.read_book(false)?;
-        (evidence.book.final_offer_count, evidence.book.snapshot_s) =
-            (offer_count, started_at.elapsed().as_secs_f64());
-        self.wait_for_feed(revision)?;
+        // The measurements of a run that left the system unavailable are still worth reporting.
+        let revision = self.read_final_book(evidence).unwrap_or_else(|error| {
+            evidence.errors.push(format!("the final book is unverified: {error:#}"));
+            self.feeds.forwarded_revision.load(Ordering::Acquire)
+        });
         self.feeds.end.get_or_init(|| (revision, self.context.clock.get_time_us() + FEED_DRAIN_TIMEOUT_US));
         let mut measurements = Measurements::default();
         for subscriber in self.subscribers {
@@ -136,6 +135,17 @@ impl<'a> Stages<'a> {
         measurements += self.workers.finish()?;
         self.history.flush().context("cannot write the history")?;
         Ok(measurements)
+    }
+
+    /// Returns the revision of the final book, once the workers have been sent the feed up to it.
+    fn read_final_book(&mut self, evidence: &mut Evidence) -> Result<u64> {
+        self.context.options.print_progress("reading the final book");
+        let started_at = Instant::now();
+        let (revision, offer_count) = self.read_book(false)?;
+        evidence.book.final_offer_count = offer_count;
+        evidence.book.snapshot_s = started_at.elapsed().as_secs_f64();
+        self.wait_for_feed(revision)?;
+        Ok(revision)
     }
 
     fn create_reader(&self, fleet_index: usize, needs_offers: bool) -> Reader {
