@@ -81,6 +81,11 @@ fn every_hot_selection_keeps_the_hot_share() {
 }
 
 #[test]
+fn dominant_owners_do_not_reduce_the_load() {
+    assert_eq!(measure_rates(&["book.owner_zipf_exponent=1.5"]).unbuilt_proposals_per_s, 0.0);
+}
+
+#[test]
 fn shipped_workloads_are_valid() {
     for name in ["folkring", "hot-herd", "faults", "overload"] {
         let path = format!("{}/../../benchmarks/workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));

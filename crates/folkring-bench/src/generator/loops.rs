@@ -190,7 +190,23 @@ impl LoopBuilder<'_> {
             );
         }
         // Reading the entries in one loop lets their cache misses overlap.
-        Some(entries.into_iter().copied().collect())
+        let mut entries: SmallVec<[Entry; 8]> = entries.into_iter().copied().collect();
+        for index in (0..entries.len()).filter(|&index| fixed[index].is_none()) {
+            self.redraw_repeated_member(&mut entries, index);
+        }
+        Some(entries)
+    }
+
+    /// With a few dominant owners, drawing a whole loop again would rarely give distinct members.
+    fn redraw_repeated_member(&mut self, entries: &mut [Entry], index: usize) {
+        for _ in 0..MAX_OFFER_DRAWS {
+            if entries.iter().filter(|entry| entry.member_id == entries[index].member_id).count() == 1 {
+                return;
+            }
+            if let Some(&entry) = self.replica.draw_offer(entries[index].pair, self.random) {
+                entries[index] = entry;
+            }
+        }
     }
 
     fn draw_traded_good(&mut self, sell: Shape, buy: Shape) -> Option<u32> {
