@@ -12,7 +12,7 @@ const OFFER_MEMORY_BYTES: f64 = (2u64 << 30) as f64;
 const BYTES_PER_OFFER: f64 = 200.0;
 /// The CPU time per second that remains for requests after messages and a reserve for bursts.
 const REQUEST_CPU_US_PER_S: f64 = 300_000.0;
-/// CPU time per client request of the default workload: of all gateways together, of all proxies together,
+/// Assumed CPU time per request of the default workload: of all gateways together, of all proxies together,
 /// of one replica of every shard together, and of each sequencer or relay.
 const GATEWAY_CPU_US: f64 = 4.0;
 const PROXY_CPU_US: f64 = 2.0;
