@@ -25,6 +25,8 @@ pub struct Job {
     pub operation: Box<Operation>,
     /// The offer that a trader's write names; for a post, a new id. 0 for a proposal.
     pub offer_id: u64,
+    /// Whether the driver has already tried this job once.
+    pub is_retry: bool,
     tag: u64,
     responses: Arc<ResponseSender>,
 }
@@ -84,18 +86,24 @@ pub trait Executor: Send + 'static {
 #[derive(Clone)]
 pub struct Queue {
     pub settings: PoolSettings,
-    sender: mpsc::Sender<Job>,
-    receiver: Arc<Mutex<mpsc::Receiver<Job>>>,
+    sender: async_channel::Sender<Job>,
+    receiver: async_channel::Receiver<Job>,
+    /// Lets one connection at a time fill its batch.
+    batch_lock: Arc<Mutex<()>>,
     errors: mpsc::Sender<anyhow::Error>,
 }
 
 impl Queue {
     pub fn new(settings: PoolSettings, errors: mpsc::Sender<anyhow::Error>) -> Self {
-        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        Self { settings, sender, receiver: Arc::new(Mutex::new(receiver)), errors }
+        let (sender, receiver) = async_channel::bounded(QUEUE_CAPACITY);
+        Self { settings, sender, receiver, batch_lock: Arc::default(), errors }
     }
 
-    pub fn push_job(&self, job: Job) {
+    pub fn retry_job(&self, job: Job) {
+        self.push_job(Job { is_retry: true, ..job });
+    }
+
+    fn push_job(&self, job: Job) {
         if let Err(error) = self.sender.try_send(job) {
             let job = error.into_inner();
             job.responses.send_responses([Response::new(job.tag, Outcome::Refused, "OVERLOADED")]);
@@ -116,17 +124,18 @@ impl Queue {
 
     async fn take_jobs(&self) -> Vec<Job> {
         let PoolSettings { max_job_count, batch_delay, .. } = self.settings;
-        let mut receiver = self.receiver.lock().await;
-        let mut jobs = Vec::with_capacity(max_job_count);
-        receiver.recv_many(&mut jobs, max_job_count).await;
-        if !batch_delay.is_zero() {
-            let fill_batch = async {
-                while let missing_count @ 1.. = max_job_count - jobs.len() {
-                    receiver.recv_many(&mut jobs, missing_count).await;
-                }
-            };
-            let _ = tokio::time::timeout(batch_delay, fill_batch).await;
+        if max_job_count == 1 {
+            return self.receiver.recv().await.into_iter().collect();
         }
+        let _guard = self.batch_lock.lock().await;
+        let mut jobs = Vec::with_capacity(max_job_count);
+        jobs.extend(self.receiver.recv().await);
+        let fill_batch = async {
+            for _ in 1..max_job_count {
+                jobs.extend(self.receiver.recv().await);
+            }
+        };
+        let _ = tokio::time::timeout(batch_delay, fill_batch).await;
         jobs
     }
 }
@@ -207,6 +216,7 @@ impl Link for QueueLink {
                 body_hash: FxBuildHasher.hash_one(request.operation),
                 operation: Box::new(request.operation.clone()),
                 offer_id,
+                is_retry: false,
                 tag: request.tag,
                 responses: Arc::clone(&self.responses),
             });

@@ -33,6 +33,13 @@ fn list_keys(job: &Job) -> Vec<Vec<u8>> {
     [encode_request_key(job.request_id)].into_iter().chain(offer_ids.map(encode_offer_key)).collect()
 }
 
+/// Reads are not linearizable, so a member may lack a version that the generator has seen.
+fn is_member_behind(job: &Job, offers: &[Offer]) -> bool {
+    offers.len() < job.list_offer_ids().count()
+        || matches!(&*job.operation, Operation::Propose { legs, .. }
+            if legs.iter().zip(offers).any(|(leg, offer)| offer.version < leg.version))
+}
+
 fn create_transaction(requests: impl IntoIterator<Item = Request>) -> TxnRequest {
     let success = requests.into_iter().map(|request| RequestOp { request: Some(request) }).collect();
     TxnRequest { compare: Vec::new(), success }
@@ -63,10 +70,16 @@ fn create_compare_and_swap(job: &Job, change: &Change, keys: &[Vec<u8>], entries
 
 impl OptimisticExecutor {
     async fn read_entries(&mut self, jobs: &[Job]) -> Result<Entries> {
-        let keys: FxHashSet<_> = jobs.iter().flat_map(list_keys).collect();
+        // A post needs no read unless its id turns out to exist.
+        let jobs = jobs.iter().filter(|job| job.is_retry || !matches!(*job.operation, Operation::Post(_)));
+        let keys: FxHashSet<_> = jobs.flat_map(list_keys).collect();
+        if keys.is_empty() {
+            return Ok(Entries::default());
+        }
         let keys: Vec<_> = keys.into_iter().collect();
-        let ranges =
-            keys.iter().map(|key| Request::Range(RangeRequest { key: key.clone(), ..Default::default() }));
+        let ranges = keys.iter().map(|key| {
+            Request::Range(RangeRequest { key: key.clone(), serializable: true, ..Default::default() })
+        });
         let responses = self.member.txn(create_transaction(ranges)).await?.into_inner().responses;
         Ok(keys
             .into_iter()
@@ -83,7 +96,7 @@ impl OptimisticExecutor {
             if response.txn.is_some_and(|response| response.succeeded) {
                 verdicts.push((job, Verdict::Committed(resolve_change(change, etcd_revision))));
             } else {
-                self.retry_queue.push_job(job);
+                self.retry_queue.retry_job(job);
             }
         }
         send_verdicts(&verdicts);
@@ -116,6 +129,10 @@ impl Executor for OptimisticExecutor {
             if let Operation::Post(terms) = &*job.operation {
                 offers.push(Offer::from_terms(job.offer_id, terms));
             }
+            if is_member_behind(&job, &offers) {
+                deferred_jobs.push(job);
+                continue;
+            }
             let revision = encode_version(changes.len());
             let is_deferred =
                 changes.len() as u64 == MAX_BATCH_SIZE || keys.iter().any(|key| written_keys.contains(key));
@@ -134,7 +151,7 @@ impl Executor for OptimisticExecutor {
         if !changes.is_empty() {
             self.commit_changes(changes, requests).await?;
         }
-        deferred_jobs.into_iter().for_each(|job| self.retry_queue.push_job(job));
+        deferred_jobs.into_iter().for_each(|job| self.retry_queue.retry_job(job));
         Ok(())
     }
 }

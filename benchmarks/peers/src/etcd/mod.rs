@@ -121,7 +121,10 @@ impl BookReader for Reader {
             for first_offer_id in (0..=max_offer_id).step_by(SNAPSHOT_PAGE_SIZE as usize) {
                 let [key, range_end] =
                     [first_offer_id, first_offer_id + SNAPSHOT_PAGE_SIZE].map(encode_offer_key);
-                let page = client.range(RangeRequest { key, range_end, revision }).await?.into_inner();
+                let page = client
+                    .range(RangeRequest { key, range_end, revision, serializable: false })
+                    .await?
+                    .into_inner();
                 if revision == 0 {
                     revision = page.header.context("the response has no header")?.revision;
                 }

@@ -170,13 +170,18 @@ BEGIN
         ON CONFLICT DO NOTHING RETURNING change
     ), committed AS MATERIALIZED (
         SELECT item, revision, inserted.change FROM encoded LEFT JOIN inserted USING (change)
-    ), stored AS (
-        INSERT INTO offers SELECT (offer).* FROM changed
-        WHERE (offer).version = revision AND item <> ALL (ARRAY(SELECT item FROM committed WHERE change IS NULL))
-        ON CONFLICT (offer_id) DO UPDATE SET
-            version = excluded.version, filled_quantity = excluded.filled_quantity, status = excluded.status,
-            want_good = excluded.want_good, limit_give = excluded.limit_give,
-            limit_receive = excluded.limit_receive
+    ), stored AS MATERIALIZED (
+        SELECT leg, (offer).* FROM changed WHERE (offer).version = revision
+        AND item <> ALL (ARRAY(SELECT item FROM committed WHERE change IS NULL))
+    ), posted AS (
+        INSERT INTO offers SELECT offer_id, version, filled_quantity, quantity, member_id, limit_give,
+            limit_receive, give_good, want_good, status FROM stored WHERE leg = 0
+    ), updated AS (
+        -- A condition that cannot be hashed or merged leaves one index lookup per row as the only join plan.
+        UPDATE offers SET
+            version = stored.version, filled_quantity = stored.filled_quantity, status = stored.status,
+            want_good = stored.want_good, limit_give = stored.limit_give, limit_receive = stored.limit_receive
+        FROM stored WHERE leg > 0 AND offers.offer_id = ANY (ARRAY[stored.offer_id])
     ), recorded AS (
         INSERT INTO changes (entries)
         SELECT array_agg(coalesce(change, int8send(revision))) FROM committed HAVING count(*) > 0

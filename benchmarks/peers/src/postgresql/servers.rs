@@ -18,6 +18,7 @@ const SETTINGS: &[&str] = &[
     "fsync=on",
     "synchronous_commit=on",
     "synchronous_standby_names=ANY 1 (*)",
+    "hot_standby=off",
     "max_connections=1000",
     "shared_buffers=2GB",
     "wal_buffers=64MB",
