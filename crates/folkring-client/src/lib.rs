@@ -14,7 +14,6 @@ pub mod replica;
 mod snapshot;
 mod writer;
 
-pub use folkring_client_core::{cursor, retry};
 pub use book_follower::{BookUpdate, LiveBook};
 pub use client::{Client, ClientOptions, WriteObserver, generate_request_id};
 pub use connection::{Connector, Stub};
@@ -22,4 +21,5 @@ pub use error::{Error, Result};
 pub use feed::Feed;
 pub use folkring_api::v1;
 pub use folkring_api::v1::tagged_write::Operation;
+pub use folkring_client_core::{cursor, retry};
 pub use reads::ReceiptFollower;
