@@ -39,6 +39,8 @@ pub enum Message {
     Submit {
         origin: Origin,
         sequence: u64,
+        /// Only this process executes the submissions, since no other can recognize a duplicate.
+        proxy_incarnation: Option<u64>,
         submissions: Bytes,
     },
     /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
@@ -125,6 +127,12 @@ pub enum Message {
 
     Sequencer(SequencerMessage),
     Shard(ShardMessage),
+
+    /// The reply to a `Submit` that names another process or none.
+    ProxyIncarnation {
+        origin: Origin,
+        incarnation: u64,
+    },
 }
 
 impl Message {

@@ -212,11 +212,11 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
 /// Checks the causes that a lagging replica or a stale cache would report wrongly.
 fn is_rejection_justified(log: &CommittedLog, rejection: &Rejection, sent_at: Microseconds) -> bool {
     let Some(offer) = rejection.offer_id.and_then(|offer_id| log.find_offer(offer_id)) else { return true };
+    let was_in_future =
+        |revision| log.find_transaction(revision).is_some_and(|logged| logged.observed_at >= sent_at);
     match rejection.cause {
-        RejectionCause::OfferNotFound => {
-            log.transactions[offer.offer_id.post_revision().0 as usize - 1].observed_at >= sent_at
-        }
-        RejectionCause::StaleVersion { version } => offer.version != version,
+        RejectionCause::OfferNotFound => was_in_future(offer.offer_id.post_revision()),
+        RejectionCause::StaleVersion { version } => offer.version != version || was_in_future(version),
         RejectionCause::OfferClosed { status: OfferStatus::Expired } => offer.expires_at.is_some(),
         RejectionCause::OfferClosed { status } => offer.status == status,
         _ => true,

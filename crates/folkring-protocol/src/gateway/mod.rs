@@ -193,6 +193,11 @@ impl RoleMachine for Gateway {
             Message::Responses { origin, responses } if origin.incarnation == context.incarnation => {
                 self.handle_responses(context, from, &responses);
             }
+            Message::ProxyIncarnation { origin, incarnation }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
+            }
             Message::QueryReply { tag, .. }
             | Message::Status { tag, .. }
             | Message::AdminReply { tag, .. } => {

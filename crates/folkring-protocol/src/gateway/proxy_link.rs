@@ -62,6 +62,8 @@ pub(super) struct ProxyLink {
     target_index: usize,
     /// When each target last returned a response that required the leader.
     last_progress: FxHashMap<NodeId, Instant>,
+    /// The proxy process behind each target.
+    proxy_incarnations: FxHashMap<NodeId, u64>,
     send_pacer: Pacer,
     timeout_pacer: Pacer,
     probe_pacer: Pacer,
@@ -106,9 +108,29 @@ impl ProxyLink {
         self.last_sequence += 1;
         let origin = Origin { gateway: context.node_id, incarnation: context.incarnation };
         if let Some(target) = target {
-            context
-                .send_message(target, Message::Submit { origin, sequence: self.last_sequence, submissions });
+            let proxy_incarnation = self.proxy_incarnations.get(&target).copied();
+            context.send_message(
+                target,
+                Message::Submit { origin, sequence: self.last_sequence, proxy_incarnation, submissions },
+            );
         }
+    }
+
+    /// Resends the tasks that `target` has ignored because they named another proxy process.
+    pub(super) fn handle_proxy_incarnation(
+        &mut self,
+        context: &mut Context,
+        target: NodeId,
+        incarnation: u64,
+    ) {
+        let previous = self.proxy_incarnations.insert(target, incarnation);
+        if previous == Some(incarnation) {
+            return;
+        }
+        let mut task_ids: Vec<_> =
+            self.sent.iter().filter(|(_, task)| task.target == target).map(|(&task_id, _)| task_id).collect();
+        task_ids.sort_unstable();
+        task_ids.into_iter().for_each(|task_id| self.resend_task(context, task_id, previous.is_some()));
     }
 
     /// Records that `target` reaches the leader, and returns to it if it is the preferred one.
@@ -166,17 +188,22 @@ impl ProxyLink {
                     self.target_index += 1;
                     has_switched = true;
                 }
-                self.resend_task(context, task_id);
+                self.resend_task(context, task_id, true);
             }
         }
         completions
     }
 
-    fn resend_task(&mut self, context: &mut Context, task_id: u64) {
+    fn resend_task(&mut self, context: &mut Context, task_id: u64, may_have_run: bool) {
         let task = self.sent.remove(&task_id).expect("task_id names a sent task");
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&task.submission);
-        self.add_unsent(context, task_id, start, TaskState { was_resent: true, ..task.state });
+        self.add_unsent(
+            context,
+            task_id,
+            start,
+            TaskState { was_resent: task.state.was_resent || may_have_run, ..task.state },
+        );
     }
 
     pub(super) fn send_due_batch(&mut self, context: &mut Context) {

@@ -198,7 +198,15 @@ impl Proxy {
 impl RoleMachine for Proxy {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Submit { origin, sequence, submissions } => {
+            Message::Submit { origin, proxy_incarnation, .. }
+                if proxy_incarnation != Some(context.incarnation) =>
+            {
+                context.send_message(
+                    from,
+                    Message::ProxyIncarnation { origin, incarnation: context.incarnation },
+                );
+            }
+            Message::Submit { origin, sequence, submissions, .. } => {
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
             }
             Message::ExpiryDue(offer_ids) => {
@@ -234,7 +242,11 @@ impl RoleMachine for Proxy {
         }
         // Durability arrives with verdicts, so an otherwise idle proxy sends empty batches to learn it.
         let is_waiting = self.responder.is_holding_results() && self.submitter.is_idle();
-        if is_waiting && self.durability_pacer.try_acquire(context, context.settings.hedge_delay()) {
+        if is_waiting
+            && self
+                .durability_pacer
+                .try_acquire(context, self.responder.compute_durability_poll_interval(context))
+        {
             self.submitter.open_batch(context);
         }
         self.submitter.poll(context);

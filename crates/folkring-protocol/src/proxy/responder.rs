@@ -2,13 +2,14 @@
 //! each touched shard has synced it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkring_book::{Commit, Effect, Revision, SLOT_COUNT, Slot, UnknownCause, WriteResult};
 
 use super::request::{ReplyRoute, Request, Response, Task};
 use crate::certification::Durability;
 use crate::codec::append_value;
-use crate::{ClusterMap, Context, Message, Pacer};
+use crate::{ClusterMap, Context, Instant, Message, Pacer};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -17,6 +18,8 @@ pub(super) struct Responder {
     /// Durable revisions by shard, with the map whose slot owners they refer to.
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
     held: Vec<(Request, Commit)>,
+    /// When a commit was last released, or when `held` was last empty.
+    last_progress_at: Instant,
     timeout_pacer: Pacer,
     buffers: BTreeMap<ReplyRoute, Vec<u8>>,
     pub(super) finished_count: usize,
@@ -25,6 +28,12 @@ pub(super) struct Responder {
 impl Responder {
     pub(super) fn is_holding_results(&self) -> bool {
         !self.held.is_empty()
+    }
+
+    /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
+    pub(super) fn compute_durability_poll_interval(&self, context: &Context) -> Duration {
+        let waited = context.now.duration_since(self.last_progress_at);
+        (waited / 8).min(context.settings.stream_heartbeat()).max(context.settings.hedge_delay())
     }
 
     pub(super) fn update_durability(&mut self, context: &mut Context, durability: Durability) {
@@ -62,10 +71,16 @@ impl Responder {
     pub(super) fn respond(&mut self, context: &mut Context, request: Request, response: Response) {
         let response = match response {
             Response::Write(WriteResult::Committed(commit)) if !self.is_durable(&request.task, &commit) => {
+                if self.held.is_empty() {
+                    self.last_progress_at = context.now;
+                }
                 return self.held.push((request, commit));
             }
             response => response,
         };
+        if matches!(response, Response::Write(WriteResult::Committed(_))) {
+            self.last_progress_at = context.now;
+        }
         self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };
         let buffer = self.buffers.entry(route).or_insert_with(|| Vec::with_capacity(4096));

@@ -85,7 +85,9 @@ impl RoleMachine for Relay {
             Message::Validate { round, parts } => self.scatter.forward_parts(context, from, round, parts),
             Message::Validated { round, replies } => self.scatter.add_replies(context, round, replies),
             Message::Submit { .. } => self.submits.push(message),
-            Message::Responses { origin, .. } => context.send_message(origin.gateway, message),
+            Message::Responses { origin, .. } | Message::ProxyIncarnation { origin, .. } => {
+                context.send_message(origin.gateway, message)
+            }
             Message::Health { nodes, .. } => {
                 self.health.extend(nodes.into_iter().map(|node| (node.node_id, node)))
             }

@@ -39,7 +39,6 @@ struct Link {
     subscription_id: u64,
     subscribed_at: Instant,
     last_heard: Option<Instant>,
-    unacknowledged_bytes: usize,
 }
 
 struct Fetch {
@@ -68,6 +67,8 @@ pub struct Subscriber {
     catch_up_upstream: Option<(NodeId, Instant)>,
     leader: LeaderTracker,
     acknowledge_pacer: Pacer,
+    /// The estimated size of the batches that the consumer has taken since the last acknowledgement.
+    consumed_bytes: usize,
     last_id: u64,
 }
 
@@ -93,6 +94,7 @@ impl Subscriber {
             catch_up_upstream: None,
             leader: LeaderTracker::default(),
             acknowledge_pacer: Pacer::default(),
+            consumed_bytes: 0,
             last_id: context.incarnation,
         }
     }
@@ -112,7 +114,13 @@ impl Subscriber {
 
     /// Events that are left in the queue are not acknowledged, which stops the source at its window.
     pub fn take_event(&mut self) -> Option<StreamEvent> {
-        self.events.pop_front()
+        let event = self.events.pop_front()?;
+        if let StreamEvent::Batch(batch) = &event {
+            // The publisher's window counts whole batches, of which a slice shows only the transaction count.
+            self.consumed_bytes +=
+                batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize;
+        }
+        Some(event)
     }
 
     /// Whether a source that hears the leader has recently had nothing more to send.
@@ -180,11 +188,6 @@ impl Subscriber {
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
         self.catch_up_upstream = None;
-        // The publisher's window counts whole batches, of which a slice shows only the transaction count.
-        let estimate_bytes = |batch: &CommittedBatch| {
-            batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize
-        };
-        link.unacknowledged_bytes += batches.iter().map(estimate_bytes).sum::<usize>();
         if self.position.is_none() {
             let start = batches.first().map_or(end, |first| first.previous);
             self.position = Some(start);
@@ -336,13 +339,7 @@ impl Subscriber {
         let message = SubscriberMessage::Subscribe { subscription_id, after_index, slots };
         context.send_message(source, Message::FromSubscriber(message));
         context.request_poll(context.now + context.settings.stream_timeout());
-        let link = Link {
-            source,
-            subscription_id,
-            subscribed_at: context.now,
-            last_heard: None,
-            unacknowledged_bytes: 0,
-        };
+        let link = Link { source, subscription_id, subscribed_at: context.now, last_heard: None };
         self.links[link_index] = Some(link);
     }
 
@@ -352,9 +349,9 @@ impl Subscriber {
             Some(StreamEvent::Batch(batch)) => batch.previous.index,
             _ => self.position.map_or(0, |position| position.index),
         };
-        for link in self.links.iter_mut().flatten() {
-            if is_periodic || link.unacknowledged_bytes >= context.settings.stream_window_bytes / 4 {
-                link.unacknowledged_bytes = 0;
+        if is_periodic || self.consumed_bytes >= context.settings.stream_window_bytes / 4 {
+            self.consumed_bytes = 0;
+            for link in self.links.iter().flatten() {
                 let message = SubscriberMessage::Acknowledge { subscription_id: link.subscription_id, index };
                 context.send_message(link.source, Message::FromSubscriber(message));
             }

@@ -138,6 +138,7 @@ impl Cluster {
                 reported_revision: Default::default(),
                 start_count: 0,
                 process: None,
+                is_first_start: map.version == 1,
                 is_held_down: false,
                 is_paused: false,
                 is_disk_stalled: false,
@@ -161,13 +162,14 @@ impl Cluster {
             settings: Arc::new(self.config.settings.clone()),
             file_system: Arc::new(host.disk.clone()),
             seed: self.random.random(),
-            is_first_start: host.start_count == 0 && self.map_history[0].nodes.contains_key(&node_id),
+            is_first_start: host.is_first_start,
         };
         self.get_host(node_id).start_count += 1;
         let node = match Node::open(config) {
             Ok(node) => node,
             Err(error) => return self.handle_stop(node_id, &format!("cannot start: {error}")),
         };
+        self.get_host(node_id).is_first_start = false;
         self.get_host(node_id).process = Some(Process {
             node,
             started_at: self.now,

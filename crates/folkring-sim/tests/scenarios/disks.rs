@@ -41,14 +41,25 @@ fn sequencer_with_an_old_disk_does_not_form_a_majority() {
 
 #[test]
 fn operator_can_accept_the_surviving_disks() {
-    run_scenario(|fixture| {
-        let sequencers = fixture.list_sequencers();
-        fixture.cluster.crash_node(sequencers[0], CrashKind::PowerLoss);
-        fixture.cycle_power([sequencers[1]]);
-        assert!(!matches!(fixture.execute_proposal(Some(fixture.gateways[0])), WriteResult::Committed(_)));
-        fixture.execute_read(ReadRequest::Admin(AdminCommand::AcceptSurvivingDisks), None).unwrap();
-        fixture.assert_loop_cleared_once();
-    });
+    for is_replaced in [false, true] {
+        run_scenario(|fixture| {
+            let (sequencers, gateway) = (fixture.list_sequencers(), Some(fixture.gateways[0]));
+            // The gateway remembers the leader and contacts it first.
+            fixture.execute_read(ReadRequest::ClusterStatus, gateway).unwrap();
+            fixture.cluster.crash_node(sequencers[0], CrashKind::PowerLoss);
+            if is_replaced {
+                fixture.cluster.get_damaged_disk(sequencers[0]).wipe_disk();
+                fixture.cluster.restart_node(sequencers[0]);
+            }
+            fixture.cycle_power([sequencers[1]]);
+            assert!(!matches!(
+                fixture.execute_proposal(Some(fixture.gateways[0])),
+                WriteResult::Committed(_)
+            ));
+            fixture.execute_read(ReadRequest::Admin(AdminCommand::AcceptSurvivingDisks), gateway).unwrap();
+            fixture.assert_loop_cleared_once();
+        });
+    }
 }
 
 #[test]

@@ -60,6 +60,27 @@ fn shard_that_stalls_beyond_every_retention_still_applies_its_leg() {
 }
 
 #[test]
+fn stalled_shard_does_not_flood_the_log_and_catches_up_promptly() {
+    run_configured_scenario(
+        |config| (config.settings.stream_window_bytes, config.settings.shard_step_count) = (4_000, 4),
+        |fixture| {
+            fixture.get_replicas()[1..].iter().for_each(|&replica| fixture.cluster.set_paused(replica, true));
+            let count_entries = |fixture: &Fixture| fixture.cluster.collect_counters()["sequencer_entries"];
+            fixture.submit_proposal(Some(fixture.gateways[0]));
+            // By then the gateway has tried all three proxies, and each of them polls.
+            fixture.run_for(SECOND);
+            let initial_count = count_entries(fixture);
+            fixture.run_for(SECOND);
+            assert!(count_entries(fixture) - initial_count < 120);
+            let operation = Operation::Post(Workload::create_terms(fixture.offers[1].member_id, 1));
+            (0..150).for_each(|_| drop(fixture.commit_operation(operation.clone())));
+            fixture.cluster.clear_faults();
+            assert!(fixture.measure_write_latency() < 500 * MILLISECOND);
+        },
+    );
+}
+
+#[test]
 fn shard_without_a_majority_refuses_only_its_own_writes() {
     run_scenario(|fixture| {
         fixture.get_replicas()[1..]

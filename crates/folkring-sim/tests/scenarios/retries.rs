@@ -2,7 +2,7 @@
 
 use folkring_book::{Edit, Operation, RejectionReason, StateEdit, WriteRequest, WriteResult};
 use folkring_protocol::{
-    Message,
+    Message, Role,
     gateway::{ReadRequest, ReadResponse},
 };
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
@@ -123,6 +123,24 @@ fn refusal_does_not_resolve_an_earlier_unknown_attempt() {
         fixture.cluster.release_held_messages();
         fixture.run_for(SECOND);
         assert_eq!(fixture.cluster.log.get_last_revision(), revision.next());
+    });
+}
+
+#[test]
+fn duplicate_of_a_refused_submission_has_no_effect_on_a_restarted_proxy() {
+    run_scenario(|fixture| {
+        fixture.cluster.network.set_filter(|envelope| match envelope.message {
+            Message::Submit { .. } => MessageFate::DeliverAndHold,
+            Message::Validate { .. } => MessageFate::Drop,
+            _ => MessageFate::Deliver,
+        });
+        let (revision, gateway) = (fixture.cluster.log.get_last_revision(), fixture.gateways[0]);
+        assert!((0..5).any(|_| matches!(fixture.execute_proposal(Some(gateway)), WriteResult::Refused(_))));
+        fixture.cycle_power(fixture.cluster.list_nodes(Role::Proxy));
+        fixture.wait_until_healthy();
+        fixture.cluster.release_held_messages();
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.cluster.log.get_last_revision(), revision);
     });
 }
 
