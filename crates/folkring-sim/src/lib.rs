@@ -19,7 +19,7 @@ mod workload;
 
 pub use budget::{BudgetRun, MachineLoad, TrafficReport};
 pub use clients::{Clients, RequestIndex};
-pub use cluster::{Cluster, CrashKind, Envelope, MessageFate, Network, Traffic};
+pub use cluster::{Cluster, CrashKind, Envelope, MessageFate, Network, Traffic, create_machine_address};
 pub use config::SimulationConfig;
 pub use faults::FaultKind;
 pub use runner::{RunOptions, SeedFailure, Summary, run_seed, run_seeds};

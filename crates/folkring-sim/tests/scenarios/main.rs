@@ -4,6 +4,7 @@
 mod budget;
 mod consensus;
 mod disks;
+mod elasticity;
 mod feeds;
 mod fixed_seeds;
 mod fixture;

@@ -1,0 +1,142 @@
+//! Machines that are added, drained, removed or lost under load, with a crash during each change.
+
+use folkring_protocol::{ClusterMap, MachineId, Role, admin::AdminCommand, gateway::ReadRequest};
+use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
+
+use crate::fixture::{Fixture, expect_commit};
+
+/// Starts a change, interrupts it at a time and in a way that depend on the seed, and requires its completion.
+fn run_change(
+    machine_count: usize,
+    start_change: impl Fn(&mut Fixture),
+    is_complete: impl Fn(&ClusterMap) -> bool,
+) {
+    for seed in 0..12 {
+        let mut config = SimulationConfig::new(seed, machine_count, 2);
+        config.shrink_retention();
+        config.settings.health_interval_ms = 200;
+        config.settings.replacement_delay_ms = 1_000;
+        let mut fixture = Fixture::new(config);
+        let original = expect_commit(fixture.execute_proposal(None));
+        fixture.run_workload(100, 10 * MILLISECOND);
+        start_change(&mut fixture);
+        run_load_until(&mut fixture, |map| map.version > 1);
+        fixture.run_workload(20, seed * 4 * MILLISECOND);
+        interrupt_change(&mut fixture, seed);
+        run_load_until(&mut fixture, |map| {
+            map.joining_nodes.is_empty() && map.slot_moves.is_empty() && is_complete(map)
+        });
+        assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+        fixture.recover_and_verify();
+    }
+}
+
+/// Cuts the power of every running node, of the new nodes, or of the leader.
+fn interrupt_change(fixture: &mut Fixture, seed: u64) {
+    let cluster = &fixture.cluster;
+    let targets = cluster.map.nodes.keys().copied().filter(|&node_id| match seed % 3 {
+        0 => true,
+        1 => node_id >= cluster.initial_map.next_node_id,
+        _ => Some(node_id) == cluster.find_leader(),
+    });
+    let targets: Vec<_> = targets.filter(|&node_id| cluster.is_running(node_id)).collect();
+    fixture.cycle_power(targets);
+}
+
+#[track_caller]
+fn run_load_until(fixture: &mut Fixture, is_done: impl Fn(&ClusterMap) -> bool) {
+    let deadline = fixture.cluster.now + 60 * SECOND;
+    while !is_done(&fixture.cluster.map) {
+        let cluster = &fixture.cluster;
+        assert!(
+            cluster.now < deadline,
+            "seed {}: joining nodes {:?}; {}",
+            cluster.config.seed,
+            cluster.map.joining_nodes,
+            cluster.describe_nodes()
+        );
+        fixture.run_workload(1, 20 * MILLISECOND);
+    }
+}
+
+fn run_command(fixture: &mut Fixture, command: AdminCommand) {
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+}
+
+fn add_machines(fixture: &mut Fixture, final_count: usize) {
+    let addresses = (fixture.cluster.map.machines.len()..final_count).map(create_machine_address).collect();
+    run_command(fixture, AdminCommand::AddMachines { addresses });
+}
+
+fn stop_machine(fixture: &mut Fixture, machine_id: MachineId) {
+    for node_id in fixture.cluster.list_machine_nodes(machine_id) {
+        fixture.cluster.crash_node(node_id, CrashKind::PowerLoss);
+    }
+}
+
+fn has_only_gateway(map: &ClusterMap, machine_id: MachineId) -> bool {
+    map.nodes.values().all(|spec| spec.machine_id != machine_id || spec.role == Role::Gateway)
+}
+
+#[test]
+fn cluster_grows_from_3_to_20_machines() {
+    run_change(
+        3,
+        |fixture| add_machines(fixture, 20),
+        |map| {
+            map.list_nodes(Role::Sequencer).count() == 5
+                && map.shards.len() == 6
+                && map.list_shards().all(|shard_id| map.slot_owners.contains(&shard_id))
+        },
+    );
+}
+
+#[test]
+fn machine_of_the_leader_is_drained() {
+    let machine_id = MachineId(0);
+    run_change(
+        4,
+        |fixture| run_command(fixture, AdminCommand::DrainMachine { machine_id }),
+        |map| has_only_gateway(map, machine_id),
+    );
+}
+
+#[test]
+fn all_original_machines_are_removed_at_once() {
+    let start_change = |fixture: &mut Fixture| {
+        add_machines(fixture, 6);
+        (0..3)
+            .map(MachineId)
+            .for_each(|machine_id| run_command(fixture, AdminCommand::RemoveMachine { machine_id }));
+    };
+    run_change(3, start_change, |map| map.machines.keys().map(|machine_id| machine_id.0).eq(3..6));
+}
+
+#[test]
+fn dead_sequencer_storage_relay_and_proxy_machines_are_replaced() {
+    let machine_ids = [0, 6, 13, 14].map(MachineId);
+    run_change(
+        24,
+        |fixture| machine_ids.iter().for_each(|&machine_id| stop_machine(fixture, machine_id)),
+        |map| machine_ids.iter().all(|&machine_id| has_only_gateway(map, machine_id)),
+    );
+}
+
+#[test]
+fn zone_is_replaced_after_a_long_outage_but_not_after_a_short_one() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 24, 2));
+    let original = expect_commit(fixture.execute_proposal(None));
+    let zone: Vec<_> = (0..24).step_by(3).map(MachineId).collect();
+    zone.iter().for_each(|&machine_id| stop_machine(&mut fixture, machine_id));
+    fixture.run_workload(60, SECOND);
+    fixture.cluster.clear_faults();
+    fixture.wait_until_healthy();
+    fixture.run_workload(5, SECOND);
+    assert_eq!(fixture.cluster.map.version, 1);
+
+    zone.iter().for_each(|&machine_id| stop_machine(&mut fixture, machine_id));
+    fixture.run_workload(100, SECOND);
+    assert!(zone.iter().all(|&machine_id| has_only_gateway(&fixture.cluster.map, machine_id)));
+    assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+    fixture.recover_and_verify();
+}
