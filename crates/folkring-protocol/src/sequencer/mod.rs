@@ -155,7 +155,7 @@ impl RoleMachine for Sequencer {
                 context.send_message(from, Message::Status { tag, status: Box::new(status) });
             }
             Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks }
-                if self.consensus.get_leader().is_none() =>
+                if self.consensus.can_accept_disks() =>
             {
                 let result = self.consensus.accept_surviving_disks(context).map(|()| context.map().version);
                 context.send_message(from, Message::AdminReply { tag, result });

@@ -159,16 +159,15 @@ impl Consensus {
         self.membership.list_voters().filter_map(describe_voter).collect()
     }
 
+    /// A sequencer without a log leaves the command unanswered, so that its sender tries another.
+    pub fn can_accept_disks(&self) -> bool {
+        self.get_leader().is_none() && self.membership.is_voter(self.raft_id())
+    }
+
     /// Ends the recovery of every running voter. If they are no majority, just enough sequencers without a log
     /// resume their old Raft ids, so that an election still needs the vote of every surviving log.
     pub fn accept_surviving_disks(&mut self, context: &mut Context) -> Result<(), String> {
         let membership = self.membership.clone();
-        if !membership.is_voter(self.raft_id()) {
-            return Err(format!(
-                "sequencer node {} has no log; repeat the command so that it reaches another one",
-                context.node_id
-            ));
-        }
         let is_surviving = |voter: &RaftId| *voter == self.raft_id() || self.get_live_peer(*voter).is_some();
         let (mut accepted, mut lost): (Vec<_>, Vec<_>) = membership.list_voters().partition(is_surviving);
         let running: Vec<NodeId> = self.list_live_peers().map(|peer| peer.sender.raft_id.node_id()).collect();
@@ -190,6 +189,10 @@ impl Consensus {
     }
 
     pub(super) fn accept_own_disk(&mut self, context: &mut Context, raft_id: RaftId) {
+        // The sender's membership is outdated if it takes this voter for one that has lost its log.
+        if raft_id != self.raft_id() && self.membership.is_voter(self.raft_id()) {
+            return;
+        }
         tracing::warn!(
             last_index = self.log().get_last_index(),
             "the operator has accepted this sequencer's disk"

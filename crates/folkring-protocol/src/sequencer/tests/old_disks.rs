@@ -61,6 +61,9 @@ fn follower_on_an_old_disk_catches_up_under_the_same_leader() {
     let old_disk = group.members[1].disk.take_snapshot();
     group.post_offer(0, 0).unwrap();
     group.roll_back_member(1, &old_disk);
+    // The leader keeps sending the commit index that the previous process acknowledged.
+    group.blocked_links.insert((1, 0));
+    group.run_for(300);
     assert_recovers_with_revision(&mut group, 1);
     assert_eq!(group.count_events("sequencer_elections_won"), 1);
 }
