@@ -20,7 +20,7 @@ pub mod system;
 pub mod workload;
 
 pub use options::RunOptions;
-pub use reference::{ReferenceBook, ReferenceSystem, run_reference};
+pub use reference::{ReferenceBook, ReferenceSystem, run_reference, run_wrapped_reference};
 pub use report::Report;
 pub use run::run_benchmark;
 pub use search::ScaleSearch;

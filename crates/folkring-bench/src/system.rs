@@ -112,6 +112,10 @@ impl ResponseSender {
         Self { clock, queue: Arc::default() }
     }
 
+    pub fn get_time_us(&self) -> u64 {
+        self.clock.get_time_us()
+    }
+
     pub fn send_responses(&self, responses: impl IntoIterator<Item = Response>) {
         let now_us = self.clock.get_time_us();
         let batch = responses.into_iter().map(|response| (now_us, response)).collect();

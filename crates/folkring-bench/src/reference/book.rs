@@ -187,13 +187,22 @@ impl ReferenceBook {
         Ok(Commit { revision: self.get_revision(), offer, fills: Vec::new() })
     }
 
-    fn clear_loop(&mut self, legs: &[Leg], version_check: VersionCheck) -> Result<Commit, Rejection> {
+    pub(super) fn check_loop(
+        &self,
+        legs: &[Leg],
+        version_check: VersionCheck,
+    ) -> Result<Vec<Fill>, Rejection> {
         let mut fills = Vec::new();
         for index in 0..legs.len() {
             let fill =
                 self.check_leg(legs, &fills, version_check).map_err(|reason| (reason, Some(index as u8)))?;
             fills.push(fill);
         }
+        Ok(fills)
+    }
+
+    fn clear_loop(&mut self, legs: &[Leg], version_check: VersionCheck) -> Result<Commit, Rejection> {
+        let fills = self.check_loop(legs, version_check)?;
         for leg in legs {
             self.change_offer(leg.offer_id, |offer| offer.apply_fill(leg.quantity));
         }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 pub use book::ReferenceBook;
+use folkring_checker::event::Operation;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -28,6 +29,13 @@ const VIRTUAL_STEP_US: u64 = 250;
 pub struct ReferenceSystem {
     book: Arc<Mutex<ReferenceBook>>,
     frames: watch::Sender<Vec<FeedFrame>>,
+}
+
+impl ReferenceSystem {
+    /// Whether `operation` is a proposal that would clear now.
+    pub fn is_clearable(&self, operation: &Operation) -> bool {
+        matches!(operation, Operation::Propose { legs, version_check } if self.book.lock().check_loop(legs, *version_check).is_ok())
+    }
 }
 
 struct ReferenceLink(ReferenceSystem, ResponseSender);
@@ -76,17 +84,31 @@ impl System for ReferenceSystem {
 
 /// Runs `workload` without its faults against the reference, in virtual time on the calling thread.
 pub fn run_reference(workload: &Workload, options: &RunOptions) -> Result<Rates> {
+    run_wrapped_reference(workload, options, |system| system)
+}
+
+/// Like [`run_reference`], but requests reach the reference through the system that `wrap` returns.
+pub fn run_wrapped_reference<S: System>(
+    workload: &Workload,
+    options: &RunOptions,
+    wrap: impl FnOnce(ReferenceSystem) -> S,
+) -> Result<Rates> {
+    let system = ReferenceSystem::default();
     let options = RunOptions { generator_count: 1, generator_index: 0, ..options.clone() };
     let mut workload = options.resolve_workload(workload)?;
     workload.faults.clear();
-    Ok(Rates::new(&workload, &measure_reference(workload.clone(), options)?))
+    Ok(Rates::new(&workload, &measure_reference(workload.clone(), options, &system, &wrap(system.clone()))?))
 }
 
-fn measure_reference(workload: Workload, options: RunOptions) -> Result<Measurements> {
+fn measure_reference(
+    workload: Workload,
+    options: RunOptions,
+    system: &ReferenceSystem,
+    wrapper: &dyn System,
+) -> Result<Measurements> {
     let time_us = Arc::new(AtomicU64::new(VIRTUAL_START_US));
     let context = Context::new(workload, options, Clock::Virtual(Arc::clone(&time_us)), 1);
-    let system = ReferenceSystem::default();
-    let mut worker = Worker::new(Arc::clone(&context), 0, &system, None)?;
+    let mut worker = Worker::new(Arc::clone(&context), 0, wrapper, None)?;
     let run_until_idle = |worker: &mut Worker| -> Result<()> {
         while !worker.is_idle() {
             worker.run_step()?;
