@@ -1,6 +1,6 @@
 //! Machines that are added, drained, removed or lost under load, with a crash during each change.
 
-use folkring_protocol::{ClusterMap, MachineId, Role, admin::AdminCommand, gateway::ReadRequest};
+use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, admin::AdminCommand, gateway::ReadRequest};
 use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
 
 use crate::fixture::{Fixture, expect_commit};
@@ -19,10 +19,11 @@ fn run_change(
         let mut fixture = Fixture::new(config);
         let original = expect_commit(fixture.execute_proposal(None));
         fixture.run_workload(100, 10 * MILLISECOND);
+        let first_new_node = fixture.cluster.map.next_node_id;
         start_change(&mut fixture);
         run_load_until(&mut fixture, |map| map.version > 1);
         fixture.run_workload(20, seed * 4 * MILLISECOND);
-        interrupt_change(&mut fixture, seed);
+        interrupt_change(&mut fixture, seed, first_new_node);
         run_load_until(&mut fixture, |map| {
             map.joining_nodes.is_empty() && map.slot_moves.is_empty() && is_complete(map)
         });
@@ -32,11 +33,11 @@ fn run_change(
 }
 
 /// Cuts the power of every running node, of the new nodes, or of the leader.
-fn interrupt_change(fixture: &mut Fixture, seed: u64) {
+fn interrupt_change(fixture: &mut Fixture, seed: u64, first_new_node: NodeId) {
     let cluster = &fixture.cluster;
     let targets = cluster.map.nodes.keys().copied().filter(|&node_id| match seed % 3 {
         0 => true,
-        1 => node_id >= cluster.initial_map.next_node_id,
+        1 => node_id >= first_new_node,
         _ => Some(node_id) == cluster.find_leader(),
     });
     let targets: Vec<_> = targets.filter(|&node_id| cluster.is_running(node_id)).collect();
