@@ -18,8 +18,8 @@ pub(super) struct Responder {
     /// Durable revisions by shard, with the map whose slot owners they refer to.
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
     held: Vec<(Request, Commit)>,
-    /// When a commit was last released, or when `held` was last empty.
-    last_progress_at: Instant,
+    /// Since when results have been held without any being released.
+    waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
     buffers: BTreeMap<ReplyRoute, Vec<u8>>,
     pub(super) finished_count: usize,
@@ -32,7 +32,7 @@ impl Responder {
 
     /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
     pub(super) fn compute_durability_poll_interval(&self, context: &Context) -> Duration {
-        let waited = context.now.duration_since(self.last_progress_at);
+        let waited = context.now.duration_since(self.waiting_since.unwrap_or(context.now));
         (waited / 8).min(context.settings.stream_heartbeat()).max(context.settings.hedge_delay())
     }
 
@@ -71,15 +71,13 @@ impl Responder {
     pub(super) fn respond(&mut self, context: &mut Context, request: Request, response: Response) {
         let response = match response {
             Response::Write(WriteResult::Committed(commit)) if !self.is_durable(&request.task, &commit) => {
-                if self.held.is_empty() {
-                    self.last_progress_at = context.now;
-                }
+                self.waiting_since.get_or_insert(context.now);
                 return self.held.push((request, commit));
             }
             response => response,
         };
         if matches!(response, Response::Write(WriteResult::Committed(_))) {
-            self.last_progress_at = context.now;
+            self.waiting_since = None;
         }
         self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };

@@ -71,7 +71,7 @@ fn stalled_shard_does_not_flood_the_log_and_catches_up_promptly() {
             fixture.run_for(SECOND);
             let initial_count = count_entries(fixture);
             fixture.run_for(SECOND);
-            assert!(count_entries(fixture) - initial_count < 120);
+            assert!(count_entries(fixture) - initial_count < 80);
             let operation = Operation::Post(Workload::create_terms(fixture.offers[1].member_id, 1));
             (0..150).for_each(|_| drop(fixture.commit_operation(operation.clone())));
             fixture.cluster.clear_faults();
