@@ -24,6 +24,11 @@ struct Identity {
     cluster_id: String,
 }
 
+/// Hides the error's causes, which its message already repeats.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct StoreError(pub object_store::Error);
+
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
@@ -103,7 +108,9 @@ impl Archive {
 
     async fn read_identity(&self) -> Result<Option<Identity>> {
         let identity: Identity = match self.read_json(IDENTITY_NAME).await {
-            Err(error) if matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. })) => {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(StoreError(object_store::Error::NotFound { .. }))) =>
+            {
                 return Ok(None);
             }
             result => result?,
@@ -119,11 +126,16 @@ impl Archive {
     /// The object appears whole or not at all.
     pub(crate) async fn write_bytes(&self, name: &str, contents: Bytes) -> Result<()> {
         let result = self.store.put(&name.into(), contents.into()).await;
-        result.map(drop).with_context(|| format!("cannot write {name} in {}", self.location))
+        result
+            .map(drop)
+            .map_err(StoreError)
+            .with_context(|| format!("cannot write {name} in {}", self.location))
     }
 
     async fn read_with<T>(&self, name: &str, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
-        let result = async { decode(&self.store.get(&name.into()).await?.bytes().await?) }.await;
+        let contents = async { self.store.get(&name.into()).await?.bytes().await }.await;
+        let result =
+            contents.map_err(|error| StoreError(error).into()).and_then(|contents| decode(&contents));
         result.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
@@ -141,7 +153,11 @@ impl Archive {
             .store
             .list(Some(&prefix.into()))
             .map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
-        names.try_collect().await.with_context(|| format!("cannot list {prefix} in {}", self.location))
+        names
+            .try_collect()
+            .await
+            .map_err(StoreError)
+            .with_context(|| format!("cannot list {prefix} in {}", self.location))
     }
 }
 

@@ -10,7 +10,7 @@ use folkring_client::v1::Reason;
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::backup::BackupRequest;
 
-use crate::archive::encode_object;
+use crate::archive::{StoreError, encode_object};
 use crate::catalog::LogRange;
 use crate::{Archive, Catalog, Source, write_snapshot};
 
@@ -33,7 +33,7 @@ fn is_expired(error: &anyhow::Error) -> bool {
 
 fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(folkring_client::Error::is_transient)
-        || matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
+        || matches!(error.downcast_ref(), Some(StoreError(object_store::Error::Generic { .. })))
 }
 
 /// Writes the new log once per `interval`. Dropping the future at any point leaves a valid archive.

@@ -73,6 +73,8 @@ pub enum Answer {
     },
     /// Fewer than `limit` entries means that the member has no other open offer.
     OpenOffers(Vec<(OfferId, OfferState)>),
+    /// The answer is being read from disk. Repeat the check after a delay.
+    Loading,
 }
 
 /// What was committed under a request id.

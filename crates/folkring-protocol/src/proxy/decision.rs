@@ -24,6 +24,8 @@ pub(super) enum Decision {
     Revalidate {
         min_revision: Revision,
     },
+    /// Validate again after a delay, in which a replica reads its disk.
+    WaitForLoad,
     Certify,
     /// Only the certifier can establish that the request id is still absent.
     CertifyRejection {
@@ -43,6 +45,9 @@ fn respond_with(result: WriteResult) -> Decision {
 pub(super) fn decide_next_step(request: &RequestState, commit_revision: Revision) -> Decision {
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
         return Decision::ReadRevision;
+    }
+    if request.observations.iter().any(|observation| matches!(observation.answer, Answer::Loading)) {
+        return Decision::WaitForLoad;
     }
     match &request.task {
         Task::Write(write) => {

@@ -34,6 +34,8 @@ use crate::status::RoleStatus;
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
 
+const MIN_LOAD_DELAY: std::time::Duration = std::time::Duration::from_micros(300);
+
 fn allocate_batch_name(context: &Context, last_sequence: &mut u64) -> BatchName {
     *last_sequence += 1;
     BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence: *last_sequence }
@@ -44,6 +46,8 @@ pub struct Proxy {
     validator: Validator,
     submitter: Submitter,
     responder: Responder,
+    /// Requests that wait for a replica's disk, by the time of their next validation.
+    loading: BTreeMap<Instant, Vec<Request>>,
     started_count: usize,
     commit_revision: Revision,
     /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
@@ -121,6 +125,11 @@ impl Proxy {
             }
             Decision::Respond(response) => self.responder.respond(context, request, response),
             Decision::Refuse(refusal) => self.refuse_request(context, request, refusal),
+            Decision::WaitForLoad => {
+                let age =
+                    (context.now + context.settings.request_timeout() / 2).duration_since(request.deadline);
+                self.loading.entry(context.now + MIN_LOAD_DELAY.max(age / 2)).or_default().push(request);
+            }
             Decision::ReadRevision => {
                 context.count_event("proxy_revision_reads_after_validation");
                 self.start_attempt(context, request, true);
@@ -254,6 +263,9 @@ impl RoleMachine for Proxy {
             context.request_poll(context.now);
             batch.writers.into_iter().for_each(|request| self.start_attempt(context, request, false));
             batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
+        }
+        while let Some(due) = self.loading.first_entry().filter(|entry| context.is_due(*entry.key())) {
+            due.remove().into_iter().for_each(|request| self.start_attempt(context, request, false));
         }
         self.validator.poll(context, self.commit_revision);
         for request in std::mem::take(&mut self.validator.failed) {

@@ -14,6 +14,7 @@ mod export;
 mod history;
 mod import;
 mod integrity;
+mod loader;
 mod log_writer;
 mod maintenance;
 mod peers;
@@ -130,9 +131,12 @@ impl Shard {
 
     /// Returns why the replica is not at the end of the log with all of its slots.
     fn find_lag_reason(&self, context: &Context) -> Option<&'static str> {
+        let is_overdue = |start| context.now >= start + context.settings.shard_wait_timeout();
         if self.is_log_truncated {
             Some("the log that it needs is truncated; copying another replica")
-        } else if self.replica.is_waiting_for_disk(&context.settings) {
+        } else if self.replica.is_waiting_for_disk(&context.settings)
+            || self.replica.state.loader.waiting_since.is_some_and(is_overdue)
+        {
             Some("waiting for its disk")
         } else if !self.has_caught_up || !self.subscriber.is_current(context) {
             Some("catching up with the log")
@@ -223,9 +227,10 @@ impl Shard {
         outcome: JobOutcome,
     ) -> folkring_storage::Result<()> {
         match outcome {
-            JobOutcome::ValidationRead(sender, reply) => {
-                self.validator.reading_count -= 1;
-                context.send_message(sender, reply?);
+            JobOutcome::Loaded(values) if is_active => {
+                values?
+                    .into_iter()
+                    .for_each(|(id, value)| self.replica.state.loader.complete_load(id, value, context.now));
             }
             JobOutcome::QueryRead(sender, reply) => {
                 self.reader.reading_count -= 1;
@@ -303,7 +308,7 @@ impl RoleMachine for Shard {
         self.report_durability(context);
 
         let (is_trusted, is_current) = (self.integrity.is_trusted(), self.find_lag_reason(context).is_none());
-        self.validator.answer_parts(context, &self.replica, is_trusted && is_current);
+        self.validator.answer_parts(context, &mut self.replica, is_trusted && is_current);
         self.subscriber.poll(context);
         self.reader.answer_queries(context, &mut self.replica, is_trusted, is_current);
         self.integrity.poll(context, self.replica.state.shard_id);

@@ -2,6 +2,7 @@
 
 use folkring_storage::Result;
 
+use super::loader::{LoadId, LoadedValue};
 use super::log_writer::LogWriter;
 use super::maintenance::{Maintenance, MaintenanceOutcome};
 use super::retention::Retention;
@@ -22,7 +23,7 @@ pub struct Completion {
 
 pub enum JobOutcome {
     Synced(Result<()>),
-    ValidationRead(NodeId, Result<Message>),
+    Loaded(Result<Vec<(LoadId, LoadedValue)>>),
     QueryRead(NodeId, Result<Message>),
     Maintenance(MaintenanceOutcome),
     /// A rebuild's generation was created.

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::history::{EntryStamp, build_receipt_key, parse_key, select_result_indexing};
+use super::loader::HistoryLoader;
 use super::slots::SlotOwnership;
 use crate::ShardId;
 use crate::batch::Position;
@@ -61,6 +62,7 @@ pub struct ShardState {
     pub metadata: StateMetadata,
     pub offers: OfferStore,
     pub history: HistoryStore,
+    pub loader: HistoryLoader,
     pub permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
     pub has_dropped_slots: bool,
@@ -83,6 +85,7 @@ impl ShardState {
             offers,
             history,
             permanent_id_count,
+            loader: HistoryLoader::default(),
             has_dropped_slots: false,
             imported_log_time: 0,
         }
@@ -120,6 +123,7 @@ impl ShardState {
         value: &[u8],
     ) {
         self.history.insert(key, select_result_indexing(id_time), value);
+        self.loader.invalidate_key(key);
         if id_time.is_none() {
             *self.metadata.permanent_id_counts.entry(parse_key(key).0).or_default() += 1;
             self.permanent_id_count += 1;

@@ -23,7 +23,7 @@ impl Cluster {
         self.map.get_replicas(self.map.get_slot_owner(slot))[rank]
     }
 
-    pub fn validate_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
+    fn send_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
         let mut encoded = Vec::new();
         checks.iter().for_each(|check| append_value(&mut encoded, check));
         let parts =
@@ -35,6 +35,14 @@ impl Cluster {
             panic!("expected Validated");
         };
         Some(decode_values(replies[0].answers.as_ref()?).collect())
+    }
+
+    /// Repeats the checks until none waits for the disk.
+    pub fn validate_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
+        let mut replies = (0..10).map(|_| self.send_checks(replica, checks));
+        replies
+            .find(|answers| answers.as_ref().is_none_or(|answers| !answers.contains(&Answer::Loading)))
+            .unwrap()
     }
 
     pub fn query_replica(&mut self, replica: NodeId, revision: Revision, query: ShardQuery) -> ShardReply {
@@ -205,4 +213,20 @@ fn arbitrary_cursor_advances_the_scan() {
             );
         }
     }
+}
+
+#[test]
+fn stalled_disk_read_delays_only_its_own_check() {
+    let mut cluster = Cluster::with_history(3, create_settings());
+    let offer_id = cluster.generator.open_offers[0].offer_id;
+    let checks = [Check::Offer(folkring_book::OfferId(offer_id.0 ^ 1)), Check::Offer(offer_id)];
+    let replica = cluster.find_replica(offer_id.slot(), 0);
+    cluster.stalled_lane = Some(folkring_protocol::DiskLane::Read);
+    let answers = cluster.send_checks(replica, &checks).unwrap();
+    assert!(matches!(answers[..], [Answer::Loading, Answer::Offer { .. }]));
+    // A read that hangs makes the proxy use another replica.
+    cluster.run_for(1_100);
+    assert_eq!(cluster.send_checks(replica, &checks), None);
+    cluster.stalled_lane = None;
+    assert_eq!(cluster.validate_checks(replica, &checks).unwrap()[0], Answer::OfferMissing);
 }

@@ -32,8 +32,14 @@ pub struct HistoryExport {
 }
 
 impl HistoryView {
+    /// Searches from the newest entries to the oldest, and stops at the first match.
     pub fn read_value(&self, key: HistoryKey) -> Result<Option<Vec<u8>>> {
-        self.scan_range(key..=key, |entry| ControlFlow::Break(entry.value.to_vec()))
+        let memory = Self { runs: Vec::new(), chunks: self.chunks.clone() };
+        let runs = self.runs.iter().rev().map(|run| Self { runs: vec![run.clone()], chunks: Vec::new() });
+        let read_part = |part: Self| {
+            part.scan_range(key..=key, |entry| ControlFlow::Break(entry.value.to_vec())).transpose()
+        };
+        [memory].into_iter().chain(runs).find_map(read_part).transpose()
     }
 
     /// Passes the entries in `range` to `visit_entry` in key order, and returns its break value.
