@@ -61,7 +61,7 @@ pub enum RelayTier {
     StorageGroup,
     /// On a storage machine, above its shards.
     Machine,
-    /// Above several `Feed` relays.
+    /// Above several `Feed` and `StorageGroup` relays.
     FeedGroup,
     /// Above several gateways.
     Feed,

@@ -17,6 +17,8 @@ use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 pub const DEDICATED_MACHINE_COUNT: usize = 20;
 pub const FAN_OUT: usize = 8;
+/// A `StorageGroup` relay also exchanges every proxy's validation rounds with each child.
+const STORAGE_FAN_OUT: usize = 3;
 pub const MAX_MACHINE_COUNT: usize = 2_000;
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// Shard replicas on one storage machine, unless the shard count is given.
@@ -71,13 +73,15 @@ impl RoleCounts {
         let count_parents =
             |child_count: usize| child_count.div_ceil(FAN_OUT * REPLICA_COUNT) * REPLICA_COUNT;
         let storage_machine_count = storage_group_count * REPLICA_COUNT;
+        let storage_relay_count = if storage_group_count > FAN_OUT {
+            storage_group_count.div_ceil(STORAGE_FAN_OUT) * REPLICA_COUNT
+        } else {
+            0
+        };
         let mut relay_counts = vec![
             (RelayTier::Root, usize::from(machine_count >= 300)),
             (RelayTier::Zone, REPLICA_COUNT),
-            (
-                RelayTier::StorageGroup,
-                if storage_group_count > FAN_OUT { count_parents(storage_machine_count) } else { 0 },
-            ),
+            (RelayTier::StorageGroup, storage_relay_count),
         ];
         let relay_count: usize = relay_counts.iter().map(|(_, count)| count).sum();
         let edge_count =
@@ -86,7 +90,8 @@ impl RoleCounts {
             let feed_relay_count = count_parents(edge_count * FAN_OUT / (FAN_OUT + 1));
             relay_counts.push((RelayTier::Feed, feed_relay_count));
             if feed_relay_count > FAN_OUT * REPLICA_COUNT / 2 {
-                relay_counts.push((RelayTier::FeedGroup, count_parents(feed_relay_count)));
+                relay_counts
+                    .push((RelayTier::FeedGroup, count_parents(feed_relay_count + storage_relay_count)));
             }
         }
         Self { sequencer_count, storage_group_count, proxy_count, relay_counts }
