@@ -145,7 +145,8 @@ define_settings! {
 impl Settings {
     /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
     pub fn for_network(machine_count: usize) -> Self {
-        let interval_us = if machine_count < 300 { 4_000 } else { 8_000 };
+        // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
+        let interval_us = 8_000;
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
@@ -153,10 +154,10 @@ impl Settings {
             proxy_interval_us: interval_us,
             relay_interval_us: interval_us,
             sequencer_interval_us: interval_us,
-            verdict_hold_timeout_ms: interval_us / 100,
+            verdict_hold_timeout_ms: 60,
             window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 19 },
-            gather_timeout_us: interval_us,
-            hedge_delay_us: 4 * interval_us,
+            gather_timeout_us: interval_us / 2,
+            hedge_delay_us: 2 * interval_us,
             min_in_flight_requests: 256,
             target_latency_ms: interval_us / 50,
             ..Self::default()

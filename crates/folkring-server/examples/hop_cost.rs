@@ -14,7 +14,7 @@ use folkring_protocol::{Channel, NodeId};
 use folkring_server::tls::{CertificateAuthority, MachineCredentials};
 use folkring_server::transport::{Address, Event, Identity, Listener, Transport, bind_tcp};
 
-const NODE_COUNT: usize = 3;
+const RING_SIZE: usize = 3;
 const ROUND_COUNT: usize = 20_000;
 
 fn main() -> anyhow::Result<()> {
@@ -37,16 +37,16 @@ fn measure_hop(run_ring: impl FnOnce()) -> f64 {
         || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime)).unwrap();
     let start = get_cpu_time();
     run_ring();
-    (get_cpu_time() - start).as_secs_f64() * 1e6 / (NODE_COUNT * ROUND_COUNT) as f64
+    (get_cpu_time() - start).as_secs_f64() * 1e6 / (RING_SIZE * ROUND_COUNT) as f64
 }
 
 /// The lower bound: one blocking read and one write per hop, without framing.
 fn run_blocking_ring(message_bytes: usize) {
-    let sockets: [_; NODE_COUNT] = std::array::from_fn(|_| UnixStream::pair().unwrap());
+    let sockets: [_; RING_SIZE] = std::array::from_fn(|_| UnixStream::pair().unwrap());
     (&sockets[0].0).write_all(&vec![0; message_bytes]).unwrap();
     std::thread::scope(|scope| {
-        for index in 0..NODE_COUNT {
-            let (mut input, mut output) = (&sockets[index].1, &sockets[(index + 1) % NODE_COUNT].0);
+        for index in 0..RING_SIZE {
+            let (mut input, mut output) = (&sockets[index].1, &sockets[(index + 1) % RING_SIZE].0);
             scope.spawn(move || {
                 let mut message = vec![0; message_bytes];
                 for _ in 0..ROUND_COUNT {
@@ -59,14 +59,14 @@ fn run_blocking_ring(message_bytes: usize) {
 }
 
 fn run_transport_ring(message_bytes: usize, credentials: Option<&MachineCredentials>) {
-    let (addresses, barrier) = (&[const { OnceLock::new() }; NODE_COUNT], &Barrier::new(NODE_COUNT));
+    let (addresses, barrier) = (&[const { OnceLock::new() }; RING_SIZE], &Barrier::new(RING_SIZE));
     std::thread::scope(|scope| {
-        for index in 0..NODE_COUNT {
+        for index in 0..RING_SIZE {
             scope.spawn(move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
                 let (transport, address) = runtime.block_on(async { start_transport(index, credentials) });
                 addresses[index].set(address).unwrap();
-                let next_address = addresses[(index + 1) % NODE_COUNT].wait().clone();
+                let next_address = addresses[(index + 1) % RING_SIZE].wait().clone();
                 let task = runtime.spawn(forward_messages(transport, index, next_address, message_bytes));
                 let _transport = runtime.block_on(task).unwrap();
                 barrier.wait();
@@ -98,7 +98,7 @@ async fn forward_messages(
     next_address: Address,
     message_bytes: usize,
 ) -> Transport {
-    let next_node = NodeId(((index + 1) % NODE_COUNT) as u32);
+    let next_node = NodeId(((index + 1) % RING_SIZE) as u32);
     let mut pending_message = (index == 0).then(|| Bytes::from(vec![0; message_bytes]));
     let mut received_count = 0;
     poll_fn(|task| {

@@ -36,6 +36,9 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
     let map = machine.read_map()?.map;
     let role = map.nodes.get(&node_id).with_context(|| format!("node_id {node_id} is not in the map"))?.role;
     rustix::thread::set_name(&CString::new(format!("folkring-{}", role.as_str()))?)?;
+    if std::thread::available_parallelism()?.get() == 1 {
+        disable_wakeup_preemption();
+    }
     // Logs are optional, and the data directory may have been emptied since the supervisor started.
     let _ = create_private_directory(&machine.log_directory());
     start_logging(&machine.log_directory().join(format!("{}-{node_id}.log", role.as_str())))?;
@@ -122,4 +125,11 @@ fn start_gateway_front_end(
         cluster: config.clone(),
         worker_thread_count: worker_thread_count.min(MAX_GATEWAY_WORKER_COUNT),
     })
+}
+
+/// On one core, a node that is woken should not preempt the node that is still sending to its other peers.
+/// Threads inherit the policy. A failure only costs some latency.
+fn disable_wakeup_preemption() {
+    // SAFETY: an all-zero `sched_param` is valid, and the call only reads it.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
