@@ -28,6 +28,8 @@ pub enum FaultKind {
     UnreliableClients,
     /// A full, partial or one-way partition.
     Partition,
+    /// Single connections lose every message.
+    BrokenConnections,
     Pause,
     ClockJump,
     Crash,
@@ -47,6 +49,7 @@ pub enum FaultKind {
 #[derive(Debug)]
 enum Repair {
     Network,
+    Connections,
     Links(Vec<(MachineId, MachineId)>),
     Node(FaultKind, NodeId),
 }
@@ -68,6 +71,7 @@ impl FaultInjector {
             trace!(cluster, "fault: repair {repair:?}");
             match repair {
                 Repair::Network => cluster.network.loss_probability = 0.0,
+                Repair::Connections => cluster.network.blocked_connections.clear(),
                 Repair::Links(links) => cluster.network.blocked_links.retain(|link| !links.contains(link)),
                 Repair::Node(FaultKind::Pause, node_id) => cluster.set_paused(node_id, false),
                 Repair::Node(FaultKind::DiskStall, node_id) => cluster.set_disk_stalled(node_id, false),
@@ -104,6 +108,13 @@ impl FaultInjector {
                 cluster.network.blocked_links.extend(&links);
                 self.repairs.schedule_event(repair_time, Repair::Links(links));
             }
+            FaultKind::BrokenConnections => {
+                let connection_count = random.random_range(1..20);
+                let connections = cluster.network.list_connections().sample(random, connection_count);
+                trace!(cluster, "fault: block connections {connections:?}");
+                cluster.network.blocked_connections.extend(connections);
+                self.repairs.schedule_event(repair_time, Repair::Connections);
+            }
             FaultKind::ClockJump => {
                 let machine_id = *self.wrong_clock_machine.get_or_insert_with(|| select_machine(cluster));
                 let maximum_offset_ms = 10_i64.pow(cluster.random.random_range(1..11));
@@ -127,6 +138,29 @@ impl FaultInjector {
                 for node_id in select_nodes(cluster) {
                     self.inject_node_fault(cluster, kind, node_id, repair_time);
                 }
+            }
+        }
+    }
+
+    /// Breaks one machine of a healthy cluster until [`Cluster::clear_faults`].
+    pub fn inject_lasting_fault(&mut self, cluster: &mut Cluster) {
+        use FaultKind::{Crash, DiskStall, FullDisk, Partition, Pause};
+        let machine_id = select_machine(cluster);
+        let kind = *[Crash, Pause, DiskStall, FullDisk, Partition, Partition]
+            .choose(&mut cluster.random)
+            .expect("the list is not empty");
+        trace!(cluster, "fault: lasting {kind:?} of machine {machine_id}");
+        let probability = if cluster.random.random() { 1.0 } else { 0.5 };
+        if kind == Partition {
+            let peers = cluster.map.machines.keys().filter(|&&other| other != machine_id);
+            let links = peers.flat_map(|&other| [(machine_id, other), (other, machine_id)]);
+            cluster.network.blocked_links.extend(links.filter(|_| cluster.random.random_bool(probability)));
+            trace!(cluster, "fault: block {:?}", cluster.network.blocked_links);
+            return;
+        }
+        for node_id in cluster.list_machine_nodes(machine_id) {
+            if cluster.random.random_bool(probability) {
+                self.inject_node_fault(cluster, kind, node_id, Microseconds::MAX);
             }
         }
     }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use clap::ValueEnum;
+use folkring_protocol::query::ScanTable;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use crate::{
@@ -57,24 +58,9 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     if random.random_bool(0.9) {
         simulation.wait_until_healthy();
     }
-    let mut injector = FaultInjector::default();
-    let fault_probability = random.random_range(0.02..0.2);
-    let maximum_interval = random.random_range(10 * MILLISECOND..200 * MILLISECOND);
-    for _ in 0..random.random_range(40..160) {
-        let request_count =
-            if random.random_bool(0.1) { random.random_range(5..30) } else { random.random_range(1..3) };
-        simulation.run_workload(request_count, random.random_range(0..500));
-        // A fault shortly after a request interrupts that request at a random stage.
-        simulation.run_for(random.random_range(0..4 * MILLISECOND));
-        if random.random_bool(fault_probability)
-            && let Some(kind) =
-                fault_kinds.choose(random).filter(|kind| !options.excluded_faults.contains(kind))
-        {
-            injector.inject_fault(&mut simulation, *kind);
-            simulation.cluster.count_event("simulated_faults");
-        }
-        simulation.run_for(random.random_range(0..maximum_interval));
-        injector.run_due_repairs(&mut simulation.cluster);
+    run_with_faults(&mut simulation, random, &fault_kinds, options);
+    if random.random_bool(0.3) {
+        require_progress_without_one_machine(&mut simulation);
     }
     simulation.recover_and_verify();
     let cluster = &simulation.cluster;
@@ -90,6 +76,46 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
         ),
     ]);
     counters
+}
+
+fn run_with_faults(
+    simulation: &mut Simulation,
+    random: &mut Random,
+    fault_kinds: &[FaultKind],
+    options: &RunOptions,
+) {
+    let mut injector = FaultInjector::default();
+    let fault_probability = random.random_range(0.02..0.2);
+    let maximum_interval = random.random_range(10 * MILLISECOND..200 * MILLISECOND);
+    let step_count = if random.random_bool(0.05) { 600 } else { random.random_range(40..160) };
+    for _ in 0..step_count {
+        let request_count =
+            if random.random_bool(0.1) { random.random_range(5..30) } else { random.random_range(1..3) };
+        simulation.run_workload(request_count, random.random_range(0..500));
+        // A fault shortly after a request interrupts that request at a random stage.
+        simulation.run_for(random.random_range(0..4 * MILLISECOND));
+        if random.random_bool(fault_probability)
+            && let Some(kind) =
+                fault_kinds.choose(random).filter(|kind| !options.excluded_faults.contains(kind))
+        {
+            injector.inject_fault(simulation, *kind);
+            simulation.cluster.count_event("simulated_faults");
+        }
+        simulation.run_for(random.random_range(0..maximum_interval));
+        injector.run_due_repairs(&mut simulation.cluster);
+    }
+}
+
+/// Faults that end can hide a cluster that waits for them to end.
+fn require_progress_without_one_machine(simulation: &mut Simulation) {
+    simulation.recover_cluster();
+    simulation.wait_until_healthy();
+    FaultInjector::default().inject_lasting_fault(&mut simulation.cluster);
+    simulation.cluster.count_event("simulated_lasting_faults");
+    simulation.clients.retry_policy.attempt_timeout_us = SECOND;
+    simulation.run_workload(30, 50 * MILLISECOND);
+    simulation.post_offers(simulation.cluster.map.shards.len());
+    simulation.wait_for_scan(ScanTable::Offers);
 }
 
 /// Runs `seeds` on `thread_count` threads. A failing seed does not stop the others.

@@ -138,8 +138,8 @@ impl Simulation {
         self.clients.get_read_result(read_id).cloned().unwrap_or(Err(ReadError::Unavailable))
     }
 
-    /// Ends all faults, requires that every node recovers and every request resolves, and checks the run.
-    pub fn recover_and_verify(&mut self) {
+    /// Ends all faults, and requires that every node recovers and every request resolves.
+    pub(crate) fn recover_cluster(&mut self) {
         self.cluster.clear_faults();
         (self.clients.response_loss_probability, self.clients.request_delay_probability) = (0.0, 0.0);
         self.accept_disks_if_required();
@@ -149,12 +149,13 @@ impl Simulation {
         // These posts also pass every future revision that the workload has named.
         self.post_offers(self.cluster.map.shards.len().max(4));
         self.resolve_requests();
-        for table in [ScanTable::Offers, ScanTable::Fills] {
-            let request = ReadRequest::Scan { scan: Scan::new(table, 500), revision: None };
-            self.wait_until("a scan succeeds", |simulation| {
-                simulation.execute_read(request.clone(), None).is_ok()
-            });
-        }
+    }
+
+    /// Ends all faults, requires recovery, and checks the run.
+    pub fn recover_and_verify(&mut self) {
+        self.recover_cluster();
+        self.wait_for_scan(ScanTable::Offers);
+        self.wait_for_scan(ScanTable::Fills);
         let revision = self.cluster.log.get_last_revision();
         self.wait_until("subscribers are current", |simulation| {
             simulation.clients.have_subscribers_reached(revision)
@@ -164,6 +165,13 @@ impl Simulation {
         });
         self.verify_replicas();
         self.verify_history();
+    }
+
+    pub(crate) fn wait_for_scan(&mut self, table: ScanTable) {
+        let request = ReadRequest::Scan { scan: Scan::new(table, 500), revision: None };
+        self.wait_until("a scan succeeds", |simulation| {
+            simulation.execute_read(request.clone(), None).is_ok()
+        });
     }
 
     /// Three sequencers, of which one lost its log and another restarted, wait for their operator.

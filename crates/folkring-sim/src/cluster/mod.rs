@@ -383,6 +383,7 @@ impl Cluster {
         }
         let (network, random) = (&mut self.network, &mut self.random);
         let is_lost = network.blocked_links.contains(&(sender, recipient))
+            || network.blocked_connections.contains(&(envelope.from, envelope.to))
             || random.random_bool(network.loss_probability);
         if is_lost || !network.apply_filter(&envelope) {
             return;

@@ -48,6 +48,8 @@ pub struct Network {
     pub reordering_probability: f64,
     /// Directed `(sender, recipient)` pairs that lose every message.
     pub blocked_links: BTreeSet<(MachineId, MachineId)>,
+    /// The same for single connections.
+    pub blocked_connections: BTreeSet<(NodeId, NodeId)>,
     /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
     filter: Option<MessageFilter>,
@@ -77,7 +79,13 @@ impl Network {
     pub fn clear_faults(&mut self) {
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
         self.blocked_links.clear();
+        self.blocked_connections.clear();
         self.filter = None;
+    }
+
+    /// Returns the directed pairs of nodes that have exchanged a message.
+    pub(crate) fn list_connections(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.last_arrivals.keys().map(|&(from, to, _)| (from, to))
     }
 
     /// Returns whether `envelope` continues to its recipient now.
