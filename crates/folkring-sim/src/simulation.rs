@@ -167,10 +167,16 @@ impl Simulation {
         self.verify_history();
     }
 
+    /// Starts a scan every second until one succeeds, because a gateway may be paused or cut off.
     pub(crate) fn wait_for_scan(&mut self, table: ScanTable) {
         let request = ReadRequest::Scan { scan: Scan::new(table, 500), revision: None };
-        self.wait_until("a scan succeeds", |simulation| {
-            simulation.execute_read(request.clone(), None).is_ok()
+        let (mut read_ids, mut retry_time) = (Vec::new(), 0);
+        self.wait_until("a scan succeeds", |Self { clients, cluster, .. }| {
+            if cluster.now >= retry_time {
+                retry_time = cluster.now + SECOND;
+                read_ids.push(clients.submit_read(cluster, request.clone(), None));
+            }
+            read_ids.iter().any(|&read_id| matches!(clients.get_read_result(read_id), Some(Ok(_))))
         });
     }
 
