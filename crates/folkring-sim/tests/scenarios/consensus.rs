@@ -4,7 +4,7 @@ use folkring_book::OfferStatus;
 use folkring_protocol::{Message, gateway::ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 
-use crate::fixture::{Fixture, run_scenario};
+use crate::fixture::{Fixture, expect_commit, run_scenario};
 
 #[test]
 fn deposed_leader_confirms_no_read_with_delayed_replies() {
@@ -81,5 +81,25 @@ fn writes_continue_when_the_leaders_disk_stalls() {
             fixture.run_for(100 * MILLISECOND);
         }
         assert_ne!(fixture.cluster.find_leader(), Some(leader));
+    });
+}
+
+#[test]
+fn former_leader_that_resumes_after_a_pause_delays_no_write() {
+    run_scenario(|fixture| {
+        let machine_id = fixture.get_machine(fixture.list_sequencers()[0]);
+        let paused_nodes = fixture.cluster.list_machine_nodes(machine_id);
+        let mut gateways = fixture.gateways.clone();
+        gateways.retain(|gateway| !paused_nodes.contains(gateway));
+        for is_paused in [true, false] {
+            paused_nodes.iter().for_each(|&node_id| fixture.cluster.set_paused(node_id, is_paused));
+            for &gateway in gateways.iter().cycle().take(800) {
+                let (cancel, start) = (fixture.build_cancel(), fixture.cluster.now);
+                let request = fixture.workload.create_request(cancel);
+                expect_commit(fixture.execute_write(&request, Some(gateway)));
+                let latency = fixture.cluster.now - start;
+                assert!(is_paused || latency < 50 * MILLISECOND, "a write took {latency} us of virtual time");
+            }
+        }
     });
 }
