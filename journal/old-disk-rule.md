@@ -36,6 +36,30 @@ in its state and in the messages that it has just created.
   allowed for a failover. Only an election that times out adds seeded jitter.
 - **A new cluster starts as recovering too.** Mistaking an emptied directory for a first start is then one rollback.
 
+## Evidence
+
+Each of six guards was switched off in turn: the extra vote, the extra acknowledgement, the new term, the incarnation
+in responses, the reset of a restarted follower's progress, and the commit index in heartbeats. Five failed a unit
+test. The sixth did not, because the restarted follower's first message always reached the leader before the next
+heartbeat. That test now blocks the follower's messages for 300 ms.
+
+The simulator found that a gateway sent the accept command to the one sequencer without a log forever, because it
+took the error for an answer. Such a sequencer now stays silent.
+
+Gaps in clearing after a fault of the leader's machine (`folkring bench`, scale 0.02, three local machines, on 8 cores
+with a load average near 60):
+
+| Fault | Gap (ms) |
+|---|---|
+| Power loss | 463, 535 |
+| Pause | 590, 486, 472, 500, 489 |
+| Partition; one-way partition | 506; 580 |
+| 300 ms added to each sync | None |
+
+Two of the five pauses had a second gap when the machine resumed, of 240 and 178 ms. The simulator does not
+reproduce it. The catch-up of eleven processes on an overloaded host would explain it, but that is unconfirmed.
+A separate run of 156 s at a load average of 65 to 78 had no election other than the one that it forced.
+
 ## Cost
 
 With three voters, a lost disk followed by a restart of another voter before the replacement completes stops the

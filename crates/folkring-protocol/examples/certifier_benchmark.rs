@@ -37,7 +37,7 @@ impl Generator {
             0..10 => (CandidateKind::Loop { body: &body[..28 + 8 * leg_count as usize] }, None),
             10..22 => (CandidateKind::Post { identity, wants }, Some(StateOperation::Post)),
             22..29 => (
-                CandidateKind::Edit { identity, wants, replaces_wants: true },
+                CandidateKind::Edit { identity, wants, replaces_identity: false, replaces_wants: true },
                 Some(StateOperation::Edit(StateEdit::default())),
             ),
             29..32 => (CandidateKind::OwnerFill, Some(StateOperation::OwnerFill { quantity: 5 })),

@@ -14,6 +14,7 @@ use crate::{Instant, NodeId, Settings};
 pub type Submission = (u64, Task);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every task is a write")]
 pub enum Task {
     Write(PreparedWrite),
     LookUpResult(RequestKey),
