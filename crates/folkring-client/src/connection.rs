@@ -17,6 +17,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const WINDOW_BYTES: u32 = 4 << 20;
+/// A gateway makes one system call per HTTP/2 frame, and the default frame has only 16 KiB.
+const MAX_FRAME_BYTES: u32 = 1 << 20;
 
 /// The generated gRPC client. Clones share one connection.
 pub type Stub = ClearingHouseClient<InterceptedService<Channel, BearerToken>>;
@@ -77,6 +79,7 @@ impl Connector {
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
             .connect_lazy())
     }
 
