@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Revision, Subject};
@@ -17,6 +17,8 @@ const MAX_LISTED_FLEET_COUNT: usize = 10_000;
 /// Feed and snapshot streams together.
 const MAX_STREAM_COUNT: usize = 4096;
 const MAX_STREAM_COUNT_PER_SUBJECT: usize = 1024;
+/// The total size of one subject's request bodies that have not arrived completely.
+const MAX_BUFFERED_BYTES_PER_SUBJECT: usize = 128 << 20;
 /// Exceeds every `Reason` number.
 pub const REASON_CAPACITY: usize = 32;
 
@@ -25,6 +27,7 @@ pub struct Fleet {
     proposal_counts: [AtomicU64; REASON_CAPACITY],
     /// The last revision sent on each feed stream.
     feed_positions: Mutex<Vec<std::sync::Weak<AtomicU64>>>,
+    buffered_byte_count: AtomicUsize,
     stream_permits: Arc<Semaphore>,
 }
 
@@ -33,6 +36,7 @@ impl Default for Fleet {
         Self {
             proposal_counts: Default::default(),
             feed_positions: Mutex::default(),
+            buffered_byte_count: AtomicUsize::new(0),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT_PER_SUBJECT)),
         }
     }
@@ -83,6 +87,42 @@ impl Fleet {
     }
 }
 
+/// One request's share of its subject's buffer limit.
+pub struct BufferReservation {
+    fleet: Arc<Fleet>,
+    byte_count: usize,
+}
+
+impl BufferReservation {
+    pub fn new(fleet: Arc<Fleet>) -> Self {
+        Self { fleet, byte_count: 0 }
+    }
+
+    pub fn grow_to(&mut self, byte_count: usize) -> ApiResult<()> {
+        let increase = byte_count.saturating_sub(self.byte_count);
+        self.byte_count += increase;
+        if increase > 0
+            && self.fleet.buffered_byte_count.fetch_add(increase, Relaxed) + increase
+                > MAX_BUFFERED_BYTES_PER_SUBJECT
+        {
+            let message =
+                format!("this subject's incomplete requests exceed {MAX_BUFFERED_BYTES_PER_SUBJECT} bytes");
+            return Err(ApiError::new(Reason::Overloaded, message));
+        }
+        Ok(())
+    }
+
+    pub fn release(&mut self) {
+        self.fleet.buffered_byte_count.fetch_sub(std::mem::take(&mut self.byte_count), Relaxed);
+    }
+}
+
+impl Drop for BufferReservation {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
 pub struct FleetRegistry {
     fleets: Mutex<BTreeMap<Subject, Arc<Fleet>>>,
     stream_permits: Arc<Semaphore>,
@@ -126,5 +166,27 @@ impl FleetRegistry {
             acquire_permit(&fleet.stream_permits, "subject", MAX_STREAM_COUNT_PER_SUBJECT)?,
             acquire_permit(&self.stream_permits, "gateway", MAX_STREAM_COUNT)?,
         ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_buffers_and_streams_of_one_subject_only() {
+        let registry = FleetRegistry::default();
+        let [fleet, other_fleet] = ["a", "b"].map(|subject| registry.get_or_create(&subject.into()));
+        let permits: Vec<_> = std::iter::from_fn(|| registry.admit_stream(&fleet).ok()).collect();
+        assert_eq!(permits.len(), MAX_STREAM_COUNT_PER_SUBJECT);
+        let mut reservation = BufferReservation::new(fleet.clone());
+        reservation.grow_to(MAX_BUFFERED_BYTES_PER_SUBJECT).unwrap();
+        assert_eq!(BufferReservation::new(fleet.clone()).grow_to(1).unwrap_err().reason, Reason::Overloaded);
+        assert!(registry.admit_stream(&other_fleet).is_ok());
+        assert!(BufferReservation::new(other_fleet).grow_to(1).is_ok());
+
+        drop((permits, reservation));
+        assert!(registry.admit_stream(&fleet).is_ok());
+        assert!(BufferReservation::new(fleet).grow_to(MAX_BUFFERED_BYTES_PER_SUBJECT).is_ok());
     }
 }

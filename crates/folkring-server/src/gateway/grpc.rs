@@ -19,6 +19,7 @@ use super::auth::Caller;
 use super::core_link::CoreView;
 use super::error::ApiResult;
 use super::feed::FeedFormat;
+use super::fleets::BufferReservation;
 use super::grpc_framing::{MessageReader, create_response, encode_message};
 
 const HEALTH_SERVICE_NAME: &str = tonic_health::pb::health_server::SERVICE_NAME;
@@ -48,7 +49,9 @@ impl Router {
         let (service_name, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
         let result = match caller {
             Ok(caller) if service_name == SERVICE_NAME => {
-                self.call_method(method, caller, MessageReader::new(request.into_body())).await
+                let reader =
+                    MessageReader::new(request.into_body(), BufferReservation::new(caller.fleet.clone()));
+                self.call_method(method, caller, reader).await
             }
             Err(error) if service_name != HEALTH_SERVICE_NAME => Err(error),
             _ => Ok(self.standard_routes.clone().oneshot(request).await.into_response()),

@@ -17,6 +17,7 @@ use hyper::body::Frame;
 use prost::Message;
 
 use super::error::{ApiError, ApiResult};
+use super::fleets::BufferReservation;
 use super::json::{BODY_TIMEOUT, create_body_timeout_error};
 
 pub const HEADER_BYTES: usize = 5;
@@ -65,11 +66,12 @@ impl From<prost::DecodeError> for ApiError {
 pub struct MessageReader {
     body: Body,
     buffer: BytesMut,
+    reservation: BufferReservation,
 }
 
 impl MessageReader {
-    pub fn new(body: Body) -> Self {
-        Self { body, buffer: BytesMut::new() }
+    pub fn new(body: Body, reservation: BufferReservation) -> Self {
+        Self { body, buffer: BytesMut::new(), reservation }
     }
 
     /// Returns `None` at the end of the request. Cancelling the future loses no input.
@@ -78,6 +80,7 @@ impl MessageReader {
             if let Some(message) = self.take_buffered_message()? {
                 return Ok(Some(message));
             }
+            self.reservation.grow_to(self.buffer.len())?;
             match self.body.frame().await {
                 Some(Ok(frame)) => self.buffer.extend_from_slice(&frame.into_data().unwrap_or_default()),
                 Some(Err(error)) => return Err(ApiError::new(Reason::Unavailable, error.to_string())),
@@ -115,7 +118,13 @@ impl MessageReader {
             return Ok(None);
         }
         self.buffer.advance(HEADER_BYTES);
-        Ok(Some(self.buffer.split_to(length).freeze()))
+        let message = self.buffer.split_to(length).freeze();
+        self.reservation.release();
+        // An idle stream must not keep the allocation of its largest message.
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        Ok(Some(message))
     }
 }
 

@@ -17,6 +17,7 @@ use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult, get_http_status};
 use super::feed::{FeedFormat, encode_error_event};
+use super::fleets::BufferReservation;
 use super::json::{create_json_response, decode_body, decode_query, read_body};
 
 type SharedService = State<Arc<Service>>;
@@ -110,7 +111,8 @@ async fn read_request<T: DeserializeOwned>(request: Request) -> ApiResult<(Arc<C
     let (mut parts, body) = request.into_parts();
     let caller: ApiResult<Arc<Caller>> =
         parts.extensions.remove().expect("the listener authenticates every request");
-    let body = read_body(body, caller.is_ok()).await;
+    let reservation = caller.as_ref().ok().map(|caller| BufferReservation::new(caller.fleet.clone()));
+    let body = read_body(body, reservation).await;
     let caller = caller?;
     // Ignoring `?dry_run=true` would clear the loop.
     if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
@@ -228,6 +230,6 @@ async fn get_cluster_metrics(
 async fn refuse_route(status: StatusCode, request: Request) -> Response {
     let method = request.method();
     let message = format!("no route has method {method} and path {:?}", request.uri().path());
-    let _ = read_body(request.into_body(), false).await;
+    let _ = read_body(request.into_body(), None).await;
     (status, ApiError::new(Reason::NotFound, message)).into_response()
 }

@@ -16,6 +16,7 @@ use serde_json::Value;
 use serde_path_to_error::{Path, Segment};
 
 use super::error::{ApiError, ApiResult, truncate_text};
+use super::fleets::BufferReservation;
 
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 /// Closing a socket with unread input resets the connection, and the client never sees the error. So an unused
@@ -33,29 +34,34 @@ pub fn create_json_response(status: StatusCode, value: &impl Serialize) -> Respo
     response
 }
 
-/// Without `is_retained` the content is discarded, so that a caller without a token can hold no memory.
-pub async fn read_body(mut body: Body, is_retained: bool) -> ApiResult<Vec<u8>> {
+/// Without `reservation` the content is discarded, so that a caller without a token can hold no memory.
+pub async fn read_body(mut body: Body, mut reservation: Option<BufferReservation>) -> ApiResult<Vec<u8>> {
     let mut content = Vec::new();
     let mut byte_count = 0;
     let read_frames = async {
         while byte_count <= MAX_DISCARDED_BYTES
             && let Some(frame) = body.frame().await
         {
-            let data = frame?.into_data().unwrap_or_default();
+            let frame = frame.map_err(|error| {
+                ApiError::new(Reason::Unavailable, format!("body is incomplete: {error}"))
+            })?;
+            let data = frame.into_data().unwrap_or_default();
             byte_count += data.len();
-            if is_retained && byte_count <= MAX_BODY_BYTES {
+            if byte_count <= MAX_BODY_BYTES
+                && let Some(reservation) = &mut reservation
+            {
+                reservation.grow_to(byte_count)?;
                 content.extend_from_slice(&data);
             }
         }
-        Ok::<_, axum::Error>(())
+        Ok(())
     };
     match tokio::time::timeout(BODY_TIMEOUT, read_frames).await {
         _ if byte_count > MAX_BODY_BYTES => Err(ApiError::new(
             Reason::RequestTooLarge,
             format!("body of at least {byte_count} bytes exceeds the limit of {MAX_BODY_BYTES} bytes"),
         )),
-        Ok(Ok(())) => Ok(content),
-        Ok(Err(error)) => Err(ApiError::new(Reason::Unavailable, format!("body is incomplete: {error}"))),
+        Ok(result) => result.map(|()| content),
         Err(_) => Err(create_body_timeout_error()),
     }
 }

@@ -13,6 +13,8 @@ use super::error::{ApiError, ApiResult};
 use super::page_token::PageToken;
 
 const DEFAULT_PAGE_SIZE: u32 = 1000;
+const OFFERS_PER_STEP: usize = 1000;
+const MAX_LISTED_WANT_COUNT: usize = 1_000_000;
 
 /// Submits a read and binds the fields of the response variant that answers it.
 macro_rules! read_core {
@@ -103,10 +105,9 @@ impl Service {
             )));
         }
         let mut seen_ids = std::collections::HashSet::new();
-        let offer_ids =
+        let offer_ids: Vec<_> =
             request.offer_ids.into_iter().filter(|id| seen_ids.insert(*id)).map(OfferId).collect();
-        let request = ReadRequest::Offers { offer_ids, revision: request.revision.map(Revision) };
-        read_core!(let ReadResponse::Offers { revision, offers } = self, request);
+        let (revision, offers) = self.read_offers(&offer_ids, request.revision.map(Revision)).await?;
         offers.iter().try_for_each(|offer| {
             caller.check_offer_access(offer.member_id, format_args!("offer_id {}", offer.offer_id))
         })?;
@@ -173,6 +174,31 @@ impl Service {
             receipts: receipts.iter().map(Into::into).collect(),
             last_revision: last_revision.0,
         })
+    }
+
+    /// Reads in steps, because the size of the result is unknown in advance: one offer can have 1,024 alternatives.
+    async fn read_offers(
+        &self,
+        mut offer_ids: &[OfferId],
+        mut named_revision: Option<Revision>,
+    ) -> ApiResult<(Revision, Vec<Offer>)> {
+        let (mut all_offers, mut want_count) = (Vec::new(), 0);
+        loop {
+            let (step_ids, remaining_ids) = offer_ids.split_at(offer_ids.len().min(OFFERS_PER_STEP));
+            let request = ReadRequest::Offers { offer_ids: step_ids.to_vec(), revision: named_revision };
+            read_core!(let ReadResponse::Offers { revision, offers } = self, request);
+            want_count += offers.iter().map(|offer| offer.wants.len()).sum::<usize>();
+            if want_count > MAX_LISTED_WANT_COUNT {
+                let message =
+                    format!("offer_ids name offers with more than {MAX_LISTED_WANT_COUNT} wants in all");
+                return Err(ApiError::new(Reason::RequestTooLarge, message));
+            }
+            all_offers.extend(offers);
+            if remaining_ids.is_empty() {
+                return Ok((revision, all_offers));
+            }
+            (offer_ids, named_revision) = (remaining_ids, Some(revision));
+        }
     }
 
     async fn read_page(

@@ -61,3 +61,36 @@ fn resumes_after_restart_and_reports_progress_when_idle() {
     expected.push(json!({ "revision": offers[3]["version"], "offers": [] }));
     assert_eq!(api.follow_changes(parse_u64(&offers[0]["version"])).take(4).collect::<Vec<_>>(), expected);
 }
+
+#[test]
+fn ends_stalled_feed_with_error_after_retention() {
+    let cluster = start_cluster(&[
+        "revision_retention_ms=200",
+        "sequencer_segment_bytes=1000000",
+        "stream_buffer_bytes=9000000",
+    ]);
+    let api = Api::for_gateway(&cluster, 0);
+    let stalled_events = api.follow_changes(0);
+    // Each edit repeats these 23 KB in the feed, so the edits together exceed the gateway's ring.
+    let want = json!({ "good": u32::MAX, "limit_give": i64::MAX, "limit_receive": i64::MAX });
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| {
+                let api = api.with_token(&api.token);
+                let offer = api.post_offer(json!({ "wants": vec![&want; 1024] }));
+                for quantity in 1..80 {
+                    api.change_offer(&offer, "edit", json!({ "quantity": quantity })).expect_success();
+                }
+            });
+        }
+    });
+    let offer = api.post_offer(json!({}));
+    assert!(api.follow_changes(parse_u64(&offer["version"]) - 1).any(|event| event["offers"][0] == offer));
+    wait_until(|| api.build_get("/v1/changes?after_revision=300").call().unwrap().status() == 410);
+
+    let mut events: Vec<_> = stalled_events.collect();
+    let error = events.pop().unwrap();
+    assert_eq!(error["reason"], "REVISION_EXPIRED", "{error}");
+    events.retain(|event| event["offers"] != json!([]));
+    assert!(events.iter().map(|event| parse_u64(&event["revision"])).eq(1..=events.len() as u64));
+}

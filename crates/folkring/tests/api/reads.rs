@@ -111,7 +111,20 @@ fn answers_410_after_revision_retention() {
     let path = format!("/v1/snapshot?revision={}", parse_u64(&offer["version"]));
     wait_until(|| {
         api.change_offer(&offer, "fill", json!({ "quantity": 1 })).expect_success();
-        api.get(&path).status != 200
+        let reply = api.get(&path);
+        reply.status != 200 && reply.expect_error(410, "REVISION_EXPIRED", "revision").is_object()
     });
-    wait_until(|| api.get(&path).body["reason"] == "REVISION_EXPIRED" && api.get(&path).status == 410);
+}
+
+#[test]
+fn reads_many_ids_in_request_order() {
+    let api = Api::for_admin();
+    let offers = api.post_ring(3, json!({}));
+    let [first_id, last_id] = [2, 0].map(|index| parse_u64(&offers[index]["offer_id"]));
+    // Ids below 4,096 belong to revision 0, so they name no offer.
+    let absent_ids: String = (0..2500).map(|id| format!("{id},")).collect();
+    let list = api
+        .get(&format!("/v1/offers?offer_ids={first_id},{absent_ids}{last_id},{first_id}"))
+        .expect_success();
+    assert_eq!(list["offers"], json!([offers[2], offers[0]]));
 }
