@@ -4,7 +4,6 @@ use std::fmt;
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use uuid::Uuid;
 
 use crate::{MemberId, Slot, WriteRequest};
@@ -85,9 +84,12 @@ pub struct RequestKey {
 impl RequestKey {
     /// `member_id` is the member of a trader's write and `None` for a proposal.
     pub fn new(subject: &str, member_id: Option<MemberId>, request_id: &RequestId) -> Self {
-        let scoped_id = postcard::to_extend(&(subject, member_id, request_id), SmallVec::<[u8; 160]>::new())
-            .expect("writing to a SmallVec cannot fail");
-        let hash = blake3::hash(&scoped_id);
+        let scoped_id = (subject, member_id, request_id);
+        // Every valid subject and id fits the array.
+        let hash = match postcard::to_slice(&scoped_id, &mut [0; 160]) {
+            Ok(encoded) => blake3::hash(encoded),
+            Err(_) => blake3::hash(&postcard::to_stdvec(&scoped_id).expect("writing to a Vec cannot fail")),
+        };
         let (words, _) = hash.as_bytes().as_chunks::<8>();
         let slot = member_id.map_or(Slot::from_hash(u64::from_le_bytes(words[2])), MemberId::slot);
         let (high, low) = (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]));
