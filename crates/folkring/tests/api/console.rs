@@ -115,7 +115,7 @@ fn shows_each_role_its_panels_and_keeps_user_text_as_text() {
     browser.submit_text("#token", "invalid");
     wait_until(|| browser.has_text("UNAUTHENTICATED"));
     browser.submit_text("#token", &admin.token);
-    for text in ["Loops cleared / s", "× good 0", "<b>fleet</b>", "STALE_VERSION", "(leader)"] {
+    for text in ["Loops cleared / s", "good 0", "<b>fleet</b>", "STALE_VERSION", "(leader)"] {
         wait_until(|| browser.has_text(text));
     }
     browser.look_up("member", &rings[0][0]["member_id"]);

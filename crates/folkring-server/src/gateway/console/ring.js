@@ -17,7 +17,7 @@ function createLegShapes(fill, angle, nextAngle) {
   const endAngle = nextAngle - ARROW_MARGIN;
   const [start, end] = [computePoint(angle + ARROW_MARGIN), computePoint(endAngle)];
   const middleAngle = (angle + nextAngle) / 2;
-  const [labelX, labelY] = computePoint(middleAngle, RING_RADIUS + 22);
+  const [labelX, labelY] = computePoint(middleAngle, RING_RADIUS + 36);
   const memberId = fill.member_id;
   const memberLabel = memberId.length > MAX_LABEL_LENGTH ? `…${memberId.slice(2 - MAX_LABEL_LENGTH)}` : memberId;
   return [
@@ -25,8 +25,8 @@ function createLegShapes(fill, angle, nextAngle) {
     createElement("path", { d: "M-5,-4 0,0 -5,4", transform: `translate(${end}) rotate(${(endAngle * 180) / Math.PI})` }),
     createElement("circle", { cx: x, cy: y, r: MEMBER_RADIUS }),
     createElement("text", { x, y }, memberLabel, createElement("title", {}, `member ${memberId}, offer ${fill.offer_id}`)),
-    createElement("text", { x: labelX + 32 * Math.sin(middleAngle), y: labelY },
-      `${formatNumber(fill.give_quantity)} × good ${fill.give_good}`),
+    ...[`${formatNumber(fill.give_quantity)} ×`, `good ${fill.give_good}`].map((line, index) =>
+      createElement("text", { x: labelX + 16 * Math.sin(middleAngle), y: labelY - 6 + 12 * index }, line)),
   ];
 }
 
@@ -34,6 +34,6 @@ export function createRing(receipt) {
   const step = (2 * Math.PI) / receipt.fills.length;
   const shapes = receipt.fills.flatMap((fill, index) => createLegShapes(fill, index * step, (index + 1) * step));
   return createElement("figure", { title: `proposal ${receipt.proposal_id}` },
-    createElement("svg", { viewBox: "-180 -112 360 224", role: "img" }, ...shapes),
+    createElement("svg", { viewBox: "-180 -122 360 252", role: "img" }, ...shapes),
     createElement("figcaption", {}, `revision ${formatNumber(receipt.revision)} by ${receipt.solver}`));
 }
