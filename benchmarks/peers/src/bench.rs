@@ -20,14 +20,15 @@ enum Peer {
 
 impl Peer {
     /// The pools for batches and for single requests. `journal/peers.md` has the measurements behind them.
-    fn get_default_pools(self) -> [PoolSettings; 2] {
+    fn get_default_pools(self, is_batched: bool) -> [PoolSettings; 2] {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         match self {
-            Self::Postgresql => {
-                [PoolSettings::new(3 * core_count, 100, 2), PoolSettings::new(64.max(4 * core_count), 1, 0)]
-            }
+            Self::Postgresql => [
+                PoolSettings::new(20.max(core_count * 3 / 4), 100, 5),
+                PoolSettings::new(if is_batched { 32 } else { 64.max(4 * core_count) }, 1, 0),
+            ],
             Self::Redis => [PoolSettings::new(24, 100, 2), PoolSettings::new(24, 100, 2)],
-            Self::Etcd => [PoolSettings::new(24, 50, 2), PoolSettings::new(512, 1, 0)],
+            Self::Etcd => [PoolSettings::new(12, 100, 4), PoolSettings::new(512, 1, 0)],
         }
     }
 }
@@ -58,20 +59,23 @@ async fn measure_peer(arguments: &Arguments, processes: &mut Processes) -> Resul
     let workload = arguments.run.load_workload()?;
     let mut options = arguments.run.options.clone();
     options.feed_count.get_or_insert(1);
-    let [batch_pool, single_pool] = arguments.peer.get_default_pools();
+    let is_batched = options.max_batch_size > 1;
+    let [batch_pool, single_pool] = arguments.peer.get_default_pools(is_batched);
     let (error_sender, mut errors) = tokio::sync::mpsc::channel(1);
     let queues = Queues {
         batched: Queue::new(arguments.batch_pool.unwrap_or(batch_pool), error_sender.clone()),
         single: Queue::new(arguments.single_pool.unwrap_or(single_pool), error_sender),
     };
     let reader = match arguments.peer {
-        Peer::Postgresql => postgresql::start_peer(processes, &queues).await,
+        Peer::Postgresql => {
+            postgresql::start_peer(processes, &queues, &options.resolve_workload(&workload)?).await
+        }
         Peer::Redis => redis::start_peer(processes, &queues).await,
         Peer::Etcd => etcd::start_peer(processes, &queues).await,
     };
     let reader =
         reader.with_context(|| format!("the peer did not start; its log:\n{}", processes.read_log()))?;
-    let driver = Arc::new(Driver::new(queues, reader, options.max_batch_size > 1));
+    let driver = Arc::new(Driver::new(queues, reader, is_batched));
     let sampler = Arc::new(processes.create_sampler());
     let run = tokio::task::spawn_blocking(move || run_benchmark(&workload, &options, driver, Some(sampler)));
     tokio::select! {

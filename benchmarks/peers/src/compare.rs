@@ -24,6 +24,9 @@ pub struct Arguments {
     /// The `folkring` executable
     #[arg(long, value_name = "FILE")]
     folkring: PathBuf,
+    /// Further arguments of `folkring bench`. The default is tuned for replicas that share one disk.
+    #[arg(long, allow_hyphen_values = true, default_value = "--shards=2 --set=sequencer_interval_us=1000")]
+    folkring_arguments: String,
     /// The directory with the peers' server programs
     #[arg(long, value_name = "DIR")]
     program_directory: PathBuf,
@@ -73,11 +76,12 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
 /// Affects only how many rounds the search needs.
 fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
     let [batched, unbatched] = match system {
-        SystemName::TwoPhase => [100_000, 50_000],
-        SystemName::Folkring | SystemName::Serial => [200_000, 100_000],
-        SystemName::Postgresql => [50_000, 15_000],
-        SystemName::Redis => [40_000, 20_000],
-        SystemName::Etcd => [10_000, 8_000],
+        SystemName::Folkring => [300_000, 200_000],
+        SystemName::Postgresql => [120_000, 17_000],
+        SystemName::Redis => [50_000, 25_000],
+        SystemName::Etcd => [13_000, 4_500],
+        SystemName::Serial => [600_000, 400_000],
+        SystemName::TwoPhase => [350_000, 200_000],
     };
     if mode == Mode::Batched { batched } else { unbatched }
 }
@@ -107,6 +111,10 @@ fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u
         format!("--duration-s={}", arguments.duration_s),
         format!("--warmup-s={}", arguments.warmup_s),
     ]);
+    match system {
+        SystemName::Folkring => command.args(arguments.folkring_arguments.split_whitespace()),
+        _ => command.args(is_rival.then_some("--shard-count=3")),
+    };
     command.args((mode == Mode::Unbatched).then_some("--max-batch-size=1"));
     Ok(command)
 }

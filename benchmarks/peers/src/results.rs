@@ -7,7 +7,7 @@ pub const P99_LIMIT_MS: f64 = 50.0;
 const MIN_CLEAR_EFFICIENCY: f64 = 0.98;
 /// The share of the requested rate that the generator must have sent.
 const MIN_SENT_SHARE: f64 = 0.95;
-const INITIAL_STEP: f64 = 2.0;
+const INITIAL_STEP: f64 = 1.6;
 const MIN_STEP: f64 = 1.1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -89,7 +89,13 @@ pub fn choose_next_rate(series: &[Point]) -> Option<u64> {
     let last = series.last()?;
     let reversals = series.windows(2).filter(|pair| pair[0].is_passed() != pair[1].is_passed());
     let step = reversals.fold(INITIAL_STEP, |step, _| step.sqrt().max(MIN_STEP));
-    Some((last.target_per_s as f64 * if last.is_passed() { step } else { step.recip() }) as u64)
+    let rate = last.target_per_s as f64;
+    if last.is_passed() {
+        return Some((rate * step) as u64);
+    }
+    let passed_rates = series.iter().filter(|point| point.is_passed()).map(|point| point.target_per_s as f64);
+    let lower_rate = passed_rates.filter(|&passed_rate| passed_rate < rate).fold(0.0, f64::max);
+    Some((rate / step).max((rate * lower_rate).sqrt()) as u64)
 }
 
 /// A Markdown table of each series' highest passing rate, and the lowest higher rate that missed.
@@ -120,7 +126,7 @@ mod tests {
     #[test]
     fn search_reaches_the_capacity_despite_one_noisy_miss() {
         let mut series = Vec::new();
-        for round in 0..12 {
+        for round in 0..14 {
             let rate = choose_next_rate(&series).unwrap_or(25_000);
             let p99_ms = if rate <= 100_000 && round != 1 { 10.0 } else { 80.0 };
             let failure = Point::from_failure(SystemName::Redis, Mode::Batched, rate);

@@ -24,8 +24,13 @@ use tonic::transport::Channel;
 
 use crate::driver::{BookReader, Queues};
 
-const SETTINGS: &[&str] =
-    &["--max-txn-ops=10000", "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=error"];
+const SETTINGS: &[&str] = &[
+    "--max-txn-ops=10000",
+    "--backend-batch-limit=500",
+    "--quota-backend-bytes=8589934592",
+    "--logger=zap",
+    "--log-level=error",
+];
 /// Executors share this many HTTP/2 connections to each member.
 const CHANNELS_PER_MEMBER: usize = 4;
 const SNAPSHOT_PAGE_SIZE: u64 = 10_000;

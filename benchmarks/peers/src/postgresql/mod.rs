@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use async_stream::try_stream;
+use folkring_bench::Workload;
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{Leg, OfferState, Operation, Want};
 use folkring_peers::processes::Processes;
@@ -22,8 +23,12 @@ use crate::driver::{BookReader, Executor, Job, Queue, Queues, send_verdicts};
 const RETRY_CODE: i16 = 4;
 const FEED_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Box<dyn BookReader>> {
-    let primary = servers::start_servers(processes).await?;
+pub async fn start_peer(
+    processes: &mut Processes,
+    queues: &Queues,
+    workload: &Workload,
+) -> Result<Box<dyn BookReader>> {
+    let primary = servers::start_servers(processes, workload).await?;
     connect_client(&primary).await?.batch_execute(include_str!("schema.sql")).await?;
     for _ in 0..queues.batched.settings.connection_count {
         let client = connect_client(&primary).await?;

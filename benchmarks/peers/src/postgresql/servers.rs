@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use folkring_bench::Workload;
 use folkring_peers::processes::{
     Processes, REPLICA_COUNT, find_free_ports, retry_until_started, run_command,
 };
@@ -34,12 +35,13 @@ const SETTINGS: &[&str] = &[
     "jit=off",
 ];
 
-/// Creating a 16 MiB WAL segment stalls every commit, so this many are created before the measurement.
-const PREALLOCATED_SEGMENT_COUNT: usize = 48;
+/// Estimates of the WAL volume.
+const WAL_BYTES_PER_POST: f64 = 700.0;
+const WAL_BYTES_PER_REQUEST: f64 = 400.0;
 const SEGMENT_LENGTH: usize = 16 << 20;
 
 /// Returns the connection string of the primary.
-pub async fn start_servers(processes: &mut Processes) -> Result<String> {
+pub async fn start_servers(processes: &mut Processes, workload: &Workload) -> Result<String> {
     // PostgreSQL does not run as root.
     let mut user = None;
     if Uid::effective().is_root() {
@@ -68,7 +70,11 @@ pub async fn start_servers(processes: &mut Processes) -> Result<String> {
             command.args(["--write-recovery-conf", "--checkpoint=fast", "--dbname", &address]);
         }
         run_command(command.args(["--no-sync", "-D", &directory]))?;
-        preallocate_segments(&processes.directory().join(&directory).join("pg_wal"), user.as_ref())?;
+        preallocate_segments(
+            &processes.directory().join(&directory).join("pg_wal"),
+            workload,
+            user.as_ref(),
+        )?;
         let mut command = create_command(processes, "postgres")?;
         command.args(["-D", &directory, "-p", &port.to_string()]);
         processes.spawn_server(command.args(SETTINGS.iter().flat_map(|setting| ["-c", setting])))?;
@@ -83,11 +89,19 @@ pub async fn start_servers(processes: &mut Processes) -> Result<String> {
     Ok(primary)
 }
 
-/// Writes zeroed future segments, as PostgreSQL itself does one at a time.
-fn preallocate_segments(wal_directory: &std::path::Path, user: Option<&User>) -> Result<()> {
+/// Creating a WAL segment stalls every commit, so this writes the zeroed segments of the whole run first.
+fn preallocate_segments(
+    wal_directory: &std::path::Path,
+    workload: &Workload,
+    user: Option<&User>,
+) -> Result<()> {
+    let request_count = workload.get_requests_per_s() * (workload.warmup_s + workload.duration_s);
+    let byte_count =
+        workload.book.offer_count as f64 * WAL_BYTES_PER_POST + request_count * WAL_BYTES_PER_REQUEST;
+    let segment_count = 8 + byte_count as usize / SEGMENT_LENGTH;
     let zeros = vec![0; SEGMENT_LENGTH];
-    let paths =
-        (1..=PREALLOCATED_SEGMENT_COUNT).map(|index| wal_directory.join(format!("00000001{index:016X}")));
+    let paths = (1..=segment_count)
+        .map(|index| wal_directory.join(format!("00000001{:08X}{:08X}", index >> 8, index & 0xff)));
     for path in paths.rev().take_while(|path| !path.exists()) {
         std::fs::write(&path, &zeros)?;
         std::os::unix::fs::chown(&path, user.map(|user| user.uid.as_raw()), None)?;
