@@ -1,0 +1,111 @@
+"""Records clients' requests while nodes fail, and checks the record against the promises."""
+
+import argparse
+import json
+import secrets
+import shutil
+import ssl
+import sys
+import tempfile
+import time
+from collections import Counter
+from itertools import pairwise
+from pathlib import Path
+
+from .faults import FAULTS, FaultInjector, LocalCluster
+from .record import WRITE_KINDS, Json, Record, load_record, save_record
+from .transport import Target
+from .verify import verify_record
+from .workload import Workload
+
+MEMBER_COUNT = 48
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.promise_check", description=__doc__)
+    mode = parser.add_mutually_exclusive_group(required=True)
+    mode.add_argument("--binary", type=Path, help="start a local cluster with this binary and inject faults")
+    mode.add_argument("--endpoint", help="comma-separated gateway URLs of a running test cluster")
+    mode.add_argument("--verify", type=Path, metavar="RECORD", help="check a saved record")
+    parser.add_argument("--token-file", type=Path, help="an admin token, for --endpoint")
+    parser.add_argument("--ca-file", type=Path)
+    parser.add_argument("--duration-s", type=float, default=120)
+    parser.add_argument(
+        "--interval-ms", type=float, default=30, help="mean delay between a client's requests"
+    )
+    parser.add_argument("--skip-whole-book", action="store_true", help="read neither the feed nor snapshots")
+    parser.add_argument("--record", type=Path, help="save the record as gzip-compressed JSON")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--machines", type=int, default=3)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
+    arguments = parser.parse_args()
+    if arguments.endpoint and not arguments.token_file:
+        parser.error("--endpoint requires --token-file")
+    return arguments
+
+
+def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> Record:
+    # Members are unique to the run, so other load and earlier runs can share the cluster.
+    first_member_id = 10**12 + secrets.randbelow(10**12) * MEMBER_COUNT
+    record = Record(list(range(first_member_id, first_member_id + MEMBER_COUNT)))
+    options = (record, arguments.seed, arguments.interval_ms / 1000, not arguments.skip_whole_book)
+    try:
+        if cluster:
+            injector = FaultInjector(cluster, record, arguments.seed)
+            workload = Workload(cluster.create_cluster(arguments.machines, arguments.set), *options)
+            workload.run_with_faults(lambda: injector.inject_faults(arguments.faults, arguments.duration_s))
+        else:
+            token = arguments.token_file.read_text().strip()
+            tls_context = ssl.create_default_context(cafile=arguments.ca_file)
+            workload = Workload(Target(arguments.endpoint.split(","), token, tls_context), *options)
+            workload.run_with_faults(lambda: time.sleep(arguments.duration_s))
+    finally:
+        if cluster:
+            cluster.run_command("cluster", "stop")
+        if arguments.record:
+            save_record(record, arguments.record)
+    return record
+
+
+def summarize_record(record: Record) -> Json:
+    report = verify_record(record)
+    attempts = [exchange for exchange in record.exchanges if exchange.request.kind in WRITE_KINDS]
+    commits = {
+        attempt.response["revision"]: attempt
+        for attempt in reversed(attempts)
+        if attempt.outcome == "COMMITTED"
+    }
+    commit_times = sorted(
+        commit.received_at for commit in commits.values() if commit.request.kind != "cancel_all"
+    )
+    gaps = sorted((round(later - earlier, 2) for earlier, later in pairwise(commit_times)), reverse=True)
+    return {
+        "examples": {rule: [text[:1500] for text in texts[:2]] for rule, texts in report.violations.items()},
+        "check_counts": report.check_counts,
+        "fault_counts": Counter(fault["name"] for fault in record.faults),
+        "exchange_count": len(record.exchanges),
+        "attempt_counts": Counter(attempt.outcome for attempt in attempts),
+        "commit_counts": Counter(commit.request.kind for commit in commits.values()),
+        "longest_commit_gaps_s": gaps[:5],
+        "violation_counts": {rule: len(texts) for rule, texts in report.violations.items()},
+        "passed": not report.violations,
+    }
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    cluster = None
+    if arguments.binary:
+        cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="promise-check-")))
+        print(f"cluster directory, kept if the check fails: {cluster.directory}", file=sys.stderr)
+    record = load_record(arguments.verify) if arguments.verify else record_run(arguments, cluster)
+    summary = summarize_record(record)
+    print(json.dumps(summary, indent=1))
+    if cluster and summary["passed"]:
+        shutil.rmtree(cluster.directory)
+    return 0 if summary["passed"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,70 @@
+"""The record of a run: everything that clients sent and received, timed by one monotonic clock."""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+WRITE_KINDS = ("post", "edit", "fill", "cancel", "cancel_all", "propose")
+
+
+@dataclass
+class Request:
+    """`arguments` holds the path and query parameters. A request with a `body` is a POST."""
+
+    kind: str
+    path: str
+    arguments: Json = field(default_factory=dict)
+    body: Json | None = None
+
+
+@dataclass
+class Exchange:
+    """One attempt. `http_status` is 0 if no response arrived."""
+
+    request: Request
+    endpoint: str
+    sent_at: float
+    received_at: float
+    http_status: int
+    response: Json
+
+    @property
+    def outcome(self) -> str:
+        return str(self.response.get("outcome", "UNKNOWN"))
+
+    @property
+    def is_final(self) -> bool:
+        return self.http_status not in (0, 429, 503, 504)
+
+
+@dataclass
+class Subscription:
+    """One connection to the feed."""
+
+    after_revision: int
+    events: list[Json] = field(default_factory=list)
+
+
+@dataclass
+class Record:
+    member_ids: list[int]
+    exchanges: list[Exchange] = field(default_factory=list)
+    subscriptions: list[Subscription] = field(default_factory=list)
+    faults: list[Json] = field(default_factory=list)
+    liveness_failures: list[str] = field(default_factory=list)
+
+
+def save_record(record: Record, path: Path) -> None:
+    path.write_bytes(gzip.compress(json.dumps(record, default=vars).encode(), compresslevel=1))
+
+
+def load_record(path: Path) -> Record:
+    fields = json.loads(gzip.decompress(path.read_bytes()))
+    fields["exchanges"] = [
+        Exchange(**(entry | {"request": Request(**entry["request"])})) for entry in fields["exchanges"]
+    ]
+    fields["subscriptions"] = [Subscription(**entry) for entry in fields["subscriptions"]]
+    return Record(**fields)
