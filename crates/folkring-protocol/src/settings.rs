@@ -143,6 +143,13 @@ define_settings! {
 }
 
 impl Settings {
+    /// Defaults for a cluster on one host. Every replica syncs each log entry, and all share one disk, so more
+    /// shards need fewer entries; see `journal/one-large-machine.md`.
+    pub fn for_local_cluster(shard_count: usize) -> Self {
+        let sequencer_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
+        Self { sequencer_interval_us, gateway_interval_us: 500, ..Self::default() }
+    }
+
     /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
     pub fn for_network(machine_count: usize) -> Self {
         // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
@@ -158,8 +165,8 @@ impl Settings {
             window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 19 },
             gather_timeout_us: interval_us / 2,
             hedge_delay_us: 2 * interval_us,
-            min_in_flight_requests: 256,
-            target_latency_ms: interval_us / 50,
+            min_in_flight_requests: 64,
+            target_latency_ms: if machine_count < 300 { 100 } else { 150 },
             ..Self::default()
         }
     }

@@ -53,8 +53,11 @@ impl ClusterConfig {
     }
 
     pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
-        let defaults =
-            if map.is_local { Settings::default() } else { Settings::for_network(map.machines.len()) };
+        let defaults = if map.is_local {
+            Settings::for_local_cluster(map.shards.len())
+        } else {
+            Settings::for_network(map.machines.len())
+        };
         let mut settings = serde_json::to_value(defaults)?;
         for (name, value) in &self.settings {
             settings[name] = value.clone();
