@@ -144,7 +144,7 @@ impl Cluster {
             queue: EventQueue::default(),
             ended_counters: BTreeMap::new(),
         };
-        cluster.start_idle_machines();
+        cluster.provision_machines();
         cluster
     }
 

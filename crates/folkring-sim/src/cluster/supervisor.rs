@@ -98,18 +98,25 @@ impl Cluster {
             );
             self.map = map.clone();
             self.map_history.push(map.clone());
-            self.start_idle_machines();
+            self.provision_machines();
         }
         if map.version > self.machine_maps[&machine_id].version {
             self.apply_machine_map(machine_id, map);
         }
     }
 
-    /// Gives the newest map to each machine that has no node to receive it, as its operator would.
-    pub(super) fn start_idle_machines(&mut self) {
+    /// Gives the newest map, as an operator would, to each machine that cannot receive it: one without
+    /// nodes, or one whose map names no current node on another machine.
+    pub(super) fn provision_machines(&mut self) {
         for &machine_id in self.map.clone().machines.keys() {
             let machine_map = self.machine_maps.get(&machine_id);
-            if machine_map.is_none_or(|map| map.nodes.values().all(|spec| spec.machine_id != machine_id)) {
+            let can_receive = |map: &Arc<ClusterMap>| {
+                map.nodes.values().any(|spec| spec.machine_id == machine_id)
+                    && map.nodes.iter().any(|(node_id, spec)| {
+                        spec.machine_id != machine_id && self.map.nodes.contains_key(node_id)
+                    })
+            };
+            if !machine_map.is_some_and(can_receive) {
                 self.apply_machine_map(machine_id, self.map.clone());
             }
         }
@@ -119,6 +126,7 @@ impl Cluster {
     pub fn reset_machine_map(&mut self, machine_id: MachineId) {
         if self.map_history[0].machines.contains_key(&machine_id) {
             self.apply_machine_map(machine_id, self.map_history[0].clone());
+            self.provision_machines();
         }
     }
 

@@ -67,6 +67,23 @@ fn every_kind_of_write_repeats_its_result_after_failover_and_checkpoints() {
 }
 
 #[test]
+fn burst_of_retries_that_need_a_slow_disk_drains() {
+    run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
+        let operation = Operation::Post(Workload::create_terms(fixture.offers[0].member_id, 1));
+        let requests: Vec<_> = (0..300).map(|_| fixture.workload.create_request(operation.clone())).collect();
+        requests.iter().for_each(|request| drop(expect_commit(fixture.execute_write(request, None))));
+        fixture.cluster.config.maximum_disk_latency = 40 * MILLISECOND;
+        let submit_retry = |request| {
+            fixture.run_for(MILLISECOND);
+            fixture.submit_write(request, None)
+        };
+        for request_index in requests.iter().map(submit_retry).collect::<Vec<_>>() {
+            expect_commit(fixture.wait_for_result(request_index));
+        }
+    });
+}
+
+#[test]
 fn one_id_with_two_bodies_commits_once() {
     run_scenario(|fixture| {
         let operation = Operation::Propose(Workload::create_proposal(&fixture.post_offers(3), 10));
