@@ -27,7 +27,7 @@ fn run_with_failures(machine_count: usize, scale: f64, known_excesses: &[(Role, 
 
 #[test]
 fn traffic_is_bounded_on_a_hundred_machines() {
-    run_with_failures(100, 1.0, &[(Role::Proxy, 9_500), (Role::Sequencer, 7_000)]);
+    run_with_failures(100, 1.0, &[(Role::Proxy, 5_500)]);
 }
 
 /// A full load takes minutes; `folkring-sim budget` runs it.

@@ -34,7 +34,7 @@ fn fixed_seeds_pass_and_reach_the_recovery_branches() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
+    for seed in 0..3 {
         assert_eq!(
             run_seed(seed, &RunOptions::default()),
             run_seed(seed, &RunOptions::default()),

@@ -1,0 +1,84 @@
+# What the simulator found
+
+## Design
+
+Each seed enables one to six kinds of fault and selects tiny limits, such as 500-byte log segments and a
+32-entry conflict window. About 300 requests then reach truncation, compaction and rebuilds: in 213 early seeds,
+173 wrote a checkpoint, 37 rebuilt a replica from a peer and 29 installed a Raft snapshot.
+
+The checker needs one complete feed, but a subscriber can legitimately fall behind a 500 ms retention. The
+reference feed is therefore reconstructed from the batches that nodes send to each other.
+
+The goal was tens of milliseconds per seed. A seed took about 0.14 s on a one-core machine, for about 60,000
+events. No function had more than 7% of the profile, so it was not tuned.
+
+## Runs
+
+| Code | Seeds | Failures |
+|---|---|---|
+| First run | 60 | 20 |
+| `0c3583c`, after the first fixes | 11,384 | 104 |
+| `11a7d28` | 51,582 | 3 |
+
+Broken single connections and the phase in which one machine stays broken were added after these runs.
+
+## Bugs in the system
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The result of a fill or cancel had old `wants` | An edit committed between validation and certification, and only an edit's verdict carried the new terms | Every trader write returns them |
+| A write that was only ever `REFUSED` had committed; 2 of 11,384 seeds, both with message duplication and a proxy restart | A restarted proxy cannot recognize a duplicate `Submit` | A `Submit` names the proxy's process, which costs one round trip at first contact |
+| A shard added to a cluster whose log was truncated never started | Its three empty replicas asked only each other for a copy | A new shard can start after the truncation |
+| A shard's durable revision stood still for 40 s | A replica that fetched old log had no route for reports | The source that replied `TooOld` carries them |
+| A lagging replica stalled for 250 ms per window | It acknowledged on receipt, before it had consumed the batches | Acknowledge on consumption |
+| 1,300 empty log entries per second while a shard lagged | Proxies polled for durability at a fixed rate, and each poll was an entry that the shard had to apply | Back off. The first attempt reset its timer on every poll; the new scenario caught that. |
+| Writes still failed 60 s after the last fault | Retries needed disk reads, hedging multiplied them, and replies were 12 s late | Disk reads no longer delay validation rounds. That change was already under way for another reason. |
+| A scan of sparse slots failed on every retry | The gateway discarded its partial page at the deadline | Return the page with a cursor |
+| Accepting the surviving disks never succeeded | The gateway always asked the former leader, which had lost its log | Try the other sequencers |
+
+Not fixed: only the last transaction of a large cancel-all carries its request id. If a client concurrently uses
+that id for another write, the cancel-all can close some offers and then return `ID_CONFLICT`. The workload no
+longer reuses the id of a cancel-all for another body.
+
+## Failures that were not bugs
+
+- Three sequencers, of which one lost its log and another restarted, wait for an operator by design.
+- A slot move lasts for one retention period, 65 s by default, which exceeded the simulator's 60 s timeout.
+- With a replacement delay of 0, the controller replaced new nodes before their first report. The simulator now
+  uses at least 1.5 s. Likewise, 500-byte log fetches were slower than the log grew; it now uses 2,000 or more.
+- A wiped machine whose bundle names only nodes that have since been replaced cannot find the cluster. It needs a
+  bundle with a current map, which the simulator now supplies.
+- Two checks were too strict: a request that guesses a future offer id or version can be rejected correctly.
+- The simulator consumed a sequencer's first-start marker even if the start failed; the server does not.
+
+## Do the scenarios detect a missing guard?
+
+Fifteen guards were disabled one at a time by temporary edits, and the matching scenario was run: the stale
+filter's id check and its floor; the revision of the id check; verdicts waiting for their entry; the
+acknowledgement rule; the lagging-replica check; logging of non-permanent rejections; `UNKNOWN` after a resend; the
+extra voter after a restart; the new leader's window floor; cancel-all's read revision; majority time; slot
+ownership; report incarnations; and the shard's fsync.
+
+Thirteen scenarios failed at once. Without the offer window's floor, the id window's floor still forced a new
+validation; the scenario fails without both. The slot ownership check was a real gap in the tests: the conflict
+window masked it. A new scenario gives the proxy an old map, and fails without the check.
+
+## Message budget
+
+The budget is 4,000 messages and 100 MB per second for a one-core machine. The table gives writes in both
+directions for the busiest machine of each role, from `folkring-sim budget` at scale 1.
+
+| Cluster | Proxy | Leader | Storage group relay | Any other role |
+|---|---|---|---|---|
+| 100 machines, 4 ms interval | 8,781 | 6,521 | | 3,448 |
+| 100 machines, 8 ms interval | 5,040 | 3,277 | | 1,894 |
+| 1,000 machines, 8 children per storage group relay | 3,812 | 4,216 | 10,627 | 2,478 |
+| 1,000 machines, 3 children | 5,185 | 4,301 | 4,822 | 2,503 |
+| The same, in the second second after 5% of machines fail | 5,307 | 4,038 | 8,554 | 3,455 |
+
+A fan-out of 8 was wrong for the one tier that also exchanges every proxy's rounds with each child. Three
+children nearly balance that tier against the proxies. All three roles still exceed the budget at 1,000
+machines. After a failure, one relay served six children instead of three.
+
+No machine exceeded 28 MB/s. The log is about 2.1 MB/s per unit of scale, and a feed relay has nine links. By
+extrapolation it reaches 100 MB/s near scale 5.4, so scale 10 needs a smaller fan-out or a smaller encoding.
