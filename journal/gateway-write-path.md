@@ -1,0 +1,49 @@
+# The gateway's cost per write
+
+Nine in ten proposals are stale, so the cost of a rejection sets a gateway's capacity. The budget is 2 us of gateway
+CPU per stale proposal over batched gRPC.
+
+All figures are the CPU time of one gateway process from `cargo bench -p folkring --bench gateway`, with a release
+server on 8 cores at a load average of 60 to 110. That load inflates every context switch, so they are upper bounds.
+The benchmark repeats one four-leg proposal, so the stale filter has no cache miss.
+
+## Design
+
+A stream task decodes and hashes a whole batch and passes it to the event loop as one channel message. Results return
+through one channel per stream and are encoded straight into the response. A lost race has no formatted message.
+Protobuf decoding still allocates each proposal's id and legs.
+
+## First measurement, one run
+
+| Transport | CPU per stale proposal | Kernel share |
+|---|---|---|
+| Stream, batches of 256 | 2.04 us | 8% |
+| Stream, batches of 16, one in flight | 5.3 us | |
+| Stream, batches of 1, one in flight | 47 us | |
+| Unary gRPC, 32 connections | 51 us (72 in a later run) | 43% |
+| HTTP/JSON, 32 connections | 107 us | 54% |
+
+A later build, without any change below, gave 1.39, 1.73 and 1.35 us for batches of 256. The noise between runs
+exceeds each gain below, so those were measured in isolation: best of 200 loops, three alternating runs.
+
+The cost of an unbatched request is the wakeup, not the protocol: a stream with batches of one costs as much as a
+unary call. The largest user-space entry of a unary call is Huffman decoding of headers, at 4.6%; HTTP has none above
+1.5%. So neither path was tuned, and clients should batch.
+
+## Attempts on the batched path
+
+The profile showed `memmove` 12%, protobuf decoding 14%, BLAKE3 9%, `SmallVec::extend` 8% and the allocator 5%.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Encode the request key into an array instead of a `SmallVec` | 157-167 ns | 34-41 ns | Yes |
+| Encode the hashed body byte by byte instead of one `memcpy` per integer | 145-149 ns | 138-153 ns | No: a wrong guess about the `memmove` share |
+
+Not tried: a hand-written proposal decoder. It could save at most a fifth, and would be a second definition of the
+schema.
+
+## Bounds that one message's size does not give
+
+- A 4 MiB batch of empty writes holds two million of them. The gateway counts entries before it decodes any.
+- A connection can hold 1,024 incomplete messages, so incomplete requests are also limited per subject.
+- 10,000 offer ids can name ten million alternatives, so that read proceeds in steps and stops at one million.
