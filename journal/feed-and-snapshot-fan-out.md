@@ -18,11 +18,11 @@ Subscribers pull from one ring, so a stalled one has no queue. The first plan en
 with an error of its own. Its client would only have resumed at the same position, from the log, so the gateway now
 does that itself and fails only once the log has dropped the position.
 
-| Subscribers | CPU per change, at up to 25,000 posts/s (one run) |
+| Subscribers | CPU per change, at up to 25,000 posts/s (two runs of different builds) |
 |---|---|
-| 0 | 1.6 us |
-| 1 | 1.9 us |
-| 100, one frame per 10 ms | 8.1 us, half of it in the kernel |
+| 0 | 1.6, 1.2 us |
+| 1 | 1.9, 1.5 us |
+| 100, one frame per 10 ms | 8.1 us (half in the kernel), 4.5 us |
 
 The cost is per frame, so the frame interval grows with the subscribers: 0.1 ms each on loopback and 1 ms each between
 machines, up to 25 ms. The second value is derived from the cost of a message between machines, not tuned.

@@ -65,11 +65,9 @@ impl Benchmark {
                 sender.unbounded_send(v1::WriteBatch { writes: writes.collect() }).unwrap();
                 sent_count += batch_size;
             }
-            for tagged in results.message().await.unwrap().unwrap().results {
-                let result = tagged.result.unwrap();
-                assert_eq!(result.outcome(), expected, "{}", result.message);
-                result_count += 1;
-            }
+            let batch = results.message().await.unwrap().unwrap();
+            result_count += batch.results.len();
+            assert_outcomes(batch, expected);
         }
     }
 
@@ -143,12 +141,7 @@ impl Benchmark {
             .unwrap()
             .into_inner();
         while let Some(batch) = results.message().await.unwrap() {
-            assert!(
-                batch
-                    .results
-                    .into_iter()
-                    .all(|tagged| tagged.result.unwrap().outcome() == Outcome::Committed)
-            );
+            assert_outcomes(batch, Outcome::Committed);
         }
         if let Some(bytes_per_change) = subscribers.join_all().await.first() {
             println!("  {bytes_per_change:.1} bytes per post");
@@ -182,6 +175,12 @@ impl Benchmark {
         latencies.sort();
         let [median, tail] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
         println!("  concurrent posts: p50 {median:.1?}, p99 {tail:.1?}");
+    }
+}
+
+fn assert_outcomes(batch: v1::WriteResultBatch, expected: Outcome) {
+    for result in batch.results.into_iter().map(|tagged| tagged.result.unwrap()) {
+        assert_eq!(result.outcome(), expected, "{}", result.message);
     }
 }
 

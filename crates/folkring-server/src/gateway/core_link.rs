@@ -59,6 +59,7 @@ struct PendingWrite {
     arrival_time: Instant,
 }
 
+#[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
 enum Submission {
     Write(PreparedWrite, PendingWrite),
     Batch(Vec<(PreparedWrite, PendingWrite)>, OwnedSemaphorePermit),
