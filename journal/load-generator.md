@@ -64,3 +64,10 @@ worker per 25,000 requests/s. At scale 0.1 the 300 feed streams took 57% of the 
 - 150 fleets that downloaded a snapshot and only then resumed the feed needed up to 62 s at scale 0.1. The generator
   could add to that, because it left a server after 300 ms of silence even while catching up. A fleet now follows the
   feed during its download, as the client library does, and allows 5 s of silence while it catches up.
+- `faults.toml` and `overload.toml` at scale 0.1, run at once at load average 50, had no violation in 7 million
+  requests, but their times are invalid (p99 send delay 418 and 75 ms). Feed lag reached a p99 of 79 s with about
+  12,000 reconnects each, and resynchronization still took 72 s, of which the download was at most 22 s. A starved
+  generator is the likely cause; slow catch-up from the gateway's log is not excluded. The silence timeout now doubles
+  until a stream has caught up. The effect of that is not measured.
+- A scale search on the same machine failed every run on send delay, until a scale without any request passed. Such a
+  run is now invalid.

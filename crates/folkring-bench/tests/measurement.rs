@@ -213,6 +213,14 @@ fn faults_that_nobody_injects_are_listed_as_ignored() {
 }
 
 #[test]
+fn run_without_requests_does_not_pass() {
+    let workload = create_workload(&["traders.operations_per_s=0", "proposals.proposals_per_s=0"]);
+    let report =
+        run_benchmark(&workload, &create_options(), create_system(|_, _| Action::Execute), None).unwrap();
+    assert_eq!(report.failures, ["invalid run: no request was scheduled in the measured time"]);
+}
+
+#[test]
 fn events_add_operations_and_resynchronize_fleets() {
     let events = ["bulk_edit", "bulk_cancel", "fleet_stall", "fleet_resync"];
     let events = events.map(|kind| format!("{{kind='{kind}', start_s=0.5, duration_s=0.5, fraction=0.2}}"));

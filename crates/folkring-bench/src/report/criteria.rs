@@ -124,6 +124,9 @@ pub(super) fn list_failures(report: &Report) -> Vec<String> {
             ));
         }
     }
+    if report.rates.get_requests_per_s() == 0.0 {
+        failures.push("invalid run: no request was scheduled in the measured time".into());
+    }
     if report.check.unverified_count > 0 {
         failures.push(format!("{} checks lack evidence in the history", report.check.unverified_count));
     }

@@ -63,7 +63,11 @@ pub(super) struct Subscriber {
     events: Vec<ScheduledEvent>,
     recovery: Option<Recovery>,
     behind_since_us: Option<u64>,
+    /// Switches of server since the stream last caught up. Each doubles the silence timeout, because a
+    /// reconnect discards buffered frames and so makes a slow stream slower.
     failure_count: u32,
+    /// The revision that was acknowledged at the last switch.
+    catch_up_revision: u64,
     lag: LagMeter,
     measurements: Measurements,
 }
@@ -89,6 +93,7 @@ impl Subscriber {
             recovery: None,
             behind_since_us: None,
             failure_count: 0,
+            catch_up_revision: 0,
             lag: LagMeter::default(),
             measurements: Measurements::default(),
         }
@@ -155,6 +160,7 @@ impl Subscriber {
     async fn switch_server(&mut self) -> Frames {
         tokio::time::sleep(Duration::from_millis(25) * self.failure_count.min(8)).await;
         self.failure_count += 1;
+        self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
         self.measurements[Counter::FeedReconnects] += 1;
         self.reader.endpoint_index =
             (self.reader.endpoint_index + 1) % self.feeds.system.get_endpoint_count();
@@ -240,7 +246,10 @@ impl Subscriber {
             self.recorded_revision = frame.after_revision;
         }
         if std::mem::replace(&mut self.revision, frame.last_revision) < frame.last_revision {
-            (self.behind_since_us, self.failure_count) = (None, 0);
+            self.behind_since_us = None;
+            if self.revision >= self.catch_up_revision {
+                self.failure_count = 0;
+            }
             self.lag.record_arrival(frame.last_revision, now_us);
         }
         self.check_recovery(now_us);
