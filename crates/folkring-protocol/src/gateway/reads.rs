@@ -7,7 +7,6 @@ use folkring_book::{RequestKey, Revision, WriteResult};
 
 use super::calls::{Call, CallRequest, Calls};
 use super::{GatewayOutput, ReadError, ReadRequest, ReadResponse};
-use crate::admin::AdminCommand;
 use crate::proxy::{Response, Task};
 use crate::query::ShardReply;
 use crate::stream::FetchReply;
@@ -167,12 +166,6 @@ impl Reads {
                     return self.finish_read(call.read_id, Ok(ReadResponse::ClusterStatus(status)));
                 }
                 Some(Ok(ReadResponse::ClusterStatus(status)))
-            }
-            // A sequencer without a log refuses this command, but another one can execute it.
-            Message::AdminReply { result: Err(reason), .. }
-                if matches!(call.request, CallRequest::Admin(AdminCommand::AcceptSurvivingDisks)) =>
-            {
-                Some(Err(ReadError::InvalidCommand(reason)))
             }
             Message::AdminReply { result, .. } => {
                 let result = result.map(|map_version| ReadResponse::Admin { map_version });
