@@ -12,6 +12,7 @@ mod health;
 mod leader;
 mod log;
 mod membership;
+mod reachability;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use self::entry::{EntryHeader, LogEntry};
 use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
 use self::membership::RaftId;
+use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::status::RoleStatus;
@@ -49,6 +51,7 @@ pub struct Sequencer {
     /// A follower fills the buffer too, so that subscribers resume from memory after a failover.
     publisher: Publisher,
     heartbeat_pacer: Pacer,
+    reachability: LeaderReachability,
     /// The last term in which this sequencer proposed the first map of a new cluster.
     initial_map_term: u64,
 }
@@ -63,6 +66,7 @@ impl Sequencer {
             deferred_messages: Vec::new(),
             publisher: Publisher::default(),
             heartbeat_pacer: Pacer::default(),
+            reachability: LeaderReachability::default(),
             initial_map_term: 0,
         })
     }
@@ -146,7 +150,14 @@ impl RoleMachine for Sequencer {
                 self.consensus.handle_message(context, from, message);
                 self.follow_consensus(context);
             }
-            Message::FindLeader => self.announce_leader(context, from),
+            Message::FindLeader => {
+                self.announce_leader(context, from);
+                if let Some(leader) = self.consensus.get_leader().filter(|&leader| leader != context.node_id)
+                    && self.reachability.record_search(context, self.consensus.term(), from)
+                {
+                    self.consensus.request_leadership(context, leader);
+                }
+            }
             Message::FetchLog { tag, request } => {
                 self.consensus.log_mut().start_fetch(context, from, tag, request)
             }

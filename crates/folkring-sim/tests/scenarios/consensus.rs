@@ -72,6 +72,17 @@ fn commits_under_every_partition_that_leaves_two_sequencers_connected() {
 }
 
 #[test]
+fn leader_that_reaches_only_one_follower_hands_over_to_it() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 9, 1));
+    let sequencers = fixture.list_sequencers();
+    let [leader, follower] = [0, 1].map(|index| fixture.get_machine(sequencers[index]));
+    fixture.cluster.isolate_machine(leader);
+    fixture.cluster.network.blocked_links.retain(|&(from, to)| from != follower && to != follower);
+    assert!(fixture.measure_write_latency() <= 4 * SECOND);
+    fixture.recover_and_verify();
+}
+
+#[test]
 fn writes_continue_when_the_leaders_disk_stalls() {
     run_scenario(|fixture| {
         let leader = fixture.list_sequencers()[0];

@@ -153,6 +153,7 @@ impl Consensus {
                 }
             }
             Body::AcceptDisk(raft_id) if is_for_this_incarnation => self.accept_own_disk(context, raft_id),
+            Body::RequestLeadership => self.begin_handover(context, sender.raft_id),
             Body::AcceptDisk(_) | Body::Hello => {}
         }
     }

@@ -140,11 +140,8 @@ impl Consensus {
 
     /// Transfers leadership to the most current eligible voter, if the others can elect it without this one.
     pub fn hand_over_leadership(&mut self, context: &mut Context, is_eligible: impl Fn(RaftId) -> bool) {
-        let tick_count = self.timers.tick_count;
         let get_flag =
             |voter| self.get_responsive_flag(voter, 2 * HEARTBEAT_TICKS).filter(|_| voter != self.raft_id());
-        let is_too_early =
-            self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
         let candidates = self
             .membership
             .voters
@@ -152,10 +149,26 @@ impl Consensus {
             .copied()
             .filter(|&voter| get_flag(voter) == Some(false) && is_eligible(voter));
         if let Some(successor) = candidates.max_by_key(|&voter| self.get_match_index(voter))
-            && !is_too_early
-            && self.is_leader()
             && self.membership.is_quorum(get_flag)
         {
+            self.begin_handover(context, successor);
+        }
+    }
+
+    pub fn request_leadership(&self, context: &mut Context, leader: NodeId) {
+        if !self.is_recovering() {
+            context.send_message(
+                leader,
+                Message::Sequencer(self.build_message(context, leader, Body::RequestLeadership)),
+            );
+        }
+    }
+
+    pub(super) fn begin_handover(&mut self, context: &mut Context, successor: RaftId) {
+        let tick_count = self.timers.tick_count;
+        let is_too_early =
+            self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
+        if !is_too_early && self.is_leader() && self.membership.voters.contains(&successor) {
             context.count_event("sequencer_handovers");
             self.timers.handover_tick = Some(tick_count);
             self.step_message(context, build_local_message(MessageType::MsgTransferLeader, successor.0));

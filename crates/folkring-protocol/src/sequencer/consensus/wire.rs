@@ -58,6 +58,8 @@ pub(super) enum Body {
     Hello,
     /// The operator has accepted the recipient's disk as that of this voter.
     AcceptDisk(RaftId),
+    /// From a follower that hears nodes which cannot reach the leader.
+    RequestLeadership,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
