@@ -44,6 +44,8 @@ define_settings! {
     stream_buffer_bytes: usize = 32 << 20;
     /// Unacknowledged log per subscriber.
     stream_window_bytes: usize = 8 << 20;
+    /// What a node sends to all lagging subscribers together, beyond the log's own rate.
+    catch_up_bytes_per_s: u64 = 256 << 20;
 
     // Gateway.
     /// Minimum time between two batches to the proxy.
@@ -166,6 +168,8 @@ impl Settings {
             gather_timeout_us: interval_us / 2,
             hedge_delay_us: 2 * interval_us,
             min_in_flight_requests: 64,
+            catch_up_bytes_per_s: 8 << 20,
+            stream_buffer_bytes: 128 << 20,
             target_latency_ms: if machine_count < 300 { 100 } else { 150 },
             ..Self::default()
         }

@@ -1,18 +1,25 @@
 //! The sending side of the log stream: a bounded buffer and flow-controlled subscriptions.
+//!
+//! Every subscriber may receive the log at the rate at which it grows. Subscribers that are behind share one
+//! further budget, so a whole zone that returns from a partition cannot saturate the relays of the others.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::slice::SliceIndex;
 use super::{PublisherMessage, SubscriberMessage};
 use crate::batch::{CommittedBatch, Position};
 use crate::map::SlotSet;
-use crate::{Context, Instant, Message, NodeId};
+use crate::{Context, Instant, Message, NodeId, Pacer};
 
 /// Log bytes per subscriber and poll, which bounds the delay that one catching-up subscriber causes.
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 /// A subscription ends after this many `stream_timeout`s without an acknowledgement.
 const EXPIRY_TIMEOUT_COUNT: u32 = 8;
 const MAX_DEPTH: u8 = 8;
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(10);
+/// A new subscription starts with this many intervals of the catch-up budget, to bridge a failover at once.
+const INITIAL_INTERVAL_COUNT: i64 = 8;
 
 struct BufferedBatch {
     batch: CommittedBatch,
@@ -28,6 +35,8 @@ struct Subscription {
     acknowledged_index: u64,
     last_heard: Instant,
     needs_heartbeat: bool,
+    /// Log bytes that may be sent now. The last batch can overdraw it.
+    credit_bytes: i64,
 }
 
 #[derive(Default)]
@@ -35,6 +44,7 @@ pub struct Publisher {
     buffer: LogBuffer,
     subscriptions: BTreeMap<NodeId, Subscription>,
     depth: u8,
+    catch_up_pacer: Pacer,
 }
 
 #[derive(Default)]
@@ -69,6 +79,9 @@ impl Publisher {
         assert_eq!(batch.position.index, batch.previous.index + 1, "a published batch is one log entry");
         if self.buffer.end != Some(batch.previous) {
             self.reset_position(batch.previous);
+        }
+        for subscription in self.subscriptions.values_mut() {
+            subscription.credit_bytes += batch.count_bytes() as i64;
         }
         let buffer = &mut self.buffer;
         let min_byte_offset =
@@ -110,6 +123,7 @@ impl Publisher {
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
                     needs_heartbeat: false,
+                    credit_bytes: compute_interval_budget(context) * INITIAL_INTERVAL_COUNT,
                 };
                 self.subscriptions.insert(from, subscription);
             }
@@ -144,7 +158,25 @@ impl Publisher {
             }
             !is_too_old && context.now < subscription.last_heard + expiry
         });
+        self.share_catch_up_budget(context, end);
     }
+
+    fn share_catch_up_budget(&mut self, context: &mut Context, end: Position) {
+        let is_throttled =
+            |entry: &Subscription| entry.credit_bytes <= 0 && entry.sent_index < Some(end.index);
+        let throttled_count = self.subscriptions.values().filter(|entry| is_throttled(entry)).count() as i64;
+        if throttled_count == 0 || !self.catch_up_pacer.try_acquire(context, CATCH_UP_INTERVAL) {
+            return;
+        }
+        for subscription in self.subscriptions.values_mut().filter(|entry| is_throttled(entry)) {
+            subscription.credit_bytes += compute_interval_budget(context) / throttled_count + 1;
+        }
+        context.request_poll(context.now);
+    }
+}
+
+fn compute_interval_budget(context: &Context) -> i64 {
+    (context.settings.catch_up_bytes_per_s as f64 * CATCH_UP_INTERVAL.as_secs_f64()) as i64
 }
 
 impl Subscription {
@@ -171,20 +203,27 @@ impl Subscription {
         while let Some(next) =
             buffer.get_batch_after(*sent_index).filter(|next| next.byte_offset < window_end)
         {
+            if self.credit_bytes <= 0 {
+                break;
+            }
             if next.byte_offset >= message_end {
                 context.request_poll(context.now);
                 break;
             }
             *sent_index += 1;
-            batches.push(match &self.slots {
+            let batch = match &self.slots {
                 Some(slots) => {
                     let index =
                         slice_indexes.entry(*sent_index).or_insert_with(|| SliceIndex::new(&next.batch));
                     index.build_slice(&next.batch, slots)
                 }
                 None => next.batch.clone(),
-            });
+            };
+            // Even a small slice costs the decoding of its whole batch.
+            self.credit_bytes -= batch.count_bytes().max(next.batch.count_bytes() / 4) as i64;
+            batches.push(batch);
         }
+        self.credit_bytes = self.credit_bytes.min(context.settings.stream_window_bytes as i64);
         let is_needed = std::mem::take(&mut self.needs_heartbeat) || !batches.is_empty();
         is_needed.then_some(PublisherMessage::Batches {
             subscription_id,
@@ -193,5 +232,49 @@ impl Subscription {
             depth,
             end,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::tests::build_context;
+    use crate::{Role, Settings};
+
+    #[test]
+    fn lagging_subscribers_share_a_budget_and_do_not_delay_a_current_one() {
+        let context = &mut build_context(
+            Role::Gateway,
+            Settings { catch_up_bytes_per_s: 1_000_000, ..Settings::default() },
+        );
+        let mut publisher = Publisher::default();
+        let append_batch = |publisher: &mut Publisher, context: &Context, index: u64| {
+            let [previous, position] =
+                [index - 1, index].map(|index| Position { index, ..Position::default() });
+            let transactions = vec![0; 10_000 - size_of::<CommittedBatch>()].into();
+            publisher.append_batch(
+                context,
+                CommittedBatch { previous, position, log_time: 0, control: None, transactions },
+            );
+        };
+        (1..=500).for_each(|index| append_batch(&mut publisher, context, index));
+        for (node_id, after_index) in [(1, 0), (2, 0), (3, 500)] {
+            let message = SubscriberMessage::Subscribe {
+                subscription_id: 1,
+                after_index: Some(after_index),
+                slots: None,
+            };
+            publisher.handle_message(context, NodeId(node_id), message);
+        }
+        for step in 1..=100 {
+            context.now = Instant(step * 10_000);
+            append_batch(&mut publisher, context, 500 + step);
+            publisher.poll(context);
+            assert_eq!(publisher.subscriptions[&NodeId(3)].sent_index, Some(500 + step));
+        }
+        // 100 batches at the log's rate, 8 of initial credit, and half of the budget's 100.
+        for node_id in [1, 2] {
+            assert!((157..=160).contains(&publisher.subscriptions[&NodeId(node_id)].sent_index.unwrap()));
+        }
     }
 }
