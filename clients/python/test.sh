@@ -10,7 +10,7 @@ cd "$(dirname "$0")"
 source .venv/bin/activate
 pip install --quiet --disable-pip-version-check maturin
 maturin develop --quiet --extras test
-ruff check . ../../tools/recount.py ../../benchmarks/commands.py
-ruff format --check . ../../tools/recount.py ../../benchmarks/commands.py
-mypy python tests examples ../../tools/recount.py ../../benchmarks/commands.py
+ruff check . ../../tools/recount.py ../../benchmarks/*.py
+ruff format --check . ../../tools/recount.py ../../benchmarks/*.py
+mypy python tests examples ../../tools/recount.py ../../benchmarks/*.py
 pytest --quiet "$@"
