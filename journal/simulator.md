@@ -35,6 +35,7 @@ Broken single connections and the phase in which one machine stays broken were a
 | Writes still failed 60 s after the last fault | Retries needed disk reads, hedging multiplied them, and replies were 12 s late | Disk reads no longer delay validation rounds. That change was already under way for another reason. |
 | A scan of sparse slots failed on every retry | The gateway discarded its partial page at the deadline | Return the page with a cursor |
 | Writes failed indefinitely under a partial partition; 5 of 2,008 seeds, found only when the fault was not healed | The leader kept its Raft quorum but could not reach the relays | A follower requests leadership when nodes on two machines keep searching for the leader |
+| A fourth sequencer waited indefinitely to become a voter; 1 of 1,141 seeds | Most likely, one of two concurrent replacements was abandoned after Raft had paired them the other way | The controller removes a surplus learner |
 | Accepting the surviving disks never succeeded | The gateway always asked the former leader, which had lost its log | Only a sequencer that can execute the command handles it |
 
 Not fixed: only the last transaction of a large cancel-all carries its request id. If a client concurrently uses

@@ -72,6 +72,7 @@ impl ControllerRun {
         let Self { map: current, assessment, loads } = self;
         let mut map = (*current).clone();
         replacement::finish_joins(&mut map, &assessment);
+        replacement::remove_surplus_sequencer(&mut map, &assessment);
         let mut placement = Placement::new(&mut map, &assessment);
         growth::add_roles(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);

@@ -84,3 +84,15 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
         }
     }
 }
+
+/// Raft exchanges a learner for any retiring voter, not necessarily its predecessor. If one of two concurrent
+/// joins is then abandoned, a learner remains that no voter will make room for.
+pub(super) fn remove_surplus_sequencer(map: &mut ClusterMap, assessment: &Assessment) {
+    let sequencers: Vec<_> = map.list_nodes(Role::Sequencer).collect();
+    if sequencers.len().is_multiple_of(2)
+        && !sequencers.iter().any(|node_id| map.joining_nodes.contains_key(node_id))
+        && let Some(learner) = sequencers.iter().find(|node_id| !assessment.voters.contains(node_id))
+    {
+        map.nodes.remove(learner);
+    }
+}

@@ -424,3 +424,13 @@ fn invalid_command_names_its_field() {
         assert!(model.run_command(command).unwrap_err().contains(expected));
     }
 }
+
+#[test]
+fn learner_without_a_pending_join_is_removed() {
+    let mut map = crate::topology::plan_cluster(vec![Default::default(); 6], &Default::default()).unwrap();
+    let voters = map.list_nodes(Role::Sequencer).collect();
+    let learner = crate::topology::add_node(&mut map, crate::MachineId(5), Role::Sequencer);
+    let assessment = super::Assessment { voters, ..Default::default() };
+    let next = super::ControllerRun { map: map.into(), assessment, loads: None }.plan_map().unwrap();
+    assert!(!next.nodes.contains_key(&learner));
+}
