@@ -21,6 +21,10 @@ use folkring_storage::RealFileSystem;
 use generator::Generator;
 use rand::RngExt;
 
+/// The allocator of the `folkring` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// One batch per simulated 2 ms is 100,000 transactions/s.
 const BATCH_SIZE: usize = 200;
 const BATCH_INTERVAL_MS: u64 = 2;

@@ -192,6 +192,9 @@ impl OfferStore {
     pub fn clear_slot(&mut self, slot: Slot) {
         let table = std::mem::take(&mut self.tables[slot.index()]);
         self.open_count -= table.open_count;
+        if self.expiries.is_empty() {
+            return;
+        }
         for key in table.iterate_records(OfferId(0), Selection::All).filter_map(get_expiry_key) {
             self.expiries.remove(&key);
         }

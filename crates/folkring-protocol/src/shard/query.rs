@@ -4,10 +4,11 @@ use std::ops::ControlFlow;
 
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::{MemberId, OfferId, Revision, Slot};
-use folkring_storage::{HistoryView, Result};
+use folkring_storage::{HistoryView, Indexing, Lookup, Result};
 
 use super::history::{
-    build_fill_key, build_receipt_range, decode_fill, decode_receipt, parse_receipt_key, read_closed_offer,
+    build_closed_offer_key, build_fill_key, build_receipt_range, decode_closed_offer, decode_fill,
+    decode_receipt, parse_receipt_key, read_closed_offer,
 };
 use super::state::ShardState;
 use crate::DiskLane;
@@ -80,21 +81,34 @@ impl ShardState {
 
     fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
-        let find_offer = |&offer_id| Some(self.offers.get_offer_at(offer_id, revision)?.to_stored_offer());
-        let mut offers: Vec<_> = offer_ids.iter().map(find_offer).collect();
+        let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
+        for (index, offer_id) in offer_ids.into_iter().enumerate() {
+            let offer = self.offers.get_offer_at(offer_id, revision).map(|record| record.to_stored_offer());
+            // An offer that is not in the store was closed before every readable revision.
+            offers.push(offer.or_else(|| {
+                match self.history.look_up_key(build_closed_offer_key(offer_id), Indexing::Point) {
+                    Lookup::Found(value) => Some(decode_closed_offer(value)),
+                    Lookup::Absent => None,
+                    Lookup::NeedsRead(candidate_runs) => {
+                        reads.push((index, offer_id, candidate_runs));
+                        None
+                    }
+                }
+            }));
+        }
         let build_reply = |offers: Vec<Option<StoredOffer>>| {
             ShardReply::Offers(offers.into_iter().flatten().map(StoredOffer::into_offer).collect())
         };
-        if offers.iter().all(Option::is_some) {
+        if reads.is_empty() {
             return QueryPlan::Reply(build_reply(offers));
         }
-        // An offer that is not in memory was closed before every readable revision.
-        self.plan_read(DiskLane::Read, move |history| {
-            for (offer, offer_id) in offers.iter_mut().zip(offer_ids).filter(|(offer, _)| offer.is_none()) {
-                *offer = read_closed_offer(history, offer_id)?;
+        let read_reply = move || {
+            for (index, offer_id, candidate_runs) in reads {
+                offers[index] = read_closed_offer(&candidate_runs, offer_id)?;
             }
             Ok(build_reply(offers))
-        })
+        };
+        QueryPlan::Read(DiskLane::Read, Box::new(read_reply))
     }
 
     fn plan_scan(&self, revision: Revision, scan: Scan, step_count: usize) -> QueryPlan {
