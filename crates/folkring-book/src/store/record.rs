@@ -2,6 +2,7 @@
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -25,50 +26,74 @@ impl StoredOffer {
 }
 
 /// The terms that most offers leave at their defaults.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct OptionalTerms {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct OptionalTerms<'a> {
     lot_size: u64,
     minimum_fill: u64,
     expires_at: Option<UnixMillis>,
-    client_reference: CompactString,
-    other_wants: Box<[Want]>,
+    client_reference: &'a [u8],
 }
 
+/// Encoded [`OptionalTerms`], padded with zeros. Fixed sizes keep the pointers to 8 bytes.
 #[derive(Clone, Debug)]
 enum PackedTerms {
     Default,
-    /// The encoding, padded with zeros.
     Inline([u8; 15]),
-    Boxed(Box<OptionalTerms>),
+    Small(Box<[u8; 32]>),
+    Medium(Box<[u8; 48]>),
+    Large(Box<[u8; 80]>),
+    /// Also holds the wants after the first.
+    General(Box<(Vec<u8>, Vec<Want>)>),
+}
+
+fn pad_bytes<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let mut padded = [0; N];
+    padded[..bytes.len()].copy_from_slice(bytes);
+    padded
 }
 
 impl PackedTerms {
-    fn new(terms: OptionalTerms) -> Self {
-        if terms == OptionalTerms::default() {
+    fn new(terms: OptionalTerms, other_wants: &[Want]) -> Self {
+        if terms == OptionalTerms::default() && other_wants.is_empty() {
             return Self::Default;
         }
-        let mut buffer = [0; 15];
-        match postcard::to_slice(&terms, &mut buffer) {
-            Ok(_) => Self::Inline(buffer),
-            Err(_) => Self::Boxed(Box::new(terms)),
+        let bytes = postcard::to_extend(&terms, SmallVec::<[u8; 96]>::new()).expect("a SmallVec can grow");
+        match (bytes.len(), other_wants) {
+            (..=15, []) => Self::Inline(pad_bytes(&bytes)),
+            (..=32, []) => Self::Small(Box::new(pad_bytes(&bytes))),
+            (..=48, []) => Self::Medium(Box::new(pad_bytes(&bytes))),
+            (..=80, []) => Self::Large(Box::new(pad_bytes(&bytes))),
+            _ => Self::General(Box::new((bytes.to_vec(), other_wants.to_vec()))),
         }
     }
 
     #[inline]
-    fn read_terms<T>(&self, read: impl FnOnce(&OptionalTerms) -> T) -> T {
+    fn as_bytes(&self) -> Option<&[u8]> {
         match self {
-            Self::Default => read(&OptionalTerms::default()),
-            Self::Inline(buffer) => read(&postcard::from_bytes(buffer).expect("`new` encoded the buffer")),
-            Self::Boxed(terms) => read(terms),
+            Self::Default => None,
+            Self::Inline(bytes) => Some(bytes),
+            Self::Small(bytes) => Some(&**bytes),
+            Self::Medium(bytes) => Some(&**bytes),
+            Self::Large(bytes) => Some(&**bytes),
+            Self::General(general) => Some(&general.0),
         }
     }
 
+    #[inline]
+    fn decode_terms(&self) -> OptionalTerms<'_> {
+        self.as_bytes()
+            .map(|bytes| postcard::from_bytes(bytes).expect("`new` encoded the bytes"))
+            .unwrap_or_default()
+    }
+
+    fn get_other_wants(&self) -> &[Want] {
+        if let Self::General(general) = self { &general.1 } else { &[] }
+    }
+
     fn compute_hash(&self) -> u64 {
-        match self {
-            Self::Default => 0,
-            Self::Inline(buffer) => xxh3_64(buffer),
-            Self::Boxed(terms) => xxh3_64(&postcard::to_stdvec(terms).expect("writing to a Vec cannot fail")),
-        }
+        let add_want =
+            |hash, want: &Want| hash_words([hash, want.good.0.into(), want.limit_give, want.limit_receive]);
+        self.get_other_wants().iter().fold(self.as_bytes().map_or(0, xxh3_64), add_want)
     }
 }
 
@@ -110,13 +135,15 @@ impl OfferRecord {
             want_good: want.good,
             limit_give: want.limit_give,
             limit_receive: want.limit_receive,
-            optional_terms: PackedTerms::new(OptionalTerms {
-                lot_size: state.lot_size,
-                minimum_fill: state.minimum_fill,
-                expires_at: state.expires_at,
-                client_reference: identity.client_reference,
-                other_wants: other_wants.into(),
-            }),
+            optional_terms: PackedTerms::new(
+                OptionalTerms {
+                    lot_size: state.lot_size,
+                    minimum_fill: state.minimum_fill,
+                    expires_at: state.expires_at,
+                    client_reference: identity.client_reference.as_bytes(),
+                },
+                other_wants,
+            ),
             undo_sequence: 0,
             status: state.status,
         }
@@ -144,12 +171,13 @@ impl OfferRecord {
     }
 
     pub(super) fn get_expiry(&self) -> Option<UnixMillis> {
-        self.optional_terms.read_terms(|terms| terms.expires_at)
+        self.optional_terms.decode_terms().expires_at
     }
 
     #[inline]
     pub fn to_state(&self) -> OfferState {
-        self.optional_terms.read_terms(|terms| OfferState {
+        let terms = self.optional_terms.decode_terms();
+        OfferState {
             version: self.version,
             terms_version: self.terms_version,
             quantity: self.quantity,
@@ -158,7 +186,7 @@ impl OfferRecord {
             minimum_fill: terms.minimum_fill,
             expires_at: terms.expires_at,
             status: self.status,
-        })
+        }
     }
 
     fn get_first_want(&self) -> Want {
@@ -169,25 +197,24 @@ impl OfferRecord {
     pub fn to_leg_terms(&self, want_index: u32) -> LegTerms {
         let want = match (want_index as usize).checked_sub(1) {
             None => Some(self.get_first_want()),
-            Some(index) => self.optional_terms.read_terms(|terms| terms.other_wants.get(index).copied()),
+            Some(index) => self.optional_terms.get_other_wants().get(index).copied(),
         };
         LegTerms { member_id: self.member_id, give_good: self.give_good, want }
     }
 
     #[inline]
     pub fn to_stored_offer(&self) -> StoredOffer {
-        self.optional_terms.read_terms(|terms| {
-            let mut wants = Wants::from_buf([self.get_first_want()]);
-            if !terms.other_wants.is_empty() {
-                wants.extend_from_slice(&terms.other_wants);
-            }
-            let identity = OfferIdentity {
-                member_id: self.member_id,
-                give_good: self.give_good,
-                client_reference: terms.client_reference.clone(),
-            };
-            StoredOffer { offer_id: self.offer_id, state: self.to_state(), identity, wants }
-        })
+        let mut wants = Wants::from_buf([self.get_first_want()]);
+        if let other_wants @ [_, ..] = self.optional_terms.get_other_wants() {
+            wants.extend_from_slice(other_wants);
+        }
+        let client_reference = match self.optional_terms.decode_terms().client_reference {
+            [] => CompactString::default(),
+            bytes => CompactString::from_utf8(bytes).expect("`new` encoded a string"),
+        };
+        let identity =
+            OfferIdentity { member_id: self.member_id, give_good: self.give_good, client_reference };
+        StoredOffer { offer_id: self.offer_id, state: self.to_state(), identity, wants }
     }
 
     /// An open offer's summand of the state hash.

@@ -30,7 +30,7 @@ fn generate_offer(random: &mut ChaCha8Rng, member_id: MemberId, revision: Revisi
         identity: OfferIdentity {
             member_id,
             give_good: Good(random.random()),
-            client_reference: "r".repeat([0, 0, 4, 10, 11, 64][random.random_range(0..6)]).into(),
+            client_reference: "r".repeat(random.random_range(0..=100_usize).saturating_sub(36)).into(),
         },
     }
 }
