@@ -1,0 +1,67 @@
+# The offer store and the cost of applying a transaction
+
+A replica must hold a single-want offer in 128 bytes, read any revision of the last minute, and never pause
+for long. The goal for CPU was 1 µs per applied transaction. **The memory goal is met for offers with a short
+reference. The CPU goal is missed, and turned out not to be what limits a cluster.**
+
+Figures are from `cargo run --release -p folkring-protocol --example shard_benchmark -- OFFERS REFERENCE_BYTES`:
+one replica with all 4,096 slots, batches of 200, uniformly random offers, real files, thread CPU time. The
+mixed phase is 40% posts, 20% loops and 40% other writes. Unless stated, each figure is one run on a shared
+8-core virtual machine at load 15 to 70, where equal code varied by up to 40%.
+
+## Layout
+
+- Offer ids ascend within a slot, so appending keeps a slot sorted. Segments of 1,023 records have their own
+  2-byte hash index, so no rehash or compaction is larger than that.
+- The newest version is updated in place. A fill or cancel appends 24 bytes to an undo log, an edit 96.
+  Collection drops the front of that log.
+- A member's offers are found by scanning one tag byte per offer of the slot. A linked list would have cost at
+  least 8 bytes per offer; it was not built.
+- A result is stored as the logged bytes. Only a retry decodes them.
+
+## Attempts
+
+**One vector per segment** looked free: 96 bytes and at most 25% slack. It measured 170 bytes per offer. All
+slots grow at the same rate, so each frees a size that no other slot needs any more; `memmove` and
+`_int_malloc` were 16% of the profile. The fix was **blocks of 32 records**. The same change made the prefetch
+walk all four dependent loads of a lookup in lockstep, so the CPU gain is of both together.
+
+| 3 million offers, glibc allocator | Vectors | Blocks |
+|---|---|---|
+| Resident bytes per offer after the posts | 170 | 115 |
+| After the mixed phase, with 500,000 transactions of old versions | 199 | 142 |
+| Role thread per post | 2.2 µs | 1.4 µs |
+| Role thread per mixed transaction | 3.1 µs | 2.5 µs |
+
+mimalloc, which the binary uses, gives 113 and 140 bytes.
+
+**References.** Up to 15 encoded bytes of optional terms are inline: 112 bytes per offer with an 8-byte
+reference. Longer ones were first a decoded struct in a box, which gave 195 bytes with a 24-byte reference.
+They are now encoded in boxes of 32, 48 or 80 bytes: 146 bytes. The box is not prefetched, so such offers
+cost about 1.5 times as much to apply and 3.5 times as much to scan.
+
+**Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, 1 million offers) cut a check from 0.49 to 0.30 µs and
+a mixed transaction from 3.1 to 2.6 µs, but raised the longest poll from 2 to 10 ms. Not adopted.
+
+## Where the time is
+
+Two runs on a quiet 8-core virtual machine, 3 million offers:
+
+| Per item | Role thread | Log lane | Background lane |
+|---|---|---|---|
+| Post | 1.4 µs | 0.6 µs | 2.5-2.8 µs |
+| Mixed transaction | 2.2-2.3 µs | 0.55 µs | 6.1-6.3 µs |
+| Check | 0.28-0.41 µs | | |
+| Scanned offer | 0.11 µs | | |
+
+The role thread's largest symbol is the prefetch, that is, memory latency. The background lane writes 154
+bytes of history per transaction and rewrites them in up to two merges; it cost half as much on the shared
+machine, which is unexplained. The 99.9th percentile of a poll was 0.7-1.0 ms and the longest took 3.5-4.9 ms
+on the shared machine; the cause of those was not isolated.
+
+The wrong guess was that any of this dominates. At scale 1 on a 32-core machine, 24 replicas used 8 cores for
+34,000 transactions/s. In a profile of the shards under `folkring bench` at scale 0.05, 66% of the time was in
+the kernel, 44% on the log thread, and no apply function reached 1%. The cost is per batch: wakeups and one
+sync. A 1 KB write and `fdatasync` took 125-230 µs of CPU; `O_DIRECT` with `fdatasync` took 146-184 µs, and with
+`O_DSYNC` 128-155 µs (three rounds of 1,000), too close to justify a second write path. What helps is fewer
+batches per second and fewer replicas per disk.
