@@ -47,6 +47,7 @@ impl ClusterConfig {
             let value = serde_json::from_str(text).unwrap_or_else(|_| serde_json::Value::from(text));
             serde_json::from_value::<Settings>(serde_json::json!({ name: value }))
                 .with_context(|| format!("invalid setting {assignment:?}"))?;
+            anyhow::ensure!(!name.starts_with("shard_") || value != 0, "setting {name} must be positive");
             self.settings.insert(name.to_owned(), value);
         }
         Ok(())

@@ -5,6 +5,7 @@
 //! in a service file, and a marker in the bundle would be copied again to a replacement disk.
 
 use anyhow::Result;
+use folkring_book::Revision;
 use folkring_protocol::Role;
 
 use crate::bundle::SavedMap;
@@ -23,7 +24,11 @@ pub fn initialize_machine(machine: &Machine) -> Result<bool> {
     if machine.list_nodes(&map).any(|(_, role)| role == Role::Sequencer) {
         let reports =
             Operator::new(&machine.bundle, map.clone())?.fetch_reports(map.list_nodes(Role::Sequencer))?;
-        if reports.values().any(|report| report.status.role.revision.0 > 0 || report.status.map_version > 1) {
+        let first_revision = Revision::from_epoch(map.epoch);
+        if reports
+            .values()
+            .any(|report| report.status.role.revision > first_revision || report.status.map_version > 1)
+        {
             return Ok(false);
         }
     }

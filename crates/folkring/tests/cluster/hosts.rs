@@ -25,6 +25,10 @@ struct Hosts {
 
 impl Hosts {
     fn create() -> Self {
+        Self::create_with_command("cluster init --loopback-tls")
+    }
+
+    fn create_with_command(command: &str) -> Self {
         // A loopback address of its own keeps this cluster's ports apart from those of concurrent tests.
         let [.., high, low] = std::process::id().to_be_bytes();
         let address = Ipv4Addr::new(127, high | 1, low, 1 + (allocate_id() % 250) as u8);
@@ -36,8 +40,7 @@ impl Hosts {
         let hosts =
             Self { directory, address, base_port, supervisors: Default::default(), _temporary: temporary };
         let list = [0, 1, 2].map(|index| hosts.format_host(index)).join(" ");
-        let arguments =
-            format!("cluster init {list} --shards 2 --loopback-tls --set {}", SETTINGS.join(" --set "));
+        let arguments = format!("{command} {list} --shards 2 --set {}", SETTINGS.join(" --set "));
         run_command(&hosts.directory, &arguments).unwrap();
         hosts.distribute_bundle();
         hosts
@@ -179,4 +182,31 @@ fn rotates_certificates_and_token_keys() {
     assert!(is_accepted(&access));
     assert!(!is_accepted(&ClientAccess { token: old_access.token, ..access.clone() }));
     assert!(!is_accepted(&ClientAccess { ca_certificate_pem: old_access.ca_certificate_pem, ..access }));
+}
+
+#[test]
+fn restored_hosts_start_one_by_one_and_fill_a_host_without_data() {
+    let (source, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let offer = crate::api::Api::for_gateway(&source, 0).post_offer(json!({}));
+    run_command(source.directory(), &format!("backup {}", archive.path().display())).unwrap();
+    drop(source);
+
+    let mut hosts = Hosts::create_with_command(&format!("restore {}", archive.path().display()));
+    for index in 0..3 {
+        if index < 2 {
+            std::fs::rename(
+                hosts.directory.path().join(format!("machine-{index}")),
+                hosts.get_path("data", index),
+            )
+            .unwrap();
+        }
+        assert!(hosts.initialize_machine(index) || index == 2);
+        hosts.start_machine(index);
+        let is_reporting =
+            |node: &folkring_server::status::NodeStatus| node.role == "sequencer" && node.revision > 0;
+        wait_for_status(&hosts.directory, |status| status.list_nodes().any(is_reporting));
+    }
+    wait_until_healthy(&hosts.directory);
+    let access = hosts.directory.read_admin_access().unwrap();
+    assert_eq!(crate::api::Api::new(&access.endpoints[2], &access.token).get_offer(&offer), offer);
 }
