@@ -5,7 +5,7 @@
 //! A transaction that remains is half a loop, a second commit of one id, or the effect of a rejected or
 //! refused attempt.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,9 @@ pub(crate) struct Causes {
     pub acknowledged: RevisionSet,
     /// For each unresolved request, the revisions that it can have caused.
     pub unresolved: Vec<Vec<u64>>,
+    /// The transactions that change exactly the offers of an unresolved request whose effect cannot be
+    /// computed, because the history lacks the initial state of one of them.
+    pub unverifiable: BTreeSet<u64>,
 }
 
 impl Causes {
@@ -90,6 +93,18 @@ impl Causes {
         self.requested.merge_set(other.requested);
         self.acknowledged.merge_set(other.acknowledged);
         self.unresolved.extend(other.unresolved);
+        self.unverifiable.extend(other.unverifiable);
+    }
+
+    /// Reports the unexplained `revisions` that only lack evidence as unverified, and returns the others.
+    pub fn remove_unverifiable_revisions(&self, mut revisions: Vec<u64>, report: &mut Report) -> Vec<u64> {
+        for revision in revisions.extract_if(.., |revision| self.unverifiable.contains(revision)) {
+            report.add_unverified(format!(
+                "revision {revision} may be the effect of an unresolved request on an offer that predates the \
+                 history"
+            ));
+        }
+        revisions
     }
 
     /// Reports revisions that were acknowledged twice, and returns those without a cause.

@@ -39,7 +39,8 @@ pub struct Partition {
 impl Partition {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
-    /// Whether this partition verifies `offer_id`. A recorded snapshot may omit all other offers.
+    /// Whether this partition verifies `offer_id`. A later snapshot may omit all other offers, but the initial
+    /// one must also list each offer that a request of this machine names.
     pub fn contains_offer(self, offer_id: u64) -> bool {
         self.count == 1 || xxh3_64(&offer_id.to_le_bytes()) % u64::from(self.count) == u64::from(self.index)
     }

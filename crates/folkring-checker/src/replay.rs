@@ -41,6 +41,8 @@ pub(crate) struct ReplayOutput {
     pub requested_revisions: RevisionSet,
     /// An index into the unresolved writes, and a revision whose transaction is that write's whole effect.
     pub matches: Vec<(usize, u64)>,
+    /// The revisions that may match an unresolved write on an offer that predates the history.
+    pub unverifiable_revisions: Vec<u64>,
 }
 
 pub(crate) fn replay_feed(input: ReplayInput) -> Result<ReplayOutput, Error> {
@@ -57,6 +59,7 @@ pub(crate) fn replay_feed(input: ReplayInput) -> Result<ReplayOutput, Error> {
             total.report.merge_report(output.report);
             total.requested_revisions.merge_set(output.requested_revisions);
             total.matches.extend(output.matches);
+            total.unverifiable_revisions.extend(output.unverifiable_revisions);
             Ok(total)
         },
     )
@@ -239,12 +242,21 @@ impl<'a> Replay<'a> {
                 continue;
             }
             let is_changed = |offer_id| transaction.offers.iter().any(|state| state.offer_id == offer_id);
-            if list_offer_ids(operation).all(is_changed)
-                && timeline.find_observed_revision(write.attempt.sent_at_us) < transaction.revision
-                && compute_effect(&self.book, operation, transaction)
-                    .is_ok_and(|effect| effect.matches_transaction(transaction))
+            if !list_offer_ids(operation).all(is_changed)
+                || timeline.find_observed_revision(write.attempt.sent_at_us) >= transaction.revision
             {
-                self.output.matches.push((index, transaction.revision));
+                continue;
+            }
+            match compute_effect(&self.book, operation, transaction) {
+                Ok(effect) if effect.matches_transaction(transaction) => {
+                    self.output.matches.push((index, transaction.revision));
+                }
+                Err(Failure::UnknownOffer(_))
+                    if list_offer_ids(operation).count() == transaction.offers.len() =>
+                {
+                    self.output.unverifiable_revisions.push(transaction.revision);
+                }
+                _ => {}
             }
         }
     }

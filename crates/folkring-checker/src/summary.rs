@@ -68,8 +68,10 @@ impl Summary {
         let has_all_writes = histories.iter().all(|history| history.header.has_all_writes);
         let mut chunk_digests = Vec::new();
         if partition == Partition::WHOLE {
-            let revisions = std::mem::take(&mut causes).find_unexplained_revisions(&mut report);
+            let mut causes = std::mem::take(&mut causes);
+            let revisions = causes.find_unexplained_revisions(&mut report);
             if has_all_writes {
+                let revisions = causes.remove_unverifiable_revisions(revisions, &mut report);
                 diagnose_revisions(input, &revisions, &mut report)?;
             }
         } else {
@@ -98,6 +100,7 @@ fn collect_causes(input: ReplayInput, report: &mut Report) -> Result<Causes, Err
     }
     let unresolved = unresolved.into_values().collect();
     let mut causes = Causes { requested: output.requested_revisions, unresolved, ..Causes::default() };
+    causes.unverifiable.extend(output.unverifiable_revisions);
     input.requests.acknowledged.iter().for_each(|write| causes.acknowledged.insert_revision(write.revision));
     Ok(causes)
 }
@@ -130,7 +133,8 @@ pub fn merge_summaries(summaries: Vec<Summary>) -> Result<Report, Error> {
     if indices.len() < partition_count as usize {
         report.add_unverified(format!("only {} of {partition_count} partitions are present", indices.len()));
     } else if has_all_writes {
-        unexplained_revisions
+        causes
+            .remove_unverifiable_revisions(unexplained_revisions, &mut report)
             .into_iter()
             .for_each(|revision| report_unexplained_revision(revision, &mut report));
     }

@@ -18,7 +18,7 @@ use crate::measurements::Measurements;
 use crate::options::RunOptions;
 use crate::report::Rates;
 use crate::schedule::Schedule;
-use crate::system::{FeedFrame, Link, Reader, Request, ResponseSender, SnapshotChunk, System};
+use crate::system::{FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System};
 use crate::workload::Workload;
 
 const VIRTUAL_START_US: u64 = 1_800_000_000_000_000;
@@ -32,6 +32,14 @@ pub struct ReferenceSystem {
 }
 
 impl ReferenceSystem {
+    /// Executes `batch`, publishes its changes in the feed and returns the responses.
+    pub fn execute_batch(&self, batch: &[Request<'_>]) -> Vec<Response> {
+        let mut book = self.book.lock();
+        let responses = batch.iter().map(|request| book.execute_request(request)).collect();
+        self.frames.send_modify(|frames| frames.push(book.take_frame()));
+        responses
+    }
+
     /// Whether `operation` is a proposal that would clear now.
     pub fn is_clearable(&self, operation: &Operation) -> bool {
         matches!(operation, Operation::Propose { legs, version_check } if self.book.lock().check_loop(legs, *version_check).is_ok())
@@ -43,10 +51,7 @@ struct ReferenceLink(ReferenceSystem, ResponseSender);
 impl Link for ReferenceLink {
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
         let Self(system, responses) = self;
-        let mut book = system.book.lock();
-        let results: Vec<_> = batch.iter().map(|request| book.execute_request(request)).collect();
-        responses.send_responses(results);
-        system.frames.send_modify(|frames| frames.push(book.take_frame()));
+        responses.send_responses(system.execute_batch(batch));
     }
 }
 

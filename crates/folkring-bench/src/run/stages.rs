@@ -157,7 +157,8 @@ impl<'a> Stages<'a> {
     fn read_book(&mut self, is_initial: bool) -> Result<(u64, u64)> {
         let reader = self.create_reader(self.fleet_indexes.start, true);
         let (mut counted_attempt, mut offer_count) = (0, 0);
-        let history = (&mut self.history, self.partition);
+        // This generator's requests name offers of every partition, and checking them needs the initial states.
+        let history = (&mut self.history, if is_initial { Partition::WHOLE } else { self.partition });
         let download = record_snapshot(
             &*self.feeds.system,
             reader,

@@ -2,6 +2,7 @@
 
 mod builder;
 mod files;
+mod initial_book;
 mod valid;
 mod violations;
 
