@@ -18,7 +18,7 @@ use super::auth::Caller;
 use super::error::{ApiError, ApiResult, get_http_status};
 use super::feed::{FeedFormat, encode_error_event};
 use super::fleets::BufferReservation;
-use super::json::{create_json_response, decode_body, decode_query, read_body};
+use super::json::{check_required_ids, create_json_response, decode_body, decode_query, read_body};
 
 type SharedService = State<Arc<Service>>;
 /// The listener attaches it to every request.
@@ -43,7 +43,8 @@ macro_rules! get_route {
 macro_rules! post_route {
     ($method:ident) => {
         post(async |service: SharedService, request: Request| {
-            let (caller, _, request) = read_request(request).await?;
+            let (caller, _, body) = read_request(request).await?;
+            let request = decode_body(&body)?;
             ApiResult::Ok(create_json_response(StatusCode::OK, &service.$method(&caller, request).await?))
         })
     };
@@ -107,7 +108,7 @@ pub fn create_router(service: Arc<Service>) -> Router {
 }
 
 /// Reads the body before any check, so that an error response leaves the connection usable.
-async fn read_request<T: DeserializeOwned>(request: Request) -> ApiResult<(Arc<Caller>, Uri, T)> {
+async fn read_request(request: Request) -> ApiResult<(Arc<Caller>, Uri, Vec<u8>)> {
     let (mut parts, body) = request.into_parts();
     let caller: ApiResult<Arc<Caller>> =
         parts.extensions.remove().expect("the listener authenticates every request");
@@ -120,15 +121,16 @@ async fn read_request<T: DeserializeOwned>(request: Request) -> ApiResult<(Arc<C
             "query {query:?} is not allowed; send fields in the body"
         )));
     }
-    Ok((caller, parts.uri, decode_body(&body?)?))
+    Ok((caller, parts.uri, body?))
 }
 
 fn create_write_route<T: DeserializeOwned + Send + 'static>(
     create_operation: fn(T) -> Operation,
 ) -> MethodRouter<Arc<Service>> {
     post(move |service: SharedService, request: Request| async move {
-        let (caller, uri, request) = read_request(request).await?;
-        let mut operation = create_operation(request);
+        let (caller, uri, body) = read_request(request).await?;
+        let mut operation = create_operation(decode_body(&body)?);
+        check_required_ids(&operation, &body)?;
         match &mut operation {
             Operation::Edit(v1::EditOfferRequest { offer_id, .. })
             | Operation::Fill(v1::FillOfferRequest { offer_id, .. })

@@ -3,12 +3,14 @@
 //! The generated deserializers report neither ("invalid digit found in string"), and tracking the path costs time.
 //! So only a body that fails is decoded a second time, to find the path and the value at that path.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::Response;
-use folkring_api::v1::Reason;
+use folkring_api::v1::tagged_write::Operation;
+use folkring_api::v1::{self, Reason};
 use http_body_util::BodyExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -89,6 +91,30 @@ pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
     })
 }
 
+/// The schema reads an omitted id as 0, which is a valid member and a valid good. `body` must spell it out.
+pub fn check_required_ids(operation: &Operation, body: &[u8]) -> ApiResult<()> {
+    let document = LazyCell::new(|| serde_json::from_slice::<Value>(body).unwrap_or_default());
+    let is_omitted = |spellings: [&str; 2]| spellings.iter().all(|name| document[name].is_null());
+    let omitted_field = match operation {
+        Operation::Post(v1::PostOfferRequest { member_id: 0, .. })
+        | Operation::Edit(v1::EditOfferRequest { member_id: 0, .. })
+        | Operation::Fill(v1::FillOfferRequest { member_id: 0, .. })
+        | Operation::Cancel(v1::CancelOfferRequest { member_id: 0, .. })
+            if is_omitted(["member_id", "memberId"]) =>
+        {
+            Some("member_id".to_owned())
+        }
+        Operation::Post(post) if post.give_good == 0 && is_omitted(["give_good", "giveGood"]) => {
+            Some("give_good".to_owned())
+        }
+        Operation::Post(post) => (post.wants.iter().enumerate())
+            .find(|(index, want)| want.good == 0 && document["wants"][index]["good"].is_null())
+            .map(|(index, _)| format!("wants[{index}].good")),
+        _ => None,
+    };
+    omitted_field.map_or(Ok(()), |field| Err(ApiError::invalid_argument(format!("{field} is required"))))
+}
+
 /// `offer_ids` is the only repeated parameter. It takes a comma-separated list.
 pub fn decode_query<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
     let mut fields = serde_json::Map::new();
@@ -150,8 +176,6 @@ fn remove_null_fields(value: &mut Value) {
 
 #[cfg(test)]
 mod tests {
-    use folkring_api::v1;
-
     use super::*;
 
     #[test]

@@ -176,3 +176,19 @@ fn rejects_invalid_bodies_with_field_and_value() {
     api.post("/v1/orders", "{}").expect_error(404, "NOT_FOUND", "/v1/orders");
     api.post("/v1/snapshot", "{}").expect_error(405, "NOT_FOUND", "POST");
 }
+
+#[test]
+fn rejects_omitted_ids_and_accepts_explicit_zero() {
+    let api = Api::for_admin();
+    for (overrides, expected) in [
+        (json!({ "member_id": null }), "member_id is required"),
+        (json!({ "give_good": null }), "give_good is required"),
+        (json!({ "wants": [{ "limit_give": 1, "limit_receive": 1 }] }), "wants[0].good is required"),
+    ] {
+        api.post("/v1/offers", create_post(overrides)).expect_error(400, "INVALID_ARGUMENT", expected);
+    }
+    let offer = api.post_offer(json!({ "member_id": 0, "give_good": 0 }));
+    let reply = api.change_offer(&offer, "cancel", json!({ "member_id": null }));
+    reply.expect_error(400, "INVALID_ARGUMENT", "member_id is required");
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+}
