@@ -21,6 +21,7 @@ use super::error::{ApiError, ApiResult};
 use super::feed::LogEvent;
 use super::fleets::Fleet;
 use super::metrics::{Metrics, OperationKind, WriteRecorder};
+use super::result_queue::ResultSender;
 
 /// Bounds the encoded size of the batches that wait for the event loop. Beyond it, streams stop reading.
 const MAX_QUEUED_BATCH_BYTES: usize = 2 * folkring_api::MAX_REQUEST_BYTES;
@@ -39,8 +40,6 @@ pub struct Write {
     pub kind: OperationKind,
 }
 
-/// Receives the results of one write stream with their tags.
-pub type ResultSender = mpsc::UnboundedSender<(u64, WriteResult)>;
 type ReadSender = oneshot::Sender<Result<ReadResponse, ReadError>>;
 
 struct BatchOrigin {
@@ -230,7 +229,7 @@ impl FrontEnd {
             }
             Reply::Stream { origin, tag } => {
                 origin.fleet.count_result(kind, reason);
-                let _ = origin.results.send((tag, result));
+                origin.results.send_result(tag, result);
             }
         }
     }

@@ -19,6 +19,8 @@ const MAX_STREAM_COUNT: usize = 4096;
 const MAX_STREAM_COUNT_PER_SUBJECT: usize = 1024;
 /// The total size of one subject's request bodies that have not arrived completely.
 const MAX_BUFFERED_BYTES_PER_SUBJECT: usize = 128 << 20;
+/// The total size of one subject's results that wait for a write stream to be read.
+const MAX_UNREAD_BYTES_PER_SUBJECT: usize = 128 << 20;
 /// Exceeds every `Reason` number.
 pub const REASON_CAPACITY: usize = 32;
 
@@ -28,6 +30,7 @@ pub struct Fleet {
     /// The last revision sent on each feed stream.
     feed_positions: Mutex<Vec<std::sync::Weak<AtomicU64>>>,
     buffered_byte_count: AtomicUsize,
+    pub(super) unread_byte_count: AtomicUsize,
     stream_permits: Arc<Semaphore>,
 }
 
@@ -37,6 +40,7 @@ impl Default for Fleet {
             proposal_counts: Default::default(),
             feed_positions: Mutex::default(),
             buffered_byte_count: AtomicUsize::new(0),
+            unread_byte_count: AtomicUsize::new(0),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT_PER_SUBJECT)),
         }
     }
@@ -47,6 +51,15 @@ impl Fleet {
         if kind == OperationKind::Propose {
             self.proposal_counts[reason as usize].fetch_add(1, Relaxed);
         }
+    }
+
+    pub fn check_unread_results(&self) -> ApiResult<()> {
+        if self.unread_byte_count.load(Relaxed) > MAX_UNREAD_BYTES_PER_SUBJECT {
+            let message =
+                format!("this subject's unread results exceed {MAX_UNREAD_BYTES_PER_SUBJECT} bytes");
+            return Err(ApiError::new(Reason::Overloaded, message));
+        }
+        Ok(())
     }
 
     /// The stream counts toward the fleet's lag until it drops the returned value.

@@ -26,6 +26,7 @@ mod metrics;
 mod openapi;
 mod page_token;
 mod reads;
+mod result_queue;
 mod snapshot;
 mod visibility;
 mod writes;

@@ -12,14 +12,14 @@ use folkring_protocol::gateway::PreparedWrite;
 use futures::Stream;
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use tokio::sync::mpsc;
 
 use super::Service;
 use super::auth::Caller;
-use super::core_link::{Batch, ResultSender, Write};
+use super::core_link::{Batch, Write};
 use super::error::{ApiError, ApiResult};
 use super::grpc_framing::{MessageReader, RepeatedFieldWriter};
 use super::metrics::OperationKind;
+use super::result_queue::{ResultSender, create_result_queue};
 
 /// The number of `WriteBatch.writes` and of `WriteResultBatch.results`.
 const BATCH_FIELD_NUMBER: u32 = 1;
@@ -65,7 +65,7 @@ impl Service {
         mut reader: MessageReader,
     ) -> impl Stream<Item = ApiResult<Bytes>> {
         try_stream! {
-            let (sender, mut receiver) = mpsc::unbounded_channel();
+            let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
             // Dropped when the input ends, so that the channel closes after the last pending result.
             let mut sender = Some(sender);
             let mut input_status = Ok(());
@@ -74,7 +74,7 @@ impl Service {
             loop {
                 tokio::select! {
                     biased;
-                    result_count = receiver.recv_many(&mut results, MAX_BATCH_WRITE_COUNT) => {
+                    result_count = receiver.receive_results(&mut results) => {
                         if result_count == 0 {
                             break;
                         }
@@ -94,7 +94,7 @@ impl Service {
                     }
                 }
                 if let Some(messages) = writer.take_messages() {
-                    yield messages;
+                    yield receiver.track_messages(messages);
                 }
             }
             input_status?;
@@ -110,6 +110,7 @@ impl Service {
         writer: &mut RepeatedFieldWriter,
     ) -> ApiResult<()> {
         self.authenticator.check_validity(caller)?;
+        caller.fleet.check_unread_results()?;
         let encoded_writes = split_batch(message)?;
         let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), encoded_writes.len(), message.len());
         let mut buffer = Vec::with_capacity(256);
