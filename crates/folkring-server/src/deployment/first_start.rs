@@ -3,6 +3,9 @@
 //! A sequencer with an empty disk is either new or has lost its votes and its log. Only the operator knows
 //! which, so founding a cluster is a command that runs once and exits. A flag on the supervisor would stay
 //! in a service file, and a marker in the bundle would be copied again to a replacement disk.
+//!
+//! If the command runs on a replacement disk while no other sequencer answers, the sequencer resumes its old
+//! Raft id with an empty log. That is a rollback to the first start, which the old-disk rule covers.
 
 use anyhow::Result;
 use folkring_book::Revision;

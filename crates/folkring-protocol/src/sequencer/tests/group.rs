@@ -104,6 +104,10 @@ impl Group {
     }
 
     pub fn restart_member(&mut self, index: usize) {
+        self.start_member(index, self.now_ms == 0);
+    }
+
+    pub fn start_member(&mut self, index: usize, is_first_start: bool) {
         self.stop_member(index);
         self.last_id += 1;
         let member = &mut self.members[index];
@@ -113,7 +117,7 @@ impl Group {
             settings: self.settings.clone(),
             file_system: Arc::new(member.disk.clone()),
             seed: self.last_id,
-            is_first_start: self.now_ms == 0,
+            is_first_start,
         };
         (member.node, member.started_at_ms) = (Some(Node::open(config).unwrap()), self.now_ms);
     }

@@ -1,5 +1,5 @@
 use folkring_book::Revision;
-use folkring_storage::FileSystem;
+use folkring_storage::{FileSystem, MemoryFileSystem};
 
 use super::group::{Group, Packet, build_settings};
 use crate::admin::AdminCommand;
@@ -43,6 +43,20 @@ fn voter_that_lost_a_commit_elects_no_leader_without_it() {
         assert_recovers_with_revision(&mut group, 1);
         assert_eq!(group.get_consensus(1).raft_id() != old_raft_id, is_erased);
     }
+}
+
+#[test]
+fn voter_initialized_again_on_a_replacement_disk_loses_no_commit() {
+    let mut group = Group::start(3, build_settings());
+    group.isolate_member(2);
+    group.post_offer(0, 0).unwrap();
+    group.blocked_links.clear();
+    group.isolate_member(0);
+    group.members[1].disk = MemoryFileSystem::new(1);
+    group.start_member(1, true);
+    group.run_for(5_000);
+    assert_eq!(group.find_leader(), None);
+    assert_recovers_with_revision(&mut group, 1);
 }
 
 #[test]
