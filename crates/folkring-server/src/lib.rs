@@ -16,6 +16,7 @@ pub mod node;
 pub mod operator;
 mod process_usage;
 pub mod status;
+mod stop_record;
 pub mod supervisor;
 pub mod tls;
 pub mod token;

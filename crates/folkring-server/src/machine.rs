@@ -7,6 +7,7 @@
 //! run_directory/supervisor.lock  locked by the running supervisor
 //! run_directory/processes.json   the supervisor's view of its nodes
 //! run_directory/first-start-N    present until sequencer N of a new cluster has initialized its state
+//! run_directory/stopped-N.json   the files of sequencer N when `cluster stop` ended it
 //! ```
 
 use std::collections::BTreeMap;

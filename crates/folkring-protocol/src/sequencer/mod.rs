@@ -43,6 +43,9 @@ enum Completion {
     Planned(Box<Plan>),
 }
 
+/// How the status of a cluster without a leader describes a voter with an empty or corrupt disk.
+pub const LOST_LOG_CONDITION: &str = "has lost its log";
+
 pub struct Sequencer {
     consensus: Consensus,
     leader: Option<Leader>,
@@ -69,6 +72,12 @@ impl Sequencer {
             reachability: LeaderReachability::default(),
             initial_map_term: 0,
         })
+    }
+
+    /// Counts this voter fully from its start. The caller must know that the previous process had finished its
+    /// recovery, and that the disk is exactly as that process left it.
+    pub fn confirm_current_disk(&mut self) {
+        self.consensus.confirm_current_disk();
     }
 
     /// Takes over what Raft has committed, and starts or ends the leader's work to match Raft's state.

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use folkring_protocol::MachineId;
 use folkring_protocol::map::{MachineAddress, REPLICA_COUNT};
+use folkring_protocol::sequencer::LOST_LOG_CONDITION;
 use folkring_protocol::topology::{MAX_MACHINE_COUNT, TopologyError, TopologyOptions, plan_cluster};
 use rustix::process::{Signal, kill_process, kill_process_group};
 
@@ -27,6 +28,9 @@ const CLIENT_PORTS: Range<u16> = 16_384..32_768;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a start waits for the remaining nodes once the cluster serves.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a start waits for a leader although a sequencer has lost its log. Only an operator can end a
+/// longer wait.
+const LOST_LOG_TIMEOUT: Duration = Duration::from_secs(20);
 /// A start fails early when a node has exited more often than this in a row.
 const MAX_START_FAILURE_COUNT: u32 = 5;
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -73,7 +77,7 @@ pub fn allocate_addresses(existing: &[MachineAddress], machine_count: usize) -> 
 impl LocalCluster {
     pub(super) fn start_machines(&self) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
-        let mut serving_since = None;
+        let (mut serving_since, mut lost_log_since) = (None, None);
         let mut initial_failure_counts = BTreeMap::new();
         let mut supervisors = BTreeMap::<MachineId, JoinHandle<String>>::new();
         loop {
@@ -105,6 +109,9 @@ impl LocalCluster {
                 has_failed
                     || (node.pid.is_none() && node.failure_count > initial_count.max(MAX_START_FAILURE_COUNT))
             });
+            let has_lost_log = status.problems.iter().any(|problem| problem.contains(LOST_LOG_CONDITION));
+            lost_log_since = has_lost_log.then(|| lost_log_since.unwrap_or(iteration_start));
+            let deadline = lost_log_since.map_or(deadline, |since| since + LOST_LOG_TIMEOUT);
             ensure!(
                 status.is_serving() || (!has_failed && Instant::now() < deadline),
                 "the cluster does not serve; its processes keep trying until `folkring cluster stop`\n{}",

@@ -30,6 +30,7 @@ pub use self::lifecycle::allocate_addresses;
 pub use self::usage::NodeUsage;
 use crate::directory::{ClientAccess, ClusterDirectory};
 use crate::status::{ClusterStatus, fetch_cluster_status};
+use crate::stop_record::StopRecord;
 use crate::token::Role;
 
 pub const DEFAULT_MACHINE_COUNT: u32 = 3;
@@ -75,6 +76,7 @@ impl LocalCluster {
         let _lock = directory.acquire_lock()?;
         lifecycle::prepare_directory(&directory, options)?;
         let cluster = Self { executable: options.executable.clone(), ..Self::open(directory)? };
+        StopRecord::remove_unneeded_records(&cluster.directory)?;
         cluster.start_machines()?;
         Ok(cluster)
     }
@@ -116,6 +118,10 @@ impl LocalCluster {
 
     /// Stops every process of the cluster, and returns the number of machines that were running.
     pub fn stop(&self) -> Result<usize> {
-        lifecycle::stop_machines(&self.directory.list_machines())
+        // A missing record only makes the next start stricter, so no error concerning one prevents the stop.
+        let records = StopRecord::list_for_healthy_sequencers(&self.directory).unwrap_or_default();
+        let machine_count = lifecycle::stop_machines(&self.directory.list_machines())?;
+        records.iter().for_each(|record| drop(record.write()));
+        Ok(machine_count)
     }
 }

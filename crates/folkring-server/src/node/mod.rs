@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use folkring_protocol::map::MachineAddress;
+use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -23,6 +24,7 @@ use crate::files::{create_private_directory, remove_file};
 use crate::gateway::{FrontEnd, FrontEndConfig, start_front_end};
 use crate::logging::start_logging;
 use crate::machine::Machine;
+use crate::stop_record::StopRecord;
 use crate::tls::MachineCredentials;
 use crate::transport::{Identity, Listener, Transport};
 
@@ -55,7 +57,9 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
 
     let is_first_start = machine.first_start_file(node_id).exists();
     tracing::info!(node_id = node_id.0, ?role, map_version = map.version, is_first_start, "node starting");
-    let node = Node::open(NodeConfig {
+    let stop_record = StopRecord::new(&machine, node_id);
+    let is_disk_current = stop_record.matches_disk();
+    let mut node = Node::open(NodeConfig {
         node_id,
         settings: Arc::new(config.build_settings(&map)?),
         map,
@@ -63,7 +67,11 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
         seed: rand::random(),
         is_first_start,
     })?;
-    // The marker is durably gone before the node sends its first message.
+    if is_disk_current && let Some((sequencer, _)) = node.as_role::<Sequencer>() {
+        sequencer.confirm_current_disk();
+    }
+    // Both files are durably gone before the node sends its first message.
+    stop_record.remove()?;
     remove_file(&machine.first_start_file(node_id))?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().event_interval(16).build()?;

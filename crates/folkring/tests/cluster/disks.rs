@@ -103,3 +103,30 @@ fn recovers_machines_with_every_file_truncated() {
         }
     });
 }
+
+#[test]
+fn recovers_machine_that_was_emptied_while_the_cluster_was_stopped() {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    for &machine_id in ALL_MACHINES {
+        workload.wait_for_progress();
+        run_command(cluster.directory(), "cluster stop").unwrap();
+        empty_directory(&cluster.directory().get_machine(MachineId(machine_id)).data_directory);
+        run_command(cluster.directory(), "cluster start").unwrap();
+        wait_until_healthy(cluster.directory());
+    }
+    workload.verify_results();
+}
+
+#[test]
+fn refuses_start_with_one_emptied_and_one_rolled_back_machine() {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    modify_stopped_machine(&cluster, 1, |path| copy_directory(path, &path.with_extension("old")));
+    wait_until_healthy(cluster.directory());
+    workload.verify_results();
+    run_command(cluster.directory(), "cluster stop").unwrap();
+    empty_directory(&cluster.directory().get_machine(MachineId(0)).data_directory);
+    roll_back_directory(&cluster.directory().get_machine(MachineId(1)).data_directory);
+    assert_command_fails(cluster.directory(), "cluster start", "accept-surviving-disks");
+}

@@ -12,6 +12,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::Consensus;
 use super::wire::{Body, Sender};
+use crate::sequencer::LOST_LOG_CONDITION;
 use crate::sequencer::membership::RaftId;
 use crate::{Context, NodeId};
 
@@ -44,6 +45,10 @@ impl Recovery {
 impl Consensus {
     pub fn is_recovering(&self) -> bool {
         !self.recovery.is_complete
+    }
+
+    pub fn confirm_current_disk(&mut self) {
+        self.recovery.is_complete |= self.membership.is_voter(self.raft_id());
     }
 
     pub fn list_recovering_incarnations(&self, context: &Context) -> Vec<u64> {
@@ -150,7 +155,7 @@ impl Consensus {
             let condition =
                 match peer.map(|peer| (peer.sender.raft_id, peer.sender.is_recovering)).or(own_state) {
                     None => "is unreachable",
-                    Some((raft_id, _)) if raft_id != voter => "has lost its log",
+                    Some((raft_id, _)) if raft_id != voter => LOST_LOG_CONDITION,
                     Some((_, true)) => "has restarted and cannot rule out an old disk",
                     Some((_, false)) => return None,
                 };

@@ -1,0 +1,92 @@
+//! Evidence that a sequencer's disk was not rolled back while its local cluster was stopped.
+//!
+//! A restarted sequencer cannot rule out an old disk, so two of them elect no leader while the third has lost
+//! its log. A local cluster has a directory outside all machines, though. `cluster stop` records there the
+//! files of each sequencer that was current. If they are unchanged at the next start, the restart is
+//! equivalent to a pause, and the sequencer counts as a full voter. A record is valid for one start.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use folkring_protocol::{ClusterMap, NodeId, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::ClusterDirectory;
+use crate::files::{read_json, remove_file, write_json};
+use crate::machine::Machine;
+use crate::operator::Operator;
+
+/// Every write, copy or replacement changes the inode's change time, which no system call can set.
+#[derive(PartialEq, Deserialize, Serialize)]
+struct FileVersion {
+    inode: u64,
+    byte_count: u64,
+    change_time: (i64, i64),
+}
+
+pub(crate) struct StopRecord {
+    path: PathBuf,
+    node_directory: PathBuf,
+}
+
+impl StopRecord {
+    pub fn new(machine: &Machine, node_id: NodeId) -> Self {
+        Self {
+            path: machine.run_directory.join(format!("stopped-{node_id}.json")),
+            node_directory: machine.node_directory(node_id),
+        }
+    }
+
+    fn for_node(directory: &ClusterDirectory, map: &ClusterMap, node_id: NodeId) -> Self {
+        Self::new(&directory.get_machine(map.nodes[&node_id].machine_id), node_id)
+    }
+
+    /// The records to write once the cluster has stopped. A sequencer that is still catching up gets none.
+    pub fn list_for_healthy_sequencers(directory: &ClusterDirectory) -> Result<Vec<Self>> {
+        let map = directory.read_map()?;
+        let operator = Operator::new(&directory.get_bundle(), map.clone())?;
+        let mut reports = operator.fetch_reports(map.list_nodes(Role::Sequencer))?;
+        reports.retain(|_, report| report.status.role.is_healthy);
+        Ok(reports.into_keys().map(|node_id| Self::for_node(directory, &map, node_id)).collect())
+    }
+
+    /// A start with every disk in place needs no evidence, so it keeps the stricter quorum.
+    pub fn remove_unneeded_records(directory: &ClusterDirectory) -> Result<()> {
+        let map = directory.read_map()?;
+        let records: Vec<_> =
+            map.list_nodes(Role::Sequencer).map(|node_id| Self::for_node(directory, &map, node_id)).collect();
+        if records.iter().all(Self::matches_disk) {
+            records.iter().try_for_each(Self::remove)?;
+        }
+        Ok(())
+    }
+
+    pub fn write(&self) -> Result<()> {
+        write_json(&self.path, &self.list_file_versions()?)
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        remove_file(&self.path)
+    }
+
+    pub fn matches_disk(&self) -> bool {
+        match (read_json::<BTreeMap<String, FileVersion>>(&self.path), self.list_file_versions()) {
+            (Ok(recorded), Ok(actual)) => !recorded.is_empty() && recorded == actual,
+            _ => false,
+        }
+    }
+
+    fn list_file_versions(&self) -> Result<BTreeMap<String, FileVersion>> {
+        let mut versions = BTreeMap::new();
+        for entry in self.node_directory.read_dir()? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            let change_time = (metadata.ctime(), metadata.ctime_nsec());
+            let version = FileVersion { inode: metadata.ino(), byte_count: metadata.len(), change_time };
+            versions.insert(entry.file_name().to_string_lossy().into_owned(), version);
+        }
+        Ok(versions)
+    }
+}
