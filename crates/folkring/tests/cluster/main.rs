@@ -10,5 +10,6 @@ mod elasticity;
 mod faults;
 mod hosts;
 mod lifecycle;
+mod stored_cluster;
 mod support;
 mod workload;
