@@ -130,7 +130,6 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
     post(move |service: SharedService, request: Request| async move {
         let (caller, uri, body) = read_request(request).await?;
         let mut operation = create_operation(decode_body(&body)?);
-        check_required_ids(&operation, &body)?;
         match &mut operation {
             Operation::Edit(v1::EditOfferRequest { offer_id, .. })
             | Operation::Fill(v1::FillOfferRequest { offer_id, .. })
@@ -140,6 +139,7 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
             Operation::CancelAll(request) => apply_path_id(&uri, "member_id", &mut request.member_id)?,
             Operation::Post(_) | Operation::Propose(_) => {}
         }
+        check_required_ids(&operation, &body)?;
         service.submit_write(&caller, operation).await.map(create_write_response)
     })
 }
