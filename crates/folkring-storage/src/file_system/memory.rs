@@ -199,11 +199,6 @@ impl MemoryFileSystem {
         self.disk.lock().get_used_bytes()
     }
 
-    /// Returns the number of modifications and syncs so far.
-    pub fn get_operation_count(&self) -> u64 {
-        self.disk.lock().operation_count
-    }
-
     /// Inverts one random bit of the byte at `offset` of the file `name`.
     pub fn corrupt_byte(&self, name: &str, offset: u64) -> io::Result<()> {
         let mut disk = self.disk.lock();
