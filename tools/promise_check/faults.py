@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from .transport import Target
 
 SHARD_COUNT = 4
 RECOVERY_TIMEOUT_S = 90
+OPERATOR_DELAY_S = 4
 
 
 class LocalCluster:
@@ -114,14 +116,25 @@ class FaultInjector:
         finally:
             send_signal(processes, signal.SIGCONT)
 
-    def restart_machines(self, machines: list[Json], change_disk: Callable[[], object] | None = None) -> None:
+    def restart_machines(
+        self,
+        machines: list[Json],
+        change_disk: Callable[[], object] | None = None,
+        may_need_operator: bool = False,
+    ) -> None:
         send_signal(machines + list_nodes(machines), signal.SIGKILL)
         time.sleep(self.random.uniform(1, 2))
         if change_disk:
             change_disk()
-        result = self.cluster.run_command("cluster", "start")
-        if result["exit_status"] != 0:
-            raise TimeoutError(f"cluster start failed: {result}")
+        with ThreadPoolExecutor(1) as pool:
+            start = pool.submit(self.cluster.run_command, "cluster", "start")
+            has_started = wait([start], OPERATOR_DELAY_S).done and start.result()["exit_status"] == 0
+            if may_need_operator and not has_started:
+                result = self.cluster.run_command("cluster", "accept-surviving-disks", "--confirm")
+                self.record.faults.append({"name": "accept_surviving_disks", "result": result})
+                return
+        if start.result()["exit_status"] != 0:
+            raise TimeoutError(f"cluster start failed: {start.result()}")
 
     def kill_nodes(self) -> None:
         send_signal(self.random.sample(list_nodes(self.machines), self.random.randint(1, 8)), signal.SIGKILL)
@@ -149,9 +162,11 @@ class FaultInjector:
     def kill_all_machines(self) -> None:
         self.restart_machines(self.machines)
 
-    def replace_disk(self, machine: Json, change_disk: Callable[[], object]) -> None:
+    def replace_disk(self, machine: Json, change_disk: Callable[[], object], loses_log: bool = True) -> None:
         """Changes the disk while its machine, or the whole cluster, is down."""
-        self.restart_machines(self.random.choice([[machine], self.machines]), change_disk)
+        machines = self.random.choice([[machine], self.machines])
+        # As documented, two restarted sequencers of three wait for an operator if the third lost its log.
+        self.restart_machines(machines, change_disk, may_need_operator=loses_log and len(machines) > 1)
 
     def empty_disk(self) -> None:
         machine = self.choose_machine()
@@ -177,7 +192,7 @@ class FaultInjector:
             shutil.rmtree(machine["directory"])
             copy_directory.rename(machine["directory"])
 
-        self.replace_disk(machine, restore_copy)
+        self.replace_disk(machine, restore_copy, loses_log=False)
 
     def corrupt_disk(self) -> None:
         machine = self.choose_machine()
@@ -194,6 +209,20 @@ class FaultInjector:
                             file.write(self.random.randbytes(8))
 
         self.replace_disk(machine, corrupt_files)
+
+    def kill_machine_until_replaced(self) -> None:
+        """Outlasts the default `replacement_delay_ms`. Only a cluster with spare machines replaces nodes."""
+        self.restart_machines(
+            [self.choose_machine()], lambda: time.sleep(30 if len(self.machines) > 3 else 5)
+        )
+
+    def drain_machine(self) -> None:
+        machine_id = self.choose_machine()["machine_id"]
+        self.record.faults[-1]["result"] = self.cluster.run_command("cluster", "drain-machine", machine_id)
+        time.sleep(self.random.uniform(0, 1))
+        self.kill_nodes()
+        time.sleep(4)
+        self.cluster.run_command("cluster", "resume-machine", machine_id)
 
     def move_slots(self) -> None:
         """Starts a move, which continues during the next faults. The cluster may refuse it."""
@@ -216,6 +245,8 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.empty_disk,
         FaultInjector.roll_back_disk,
         FaultInjector.corrupt_disk,
+        FaultInjector.kill_machine_until_replaced,
+        FaultInjector.drain_machine,
         FaultInjector.move_slots,
     )
 }

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 import uuid
+from bisect import bisect_left
 from dataclasses import replace
 from datetime import UTC, datetime
 
@@ -75,6 +76,7 @@ class BookView:
         self.open_offers: dict[int, Json] = {}
         self.offer_ids: list[int] = []
         self.revision = 0
+        self.revision_times: list[tuple[float, int]] = []
 
     def apply_response(self, exchange: Exchange) -> None:
         if exchange.http_status != 200:
@@ -82,6 +84,7 @@ class BookView:
         response = exchange.response
         with self.lock:
             self.revision = max(self.revision, int(response.get("revision", 0)))
+            self.revision_times.append((time.monotonic(), self.revision))
             for offer in [response["offer"]] if "offer" in response else response.get("offers", []):
                 offer_id = int(offer["offer_id"])
                 if offer_id not in self.offers:
@@ -91,6 +94,11 @@ class BookView:
                 self.offers[offer_id] = self.open_offers[offer_id] = offer
                 if offer["status"] != "OPEN":
                     del self.open_offers[offer_id]
+
+    def get_past_revision(self, age_s: float) -> int:
+        with self.lock:
+            index = bisect_left(self.revision_times, (time.monotonic() - age_s, 0))
+            return self.revision_times[max(0, index - 1)][1]
 
     def list_open_offers(self) -> list[Json]:
         with self.lock:

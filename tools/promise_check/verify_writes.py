@@ -139,7 +139,7 @@ class WriteVerifier:
             self.check_rule("rejection_is_justified", cause in causes, causes, rejection)
 
     def is_expiry_pending(self, rejection: Exchange) -> bool:
-        """An offer past `expires_at` may count as closed before its expiry commits, if it never trades again."""
+        """An offer may count as closed before its expiry commits, provided that it never trades again."""
         request = rejection.request
         leg = (request.body or {}).get("legs", [request.arguments])[rejection.response.get("leg_index", 0)]
         offer = self.book.get_offer(leg["offer_id"], self.get_upper_bound(rejection.received_at))

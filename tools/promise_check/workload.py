@@ -3,7 +3,7 @@
 import json
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
@@ -13,6 +13,8 @@ from .transport import NETWORK_ERRORS, RecordingClient, Target
 
 AUDIT_TIMEOUT_S = 120.0
 AUDIT_THREAD_COUNT = 16
+# Revisions and feed positions are promised to last 60 s.
+REVISION_AGES_S = (0, 0.05, 1, 10, 55)
 LISTING_KINDS = ("snapshot", "member_offers", "member_fills")
 
 
@@ -36,13 +38,14 @@ class Workload:
         self.first_revision = self.view.revision
         steps = [self.send_trader_write] * 5 + [self.send_proposal] * 6
         steps += [self.repeat_write] * 2 + [self.send_read] * 4
-        with self.run_threads([self.follow_feed] * 2 if self.reads_whole_book else []):
+        subscribers = [self.resume_feed, self.resume_feed, self.replay_feed]
+        with self.run_threads(subscribers if self.reads_whole_book else []):
             with self.run_threads(steps):
                 inject_faults()
             self.audit_final_state()
 
     @contextmanager
-    def run_threads(self, steps: list[Callable[[RecordingClient], None]]) -> Iterator[None]:
+    def run_threads(self, steps: Sequence[Callable[[RecordingClient], None]]) -> Iterator[None]:
         stop_event = threading.Event()
 
         def repeat_step(index: int) -> None:
@@ -105,7 +108,7 @@ class Workload:
         generator = client.random
         open_ids = [int(offer["offer_id"]) for offer in self.view.list_open_offers()]
         offer_ids = sorted(set(generator.choices(open_ids + self.view.offer_ids[-20:], k=8)))
-        old_revision = max(self.first_revision, self.view.revision - generator.choice([0, 1, 5, 40, 200]))
+        old_revision = self.view.get_past_revision(generator.choice(REVISION_AGES_S))
         member_id = generator.choice(self.record.member_ids)
         weighted_reads = [
             (30, requests.build_offer_read(offer_ids)),
@@ -119,9 +122,18 @@ class Workload:
         weights, reads = zip(*weighted_reads, strict=True)
         self.complete_request(client, generator.choices(reads, weights)[0], 2)
 
-    def follow_feed(self, client: RecordingClient) -> None:
-        """Resumes the client's feed on a random gateway and follows it for a few seconds."""
+    def resume_feed(self, client: RecordingClient) -> None:
         subscription = Subscription(self.feed_positions.setdefault(client, self.first_revision))
+        self.follow_feed(client, subscription)
+        if subscription.events:
+            self.feed_positions[client] = int(subscription.events[-1]["revision"])
+
+    def replay_feed(self, client: RecordingClient) -> None:
+        age_s = client.random.choice(REVISION_AGES_S)
+        self.follow_feed(client, Subscription(self.view.get_past_revision(age_s)))
+
+    def follow_feed(self, client: RecordingClient, subscription: Subscription) -> None:
+        """Follows the feed of a random gateway for a few seconds."""
         path = f"/v1/changes?after_revision={subscription.after_revision}"
         endpoint = client.random.choice(self.target.endpoints)
         deadline = time.monotonic() + client.random.uniform(0.5, 4)
@@ -129,14 +141,27 @@ class Workload:
             connection.request("GET", path, headers=self.target.get_headers())
             response = connection.getresponse()
             if response.status != 200:
+                self.record_feed_error(subscription.after_revision, response.read())
                 return
             self.record.subscriptions.append(subscription)
+            position = subscription.after_revision
             for line in response:
-                if line.startswith(b"event: error") or time.monotonic() > deadline:
+                if line.startswith(b"event: error"):
+                    self.record_feed_error(position, response.readline())
+                    return
+                if time.monotonic() > deadline:
                     return
                 if line.startswith(b"data:") and line.endswith(b"\n"):
                     subscription.events.append(json.loads(line[5:]))
-                    self.feed_positions[client] = int(subscription.events[-1]["revision"])
+                    position = int(subscription.events[-1]["revision"])
+
+    def record_feed_error(self, position: int, content: bytes) -> None:
+        """Records an expired position. Any other error only asks the subscriber to resume elsewhere."""
+        if b"REVISION_EXPIRED" in content:
+            request, timestamp = Request("feed", "/v1/changes", {"revision": position}), time.monotonic()
+            self.record.exchanges.append(
+                Exchange(request, "", timestamp, timestamp, 410, {"message": content.decode()})
+            )
 
     def complete_requests(self, pending: list[Request]) -> None:
         def complete_partition(index: int) -> None:

@@ -1,0 +1,1 @@
+"""Tests that need the path of a `folkring` binary in PROMISE_CHECK_BINARY."""

@@ -1,0 +1,169 @@
+"""The verifier accepts a real record, and reports each kind of violation that is seeded into it."""
+
+import copy
+import time
+from collections.abc import Callable
+from typing import Any
+
+from ..faults import FaultInjector
+from ..record import Exchange, Json, Record
+from ..verify import verify_record
+from ..workload import Workload
+from .cluster_case import ClusterCase
+
+
+def list_successes(record: Record, kind: str) -> list[Exchange]:
+    return [
+        exchange
+        for exchange in record.exchanges
+        if exchange.request.kind == kind and exchange.http_status == 200
+    ]
+
+
+def find_loop_attempts(record: Record) -> list[Exchange]:
+    request = list_successes(record, "propose")[0].request
+    return [attempt for attempt in list_successes(record, "propose") if attempt.request == request]
+
+
+def append_loop(record: Record, first_leg: Json, **fields: Any) -> None:
+    """Acknowledges a changed copy of a cleared loop after everything else."""
+    attempt = copy.deepcopy(find_loop_attempts(record)[0])
+    attempt.request.body = (attempt.request.body or {}) | fields
+    attempt.request.body["legs"][0] |= first_leg
+    attempt.response["revision"] = attempt.response["receipt"]["revision"] = str(10**9)
+    record.exchanges.append(attempt)
+
+
+def lose_acknowledged_fill(record: Record) -> None:
+    listings = reversed(list_successes(record, "member_fills"))
+    next(page for listing in listings for page in listing.response["pages"] if page["fills"])["fills"].pop()
+
+
+def lose_one_leg(record: Record) -> None:
+    reads = reversed(list_successes(record, "offers"))
+    offers = (offer for read in reads for offer in read.response["offers"])
+    next(offer for offer in offers if offer["filled_quantity"] != "0")["filled_quantity"] = "0"
+
+
+def exceed_limits(record: Record) -> None:
+    for attempt in find_loop_attempts(record):
+        (attempt.request.body or {})["legs"][0]["quantity"] = 10**6
+
+
+def spend_version_twice(record: Record) -> None:
+    append_loop(record, {}, proposal_id="second", version_check="EXACT")
+
+
+def consume_cancelled_offer(record: Record) -> None:
+    offer = list_successes(record, "cancel")[0].response["offer"]
+    append_loop(record, {name: int(offer[name]) for name in ("offer_id", "version")}, proposal_id="late")
+
+
+def commit_id_with_two_bodies(record: Record) -> None:
+    append_loop(record, {"quantity": 999})
+
+
+def commit_retry_again(record: Record) -> None:
+    append_loop(record, {})
+
+
+def reject_committed_loop(record: Record) -> None:
+    append_loop(record, {})
+    record.exchanges[-1].response = {"outcome": "REJECTED", "reason": "STALE_VERSION", "leg_index": 0}
+
+
+def reject_without_cause(record: Record) -> None:
+    rejection = next(
+        exchange
+        for exchange in record.exchanges
+        if exchange.outcome == "REJECTED" and exchange.request.kind == "propose"
+    )
+    rejection.response["reason"] = "OFFER_NOT_FOUND"
+
+
+def omit_offer_from_snapshot(record: Record) -> None:
+    next(page for page in list_successes(record, "snapshot")[-1].response["pages"] if page["offers"])[
+        "offers"
+    ].pop()
+
+
+def serve_stale_read(record: Record) -> None:
+    read = list_successes(record, "offers")[0]
+    read.sent_at = read.received_at = time.monotonic()
+
+
+def forget_proposal(record: Record) -> None:
+    lookup = list_successes(record, "lookup")[0]
+    lookup.sent_at = lookup.received_at = time.monotonic()
+    lookup.http_status, lookup.response = 404, {"reason": "NOT_FOUND"}
+
+
+def find_loop_event(record: Record) -> tuple[list[Json], Json]:
+    revisions = {attempt.response["revision"] for attempt in list_successes(record, "propose")}
+    return next(
+        (subscription.events, event)
+        for subscription in record.subscriptions
+        for event in subscription.events[:-1]
+        if event["revision"] in revisions and event["offers"]
+    )
+
+
+def skip_feed_event(record: Record) -> None:
+    events, event = find_loop_event(record)
+    events.remove(event)
+
+
+def split_loop_in_feed(record: Record) -> None:
+    find_loop_event(record)[1]["offers"].pop()
+
+
+def skip_receipt(record: Record) -> None:
+    list_successes(record, "receipts")[-1].response["receipts"].pop()
+
+
+def leave_offers_open(record: Record) -> None:
+    for exchange in record.exchanges:
+        for offer in exchange.response.get("offers", []):
+            offer["status"] = "OPEN"
+
+
+SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
+    "fills_match_book": lose_acknowledged_fill,
+    "read_matches_book": lose_one_leg,
+    "commit_is_within_limits": exceed_limits,
+    "version_is_spent_once": spend_version_twice,
+    "closed_offer_is_not_consumed": consume_cancelled_offer,
+    "id_commits_once": commit_id_with_two_bodies,
+    "retry_returns_original": commit_retry_again,
+    "rejection_is_final": reject_committed_loop,
+    "rejection_is_justified": reject_without_cause,
+    "snapshot_matches_book": omit_offer_from_snapshot,
+    "read_is_linearizable": serve_stale_read,
+    "lookup_matches_result": forget_proposal,
+    "feed_is_gapless": skip_feed_event,
+    "feed_matches_book": split_loop_in_feed,
+    "receipts_are_gapless": skip_receipt,
+    "cancel_all_is_complete": leave_offers_open,
+}
+
+
+class VerifierTest(ClusterCase):
+    def test_real_record_passes_and_seeded_violations_are_reported(self) -> None:
+        record = Record(list(range(1, 25)))
+
+        def inject_faults() -> None:
+            injector = FaultInjector(self.cluster, record, seed=1)
+            for _ in range(20):
+                injector.inject_faults(["kill_leader"], duration_s=0.1)
+                if all(len(list_successes(record, kind)) >= 10 for kind in ("propose", "cancel", "lookup")):
+                    return
+
+        Workload(self.target, record, seed=1, interval_s=0.03, reads_whole_book=True).run_with_faults(
+            inject_faults
+        )
+        self.assertEqual(verify_record(record).violations, {})
+        for rule, seed_violation in SEEDED_VIOLATIONS.items():
+            with self.subTest(seed_violation.__name__):
+                changed_record = copy.deepcopy(record)
+                seed_violation(changed_record)
+                self.assertIn(rule, list(verify_record(changed_record).violations))
