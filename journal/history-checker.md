@@ -39,6 +39,42 @@ Recording those 28.4 million events took 10.1 s on one thread, file writes inclu
 about half a core at 850,000 requests/s. Encoding through `Extend` instead of `io::Write` made no measurable
 difference (1.58 s to 1.26 s at scale 0.2, but 10.1 s to 11.3 s at scale 1).
 
+## False atomicity violations on a reused book
+
+A run on 100 machines with 8 generators, a reused book, a zone partition and a power loss reported 13 atomicity
+violations and 2,031,147 unverified checks. The feed had exactly 13 more transactions than acknowledged commits,
+and 140 requests were unresolved. So no unacknowledged commit at all had been matched to a request.
+
+Each generator recorded only its own partition of the initial snapshot, but its requests name offers of every
+partition. Without an offer's initial state the checker cannot compute a request's effect. It reported an
+acknowledged write as unverified, but treated an unresolved one as "no match", which left its transaction without
+a cause. A fresh book hides this, because the feed contains every post. The tests missed it because they gave
+every machine the whole snapshot, unlike the real recorder.
+
+Local reproduction: 3 generator processes, scale 0.01, a second run on one cluster, a 3 s partition and a 9 s power
+loss. The workload's retry policy gave 1,874 unverified checks but no unacknowledged commit, because an in-doubt
+request is retried until it has a result. A duplicate is sent only once, so the runs below use `duplicate_share`
+and `changed_payload_share` 0.5, `timeout_ms` 100 and `max_attempts` 2.
+
+| Initial snapshot | Unacknowledged commits | Violations | Unverified |
+|---|---|---|---|
+| Own partition | 21 | 26, with the same atomicity message | 2,286 |
+| Same histories and checker, other partitions' pages added | 21 | 6, none of atomicity | 0 |
+| Whole, in a new run with the fix | 32 | 0 | 0 |
+
+The first two rows used an older server binary. Its 6 remaining violations are `WrongResult`; it predates the fix
+for a cancel or fill that returned the wants from before a concurrent edit.
+
+The fix has two parts:
+
+- Every generator records the whole initial snapshot. The checker still retains only its share and the offers that
+  its requests name. The final snapshot stays partitioned.
+- An unexplained transaction that changes exactly the offers of an unresolved request, one of them without an
+  initial state, is unverified instead of a violation. The check still fails.
+
+`crates/folkring-bench/tests/reused_book.rs` runs the real recorder on three generators, and fails without the
+first part.
+
 ## Known limits
 
 - Memory is 56 bytes per attempt recorded on that machine, plus its share of the book with closed offers.
