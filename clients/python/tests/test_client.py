@@ -83,6 +83,15 @@ def test_invalid_value_names_its_field_and_sends_nothing(client: Client) -> None
     assert client.get_snapshot().offers == ()
 
 
+def test_edit_replaces_keeps_and_clears_the_client_reference(client: Client) -> None:
+    offer = client.write(replace(build_ring(1)[0], client_reference="old")).get_offer()
+    for reference, expected in [("new", "new"), (None, "new"), ("", "")]:
+        edit = Edit(
+            member_id=offer.member_id, offer_id=offer.offer_id, quantity=9, client_reference=reference
+        )
+        assert client.write(edit).get_offer().client_reference == expected
+
+
 def test_rejection_names_the_leg_version_and_remainder(client: Client) -> None:
     proposal = build_proposal(client, 10)
     edited = client.write(Edit(member_id=1, offer_id=proposal.legs[1].offer_id, quantity=7)).get_offer()

@@ -35,6 +35,7 @@ def test_command_line_manual() -> None:
         ["bash", "-eo", "pipefail", "-c", read_examples("cli.md", "sh")], timeout=120
     )
     assert b"Cleared 1 of 1" in output
+    assert b"autumn" in output
 
 
 def test_example_solver_clears_rings_of_every_length(client: Client) -> None:
