@@ -21,9 +21,11 @@ use crate::wire::*;
 const INBOX_CAPACITY: usize = 1024;
 const SNAPSHOT_PAGE_SIZE: usize = 50_000;
 
+type TaggedResult = (u64, Result<Commit, Rejection>);
+
 #[derive(Default)]
 pub struct Outputs {
-    results: FxHashMap<usize, Vec<(u64, Result<Commit, Rejection>)>>,
+    results: FxHashMap<usize, Vec<TaggedResult>>,
     messages: FxHashMap<usize, Vec<Message>>,
 }
 
