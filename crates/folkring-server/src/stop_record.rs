@@ -10,6 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use folkring_protocol::sequencer::COMMIT_INDEX_GAUGE;
 use folkring_protocol::{ClusterMap, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,13 @@ struct FileVersion {
     inode: u64,
     byte_count: u64,
     change_time: (i64, i64),
+}
+
+#[derive(Deserialize, Serialize)]
+struct StoppedState {
+    /// From the process's memory, so it exposes files that were replaced before the stop.
+    commit_index: u64,
+    files: BTreeMap<String, FileVersion>,
 }
 
 pub(crate) struct StopRecord {
@@ -43,13 +51,18 @@ impl StopRecord {
         Self::new(&directory.get_machine(map.nodes[&node_id].machine_id), node_id)
     }
 
-    /// The records to write once the cluster has stopped. A sequencer that is still catching up gets none.
-    pub fn list_for_healthy_sequencers(directory: &ClusterDirectory) -> Result<Vec<Self>> {
+    /// The records to write once the cluster has stopped, each with its commit index. A sequencer that is still
+    /// catching up gets none.
+    pub fn list_for_healthy_sequencers(directory: &ClusterDirectory) -> Result<Vec<(Self, u64)>> {
         let map = directory.read_map()?;
         let operator = Operator::new(&directory.get_bundle(), map.clone())?;
         let mut reports = operator.fetch_reports(map.list_nodes(Role::Sequencer))?;
         reports.retain(|_, report| report.status.role.is_healthy);
-        Ok(reports.into_keys().map(|node_id| Self::for_node(directory, &map, node_id)).collect())
+        let records = reports.into_iter().filter_map(|(node_id, report)| {
+            let (_, index) = report.status.counters.iter().find(|(name, _)| name == COMMIT_INDEX_GAUGE)?;
+            Some((Self::for_node(directory, &map, node_id), *index))
+        });
+        Ok(records.collect())
     }
 
     /// A start with every disk in place needs no evidence, so it keeps the stricter quorum.
@@ -57,25 +70,24 @@ impl StopRecord {
         let map = directory.read_map()?;
         let records: Vec<_> =
             map.list_nodes(Role::Sequencer).map(|node_id| Self::for_node(directory, &map, node_id)).collect();
-        if records.iter().all(Self::matches_disk) {
+        if records.iter().all(|record| record.read_commit_index().is_some()) {
             records.iter().try_for_each(Self::remove)?;
         }
         Ok(())
     }
 
-    pub fn write(&self) -> Result<()> {
-        write_json(&self.path, &self.list_file_versions()?)
+    pub fn write(&self, commit_index: u64) -> Result<()> {
+        write_json(&self.path, &StoppedState { commit_index, files: self.list_file_versions()? })
     }
 
     pub fn remove(&self) -> Result<()> {
         remove_file(&self.path)
     }
 
-    pub fn matches_disk(&self) -> bool {
-        match (read_json::<BTreeMap<String, FileVersion>>(&self.path), self.list_file_versions()) {
-            (Ok(recorded), Ok(actual)) => !recorded.is_empty() && recorded == actual,
-            _ => false,
-        }
+    /// Returns the recorded commit index, unless the record is missing or the files have changed since.
+    pub fn read_commit_index(&self) -> Option<u64> {
+        let StoppedState { commit_index, files } = read_json(&self.path).ok()?;
+        (!files.is_empty() && files == self.list_file_versions().ok()?).then_some(commit_index)
     }
 
     fn list_file_versions(&self) -> Result<BTreeMap<String, FileVersion>> {

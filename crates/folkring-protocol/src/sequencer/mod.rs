@@ -45,6 +45,7 @@ enum Completion {
 
 /// How the status of a cluster without a leader describes a voter with an empty or corrupt disk.
 pub const LOST_LOG_CONDITION: &str = "has lost its log";
+pub const COMMIT_INDEX_GAUGE: &str = "sequencer_commit_index";
 
 pub struct Sequencer {
     consensus: Consensus,
@@ -75,9 +76,10 @@ impl Sequencer {
     }
 
     /// Counts this voter fully from its start. The caller must know that the previous process had finished its
-    /// recovery, and that the disk is exactly as that process left it.
-    pub fn confirm_current_disk(&mut self) {
-        self.consensus.confirm_current_disk();
+    /// recovery, and that the disk is exactly as that process left it. `commit_index` is that process's last known
+    /// [`COMMIT_INDEX_GAUGE`]; a shorter log was replaced while it ran, and is not confirmed.
+    pub fn confirm_current_disk(&mut self, commit_index: u64) {
+        self.consensus.confirm_current_disk(commit_index);
     }
 
     /// Takes over what Raft has committed, and starts or ends the leader's work to match Raft's state.
@@ -226,6 +228,7 @@ impl RoleMachine for Sequencer {
             self.publisher.poll(context);
             leader.poll(context, &mut self.consensus);
         }
+        context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());
         self.consensus.log_mut().start_write(context);
         self.consensus.log_mut().poll_retention(context);
     }

@@ -121,7 +121,7 @@ impl LocalCluster {
         // A missing record only makes the next start stricter, so no error concerning one prevents the stop.
         let records = StopRecord::list_for_healthy_sequencers(&self.directory).unwrap_or_default();
         let machine_count = lifecycle::stop_machines(&self.directory.list_machines())?;
-        records.iter().for_each(|record| drop(record.write()));
+        records.iter().for_each(|(record, commit_index)| drop(record.write(*commit_index)));
         Ok(machine_count)
     }
 }

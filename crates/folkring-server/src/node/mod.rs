@@ -58,7 +58,7 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
     let is_first_start = machine.first_start_file(node_id).exists();
     tracing::info!(node_id = node_id.0, ?role, map_version = map.version, is_first_start, "node starting");
     let stop_record = StopRecord::new(&machine, node_id);
-    let is_disk_current = stop_record.matches_disk();
+    let stopped_commit_index = stop_record.read_commit_index();
     let mut node = Node::open(NodeConfig {
         node_id,
         settings: Arc::new(config.build_settings(&map)?),
@@ -67,8 +67,10 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
         seed: rand::random(),
         is_first_start,
     })?;
-    if is_disk_current && let Some((sequencer, _)) = node.as_role::<Sequencer>() {
-        sequencer.confirm_current_disk();
+    if let Some(commit_index) = stopped_commit_index
+        && let Some((sequencer, _)) = node.as_role::<Sequencer>()
+    {
+        sequencer.confirm_current_disk(commit_index);
     }
     // Both files are durably gone before the node sends its first message.
     stop_record.remove()?;

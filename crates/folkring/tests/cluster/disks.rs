@@ -130,3 +130,14 @@ fn refuses_start_with_one_emptied_and_one_rolled_back_machine() {
     roll_back_directory(&cluster.directory().get_machine(MachineId(1)).data_directory);
     assert_command_fails(cluster.directory(), "cluster start", "accept-surviving-disks");
 }
+
+#[test]
+fn refuses_start_with_one_emptied_machine_and_one_rolled_back_before_the_stop() {
+    let cluster = start_cluster();
+    modify_stopped_machine(&cluster, 1, |path| copy_directory(path, &path.with_extension("old")));
+    wait_until_healthy(cluster.directory());
+    roll_back_directory(&cluster.directory().get_machine(MachineId(1)).data_directory);
+    run_command(cluster.directory(), "cluster stop").unwrap();
+    empty_directory(&cluster.directory().get_machine(MachineId(0)).data_directory);
+    assert_command_fails(cluster.directory(), "cluster start", "accept-surviving-disks");
+}

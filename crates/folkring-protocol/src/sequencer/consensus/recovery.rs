@@ -47,8 +47,9 @@ impl Consensus {
         !self.recovery.is_complete
     }
 
-    pub fn confirm_current_disk(&mut self) {
-        self.recovery.is_complete |= self.membership.is_voter(self.raft_id());
+    pub fn confirm_current_disk(&mut self, commit_index: u64) {
+        self.recovery.is_complete |=
+            self.membership.is_voter(self.raft_id()) && self.log().get_last_index() >= commit_index;
     }
 
     pub fn list_recovering_incarnations(&self, context: &Context) -> Vec<u64> {
