@@ -12,5 +12,5 @@ pip install --quiet --disable-pip-version-check maturin
 maturin develop --quiet --extras test
 ruff check . ../../tools/recount.py ../../benchmarks/*.py
 ruff format --check . ../../tools/recount.py ../../benchmarks/*.py
-mypy python tests examples ../../tools/recount.py ../../benchmarks/*.py
+mypy python tests examples ../../tools/recount.py ../../tools/promise_check ../../benchmarks/*.py
 pytest --quiet "$@"

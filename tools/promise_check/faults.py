@@ -163,7 +163,11 @@ class FaultInjector:
         self.restart_machines(self.machines)
 
     def replace_disk(self, machine: Json, change_disk: Callable[[], object], loses_log: bool = True) -> None:
-        """Changes the disk while its machine, or the whole cluster, is down."""
+        """Changes the disk after `cluster stop`, or after killing its machine or every machine."""
+        if self.random.random() < 0.33:
+            self.cluster.run_command("cluster", "stop")
+            self.restart_machines([], change_disk)
+            return
         machines = self.random.choice([[machine], self.machines])
         # As documented, two restarted sequencers of three wait for an operator if the third lost its log.
         self.restart_machines(machines, change_disk, may_need_operator=loses_log and len(machines) > 1)

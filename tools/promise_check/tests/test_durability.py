@@ -17,7 +17,10 @@ class DurabilityTest(ClusterCase):
     def collect_http_statuses(self, request: Request, duration_s: float) -> set[int]:
         client = RecordingClient(self.target, Record([]), seed=1)
         self.addCleanup(client.close_connections)
-        client.retry_until_final(request, time.monotonic() + duration_s)
+        deadline = time.monotonic() + duration_s
+        # The timeout exceeds the gateway's, so only a gateway that is down gives no response.
+        while not client.send_request(request, timeout_s=30).is_final and time.monotonic() < deadline:
+            time.sleep(0.1)
         return {exchange.http_status for exchange in client.record.exchanges}
 
     def kill_machines(self, machines: list[Json]) -> None:

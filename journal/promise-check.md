@@ -1,0 +1,79 @@
+# The independent promise check
+
+## Problem
+
+The simulator, `folkring check` and the integration tests were written together with the product, so they can
+share its misreadings. `tools/promise_check` was written from the design, the interface and `docs/`, before its
+author had read any server code. It uses HTTP, the command line, signals and the data directories.
+
+## Promises and their rules
+
+| Promise | Rules of the verifier, or tests |
+|---|---|
+| 1. An acknowledged loop is permanent; any other is whole or absent | `read_matches_book`, `fills_match_book`, `receipt_matches_book` |
+| 1. Acknowledged means durable on a majority; an old disk catches up before it answers | `test_durability.py` |
+| 2. Quantity, price, lot and minimum hold; a version is spent once | `commit_is_within_limits`, `version_is_spent_once`, `result_matches_book` |
+| 3. A snapshot is one revision; versions never go backward | `snapshot_matches_book`, `pages_share_revision`, `read_is_linearizable`, `write_is_linearizable` |
+| 4. A cancel is final; cancel-all covers what was acknowledged before it | `closed_offer_is_not_consumed`, `cancel_all_is_complete` |
+| 5. An id commits once; a retry returns the original result | `id_commits_once`, `retry_returns_original`, `lookup_matches_result` |
+| 5. Nothing is stranded or locked | `write_is_resolved`, `cluster_recovers`; the audit cancels every offer |
+| `REJECTED` is final, with a reason and leg that apply; `REFUSED` has no effect | `rejection_is_final`, `rejection_is_justified`, `write_is_linearizable`, `status_matches_outcome` |
+| The feed and the receipts are gapless, resumable anywhere and never split a loop | `feed_is_gapless`, `feed_matches_book`, `subscribers_agree`, `receipts_are_gapless` |
+| Revisions and feed positions last 60 s, across restarts | `valid_read_is_served`, with positions up to 55 s old |
+| A dry run has no effect; no offer expires early | `dry_run_matches_book`, `expiry_is_not_early` |
+| Routes, fields, reasons, id scopes and roles | `test_interface.py` |
+| Bad input names its field, restarts nothing and changes nothing | `test_bad_input.py` |
+
+## Method
+
+Five traders, six solvers, two retrying clients, four readers and three subscribers contend for about 40 open
+offers. Every attempt and every page goes to a random gateway. One write in ten disconnects after 0.5 ms, so
+that its retry, or another body under its id, races with it. Some writes stay unknown until the end.
+
+A final audit repeats every write, cancels what is open, and reads every offer and fill. Every write then has a
+final outcome, so the verifier rebuilds the book from the *requests* in revision order, under its own rules. The
+feed is checked against that book, whereas `folkring check` starts from the feed.
+
+Local faults follow each other once all nodes are healthy: SIGKILL or SIGSTOP of up to eight nodes, the leader,
+or a machine; SIGSTOP of a shard's majority; SIGKILL of all machines; an emptied, rolled-back or corrupted machine
+directory; an outage until replacement; a drain with kills; and slot moves that continue through later faults.
+
+`test_verifier.py` seeds 16 violations into a real record, and each is reported under its rule.
+
+```sh
+python3 -m tools.promise_check --binary target/release/folkring --duration-s 150 --record run.json.gz
+python3 -m tools.promise_check --endpoint URL,URL --token-file admin.token --ca-file ca.pem
+```
+
+## Runs
+
+The host had 8 cores and a load average of 35 to 100, so no run says anything about latency. *Small* sets
+segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window and stale filter to 256 entries.
+
+| Seed | Cluster | Faults | Exchanges | Unknown attempts | Commits (loops) | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 3 machines, defaults; an operator ended finding 1 | 22 | 45,929 | 3,389 | 4,328 (750) | 0 |
+| 2 | 3 machines, small | 41 | 75,923 | 6,727 | 10,328 (2,006) | 0 |
+| 3 | 6 machines, small | 32 | 115,375 | 8,898 | 16,029 (3,081) | 0 |
+
+## Findings
+
+1. **`cluster stop`, one emptied machine and `cluster start` never served**, and the command printed nothing
+   while it waited. Two restarted sequencers are no quorum, yet the interface says that such a machine rejoins by
+   itself. Fixed: the stop records each sequencer's files outside the data directories, and an unchanged
+   sequencer counts fully. The first idea, to send `accept-surviving-disks` automatically, was dropped: that
+   command accepts every running voter, a rolled-back one too. After SIGKILL of all machines there is no record,
+   so a lost log still needs the operator, as documented. The harness then runs that command.
+2. **An omitted `member_id` or good was accepted as 0**, which created an offer of member 0. Fixed for JSON.
+3. **An offer is closed slightly before its expiry commits.** A proposal was rejected with `OFFER_CLOSED` and the
+   message "status is EXPIRED" while reads still showed `OPEN`; a cancel in that interval gives `CANCELLED`. The
+   verifier first reported this as an unjustified rejection. No promise forbids it, because the status may follow
+   within 1 s. The rule now accepts it only if the offer has an expiry and is never filled or edited afterwards.
+4. Not changed: `token create` needs `--directory`; a usage error prints no JSON under `--json`; a refused
+   `cluster start` leaves its new directory behind; `1000.0` is refused as an integer.
+
+## Not covered
+
+gRPC, overload, wrong clocks, full disks, five sequencers and time limits. Locally there are no partitions, and
+SIGKILL keeps unsynced writes. A read between a commit and its acknowledgement is not distinguished from a later
+one. A rejection near an expiry is not compared with a clock.
