@@ -65,6 +65,9 @@ and `changed_payload_share` 0.5, `timeout_ms` 100 and `max_attempts` 2.
 The first two rows used an older server binary. Its 6 remaining violations are `WrongResult`; it predates the fix
 for a cancel or fill that returned the wants from before a concurrent edit.
 
+The eight original histories confirm the diagnosis. Each was checked again by the unchanged checker, with the
+initial snapshot pages of the other seven added: 19,170,823 requests, 0 violations, 0 unverified.
+
 The fix has two parts:
 
 - Every generator records the whole initial snapshot. The checker still retains only its share and the offers that
