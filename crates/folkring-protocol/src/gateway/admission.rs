@@ -97,7 +97,8 @@ pub(super) struct Admission {
     last_class: usize,
     window: usize,
     period_end: Instant,
-    period_min_latency: Duration,
+    period_latency_sum: Duration,
+    period_commit_count: u32,
 }
 
 impl Admission {
@@ -109,7 +110,8 @@ impl Admission {
             last_class: PROPOSALS,
             window,
             period_end: context.now,
-            period_min_latency: Duration::ZERO,
+            period_latency_sum: Duration::ZERO,
+            period_commit_count: 0,
         }
     }
 
@@ -141,7 +143,9 @@ impl Admission {
     }
 
     pub(super) fn take_next(&mut self, context: &Context, in_flight_weight: usize) -> Option<QueuedWrite> {
-        if in_flight_weight < self.window + context.settings.min_in_flight_requests * 2
+        let settings = &context.settings;
+        let cancel_reserve = (settings.min_in_flight_requests * 2).max(settings.max_in_flight_requests / 64);
+        if in_flight_weight < self.window + cancel_reserve
             && let Some(cancel) = self.queues[CANCELS].pop()
         {
             return Some(cancel);
@@ -162,21 +166,22 @@ impl Admission {
         tickets
     }
 
-    /// Records the time from admission to commit. A period's minimum shows a standing queue, while a slow
-    /// shard or a single stall does not raise it.
-    pub(super) fn record_latency(&mut self, context: &Context, latency: Duration) {
-        self.period_min_latency = self.period_min_latency.min(latency);
+    /// Records the time from admission to commit. The signal is a period's mean, because its minimum stays
+    /// low while only some shards are saturated.
+    pub(super) fn record_latency(&mut self, context: &Context, latency: Duration, in_flight_weight: usize) {
+        self.period_latency_sum += latency;
+        self.period_commit_count += 1;
         if context.now < self.period_end {
             return;
         }
         let settings = &context.settings;
-        if self.period_min_latency > settings.target_latency() {
-            self.window -= self.window / 4;
+        if self.period_latency_sum / self.period_commit_count > settings.target_latency() {
+            self.window = self.window.min(in_flight_weight * 2) * 3 / 4;
         } else if self.get_queued_weight() > 0 {
             self.window += self.window.div_ceil(4);
         }
         self.window = self.window.max(settings.min_in_flight_requests).min(settings.max_in_flight_requests);
         self.period_end = context.now + settings.target_latency();
-        self.period_min_latency = Duration::MAX;
+        (self.period_latency_sum, self.period_commit_count) = (Duration::ZERO, 0);
     }
 }

@@ -131,7 +131,7 @@ impl Gateway {
         };
         match &result {
             WriteResult::Committed(_) => {
-                self.admission.record_latency(context, latency);
+                self.admission.record_latency(context, latency, self.proxy_link.in_flight_weight());
                 self.statistics.commit_count += 1;
                 self.statistics.commit_latency_sum += latency;
             }
