@@ -25,8 +25,6 @@ const SETTINGS: &[[&str; 2]] = &[
     ["--save", ""],
     ["--auto-aof-rewrite-percentage", "0"],
     ["--hz", "500"],
-    // With `hz 500`, active rehashing would take 1 ms in every 2 while the key table grows.
-    ["--activerehashing", "no"],
     ["--disable-thp", "no"],
     ["--latency-tracking", "no"],
     ["--repl-diskless-sync-delay", "0"],
