@@ -38,9 +38,8 @@ Broken single connections and the phase in which one machine stays broken were a
 | A fourth sequencer waited indefinitely to become a voter; 1 of 1,141 seeds | Most likely, one of two concurrent replacements was abandoned after Raft had paired them the other way | The controller removes a surplus learner |
 | Accepting the surviving disks never succeeded | The gateway always asked the former leader, which had lost its log | Only a sequencer that can execute the command handles it |
 
-Not fixed: only the last transaction of a large cancel-all carries its request id. If a client concurrently uses
-that id for another write, the cancel-all can close some offers and then return `ID_CONFLICT`. The workload no
-longer reuses the id of a cancel-all for another body.
+Only the last transaction of a large cancel-all carried its request id, so it could close offers and then return
+`ID_CONFLICT`. The case was at first removed from the workload; the review below fixed and restored it.
 
 ## Failures that were not bugs
 
@@ -52,6 +51,29 @@ longer reuses the id of a cancel-all for another body.
   bundle with a current map, which the simulator now supplies.
 - Two checks were too strict: a request that guesses a future offer id or version can be rejected correctly.
 - The simulator consumed a sequencer's first-start marker even if the start failed; the server does not.
+
+## Independent review of the relaxed tests
+
+| Change | Verdict |
+|---|---|
+| A rejection is judged at its id's first attempt | Right, because a rejection is final, but too lax: another body under the same id inherited that time. It is now the first attempt of the same request. |
+| `STALE_VERSION` may name a version that did not exist yet | As strict as the promises. The exception needs the version to appear in the log after the request was sent. |
+| Replacement delay of at least 1.5 s, fetches of at least 2,000 bytes | A weaker workload, not an equal one. No safety check changed and the defaults are 25 s and 1 MiB, but progress is not shown for smaller values. The same commit raised the smallest `shard_step_count` from 2 to 4 without a note. |
+| Retention of at most 6 s | Harsher for truncation, but no slot move ran with the default. A scenario now does. |
+| No second body under a cancel-all's id | Not acceptable: it hid a wrong answer. Fixed and restored. |
+
+For the cancel-all, returning `UNKNOWN` instead would only postpone `ID_CONFLICT` to the retry. Storing the result
+with the first transaction would report a revision at which offers are still open. One transaction would be
+unbounded. So the first transaction reserves the id, and the last stores the result under a second key. That costs
+every cancel-all a second id check, and needs no new record type.
+
+Two sequencer changes were reviewed by reading, and both are safe:
+
+- `reachability.rs` only requests a Raft leadership transfer. A recovering node does not ask, the leader accepts only
+  a voter, and the successor must win an ordinary election. Two machines that can send but not receive cause repeated
+  useless transfers; the backoff limits each follower to one per 64 health timeouts.
+- `remove_surplus_sequencer` changes only the map, while quorums come from Raft's membership, whose voter count never
+  falls. If it removed a learner that had just been promoted, the group would have one dead voter to exchange.
 
 ## Do the scenarios detect a missing guard?
 

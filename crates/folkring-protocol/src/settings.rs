@@ -138,7 +138,7 @@ define_settings! {
     disk_reserve_bytes: u64 = 512 << 20;
     /// Ids that are not UUIDv7 are never forgotten, and each costs 2 bytes of memory.
     permanent_ids_per_shard: u64 = 100_000_000;
-    /// Fills and receipts older than this may be deleted. 0 keeps them forever.
+    /// Fills, receipts and closed offers older than this may be deleted. 0 keeps them forever.
     fill_retention_ms: u64 = 0;
     /// The longest time for which a backup or a copy keeps its revision readable.
     max_pin_ms: u64 = 3_600_000 => max_pin(from_millis);

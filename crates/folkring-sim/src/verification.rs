@@ -1,8 +1,6 @@
 //! Checks of a finished run. The independent checker verifies the five promises; the rest of this module
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
-use std::collections::BTreeMap;
-
 use folkring_book::{
     Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot, WriteResult,
 };
@@ -62,7 +60,7 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn verify_history(&mut self) {
+    pub fn verify_history(&mut self) {
         let log = &self.cluster.log;
         self.clients.record_attempts(self.cluster.now);
         let mut events = std::mem::take(&mut self.clients.events);
@@ -74,13 +72,15 @@ impl Simulation {
         let report = check_events(&Header::default(), &events);
         let first_kind = report.violations.first().map(|violation| violation.kind);
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");
-        // A rejection is final for its id, so its cause need only have held for the id's first attempt.
-        let mut first_send_times = BTreeMap::new();
+        // A rejection is final for its id and body, so its cause need only have held for their first attempt.
         for state in &self.clients.requests {
+            let duplicates = self.clients.requests.iter().filter(|other| other.request == state.request);
+            let send_times = duplicates.flat_map(|other| &other.attempts).map(|attempt| attempt.sent_at);
             for attempt in &state.attempts {
-                let sent_at = *first_send_times.entry(&state.request.request_id).or_insert(attempt.sent_at);
-                if let Some((WriteResult::Rejected(rejection), _)) = &attempt.result {
-                    let is_justified = is_rejection_justified(log, rejection, sent_at);
+                if let Some((WriteResult::Rejected(rejection), received_at)) = &attempt.result {
+                    let sent_at = send_times.clone().fold(attempt.sent_at, Ord::min);
+                    let is_justified = is_rejection_justified(log, rejection, sent_at)
+                        || self.is_caused_by_retention(rejection, *received_at);
                     assert!(
                         is_justified,
                         "the log contradicts {:?}\n{rejection:?} of {:?}",
@@ -96,6 +96,16 @@ impl Simulation {
         for name in ["shard_invariant_violations", "shard_hash_disputes"] {
             assert!(!counters.contains_key(name), "replicas diverged: counter {name} is not zero");
         }
+    }
+
+    fn is_caused_by_retention(&self, rejection: &Rejection, received_at: Microseconds) -> bool {
+        let (log, retention_ms) = (&self.cluster.log, self.cluster.config.settings.fill_retention_ms);
+        let offer = rejection.offer_id.and_then(|offer_id| log.find_offer(offer_id));
+        let closed_offer = offer.filter(|offer| offer.status != OfferStatus::Open);
+        let closing = closed_offer.and_then(|offer| log.find_transaction(offer.version));
+        retention_ms > 0
+            && rejection.cause == RejectionCause::OfferNotFound
+            && closing.is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= received_at)
     }
 
     /// The workload keeps a majority of the sequencers' clocks correct, so no offer may expire early.

@@ -68,8 +68,7 @@ impl Workload {
                 return;
             }
             (12..20, Some(earlier)) => earlier,
-            // Only the last transaction of a cancel-all carries its id, so a conflict leaves the others applied.
-            (20..23, Some(earlier)) if !matches!(earlier.operation, Operation::CancelAll { .. }) => {
+            (20..23, Some(earlier)) => {
                 let operation = match earlier.operation.member_id() {
                     Some(member_id) => {
                         Operation::Post(Self::create_terms(member_id, self.random.random_range(100..1000)))

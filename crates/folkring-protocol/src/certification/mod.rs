@@ -57,6 +57,11 @@ pub enum CandidateKind<'a> {
         rejection: Box<Rejection>,
         is_permanent: bool,
     },
+    /// A cancel that must be validated again once the log time exceeds `deadline`, because replicas may then
+    /// delete the closed offer to which its result would refer.
+    CancelWithDeadline {
+        deadline: UnixMillis,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

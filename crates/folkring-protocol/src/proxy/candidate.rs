@@ -7,7 +7,7 @@ use folkring_book::{
 
 use super::request::{Observation, RequestState, Task};
 use crate::Settings;
-use crate::batch::{LoopBody, LoopLeg, RequestDigest};
+use crate::batch::{LoopBody, LoopLeg};
 use crate::certification::{CandidateKind, CandidateOffer, Patch, append_candidate};
 use crate::codec::{append_value, decode_value};
 use crate::validation::Answer;
@@ -26,16 +26,6 @@ impl Observation {
 }
 
 impl RequestState {
-    /// The id under which the candidate commits. Only the last part of a cancel-all carries it.
-    pub(super) fn get_candidate_id(&self, settings: &Settings) -> Option<(RequestDigest, Revision)> {
-        let Task::Write(write) = &self.task else { return None };
-        let is_partial = matches!(
-            self.observations.last().map(|observation| &observation.answer),
-            Some(Answer::OpenOffers(offers)) if offers.len() >= settings.cancel_all_chunk_size as usize
-        );
-        (!is_partial).then(|| (write.digest, self.observations[0].revision))
-    }
-
     /// The identity and wants of a trader's offer after the write, unless a concurrent edit intervenes.
     fn get_offer_terms<'a>(&'a self, operation: &'a Operation) -> (OfferIdentity, &'a Wants) {
         if let Operation::Post(OfferTerms { member_id, give_good, client_reference, wants, .. }) = operation {
@@ -169,7 +159,7 @@ impl CandidateEncoder {
                 append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
             }
             operation => {
-                let (kind, offer) = build_offer_write(request, operation, &mut self.body);
+                let (kind, offer) = build_offer_write(settings, request, operation, &mut self.body);
                 append_candidate(&mut self.candidates, id, kind, offer);
             }
         }
@@ -178,6 +168,7 @@ impl CandidateEncoder {
 
 /// Builds the candidate of a post, edit, fill or cancel.
 fn build_offer_write<'a>(
+    settings: &Settings,
     request: &RequestState,
     operation: &Operation,
     body: &'a mut Vec<u8>,
@@ -211,6 +202,10 @@ fn build_offer_write<'a>(
         }
         Operation::Fill { offer_id, quantity, .. } => {
             (CandidateKind::OwnerFill, offer_id, StateOperation::OwnerFill { quantity })
+        }
+        Operation::Cancel { offer_id, .. } if settings.fill_retention_ms > 0 => {
+            let deadline = request.observations[1].log_time.saturating_add(settings.request_timeout_ms);
+            (CandidateKind::CancelWithDeadline { deadline }, offer_id, StateOperation::Cancel)
         }
         Operation::Cancel { offer_id, .. } => (CandidateKind::Cancel, offer_id, StateOperation::Cancel),
         Operation::CancelAll { .. } | Operation::Propose(_) => {

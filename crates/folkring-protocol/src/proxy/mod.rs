@@ -7,6 +7,7 @@
 //! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
 //! the first attempt, or the certifier's window does.
 
+mod cancel_all;
 mod candidate;
 mod decision;
 mod replicas;
@@ -118,7 +119,7 @@ impl Proxy {
     }
 
     fn handle_validated(&mut self, context: &mut Context, request: Request) {
-        match decide_next_step(&request, self.commit_revision) {
+        match decide_next_step(&context.settings, &request, self.commit_revision) {
             Decision::Certify => self.submitter.add_candidate(context, request, None),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
@@ -187,7 +188,7 @@ impl Proxy {
             (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
             (Verdict::Rejected(rejection), _) => WriteResult::Rejected(rejection),
             (Verdict::Committed { revision, .. }, Task::Write(_))
-                if request.get_candidate_id(&context.settings).is_none() =>
+                if request.is_partial_cancel(&context.settings) =>
             {
                 context.count_event("proxy_cancel_all_parts");
                 request.may_have_committed = true;

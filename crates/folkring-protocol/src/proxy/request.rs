@@ -5,6 +5,7 @@ use folkring_book::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::cancel_all::build_completion_key;
 use crate::gateway::PreparedWrite;
 use crate::message::Origin;
 use crate::validation::{Answer, Check};
@@ -107,7 +108,8 @@ impl Task {
                 visit(Check::Offer(offer_id));
             }
             Operation::CancelAll { member_id } => {
-                visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size })
+                visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size });
+                visit(Check::Id(build_completion_key(write.digest.key)));
             }
             Operation::Propose(ref proposal) => {
                 for leg in &proposal.legs {

@@ -5,6 +5,7 @@
 //! with an [`EntryStamp`].
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{
@@ -13,6 +14,7 @@ use folkring_book::{
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryView, Indexing};
 use serde::{Deserialize, Serialize};
 
+use super::sweep::DeletableOffers;
 use crate::batch::{Detail, LoopBody, Transaction};
 use crate::codec::{decode_value, take_value};
 use crate::map::SlotSet;
@@ -75,6 +77,10 @@ pub fn parse_id_time(indexing: Indexing) -> Option<UnixMillis> {
     }
 }
 
+pub fn is_id_retained(indexing: Indexing, id_horizon: UnixMillis) -> bool {
+    parse_id_time(indexing).is_none_or(|id_time| id_time >= id_horizon)
+}
+
 pub fn build_closed_offer_key(offer_id: OfferId) -> HistoryKey {
     Table::ClosedOffers.build_key(offer_id.slot(), offer_id.post_revision().0, 0)
 }
@@ -95,15 +101,20 @@ pub fn parse_receipt_key(key: HistoryKey) -> (Revision, Slot) {
     (Revision(key.high), Slot(key.low as u16))
 }
 
-pub fn decode_closed_offer(value: &[u8]) -> StoredOffer {
-    decode_value::<(EntryStamp, StoredOffer)>(value).1
+/// Returns `None` if the offer closed before `horizon`, so that no answer depends on when a replica compacts.
+pub fn decode_closed_offer(value: &[u8], horizon: UnixMillis) -> Option<StoredOffer> {
+    let (stamp, offer): (EntryStamp, StoredOffer) = decode_value(value);
+    (stamp.log_time >= horizon).then_some(offer)
 }
 
 pub fn read_closed_offer(
     view: &HistoryView,
     offer_id: OfferId,
+    horizon: UnixMillis,
 ) -> folkring_storage::Result<Option<StoredOffer>> {
-    Ok(view.read_value(build_closed_offer_key(offer_id))?.map(|value| decode_closed_offer(&value)))
+    Ok(view
+        .read_value(build_closed_offer_key(offer_id))?
+        .and_then(|value| decode_closed_offer(&value, horizon)))
 }
 
 pub fn decode_fill(value: &[u8]) -> MemberFill {
@@ -113,6 +124,13 @@ pub fn decode_fill(value: &[u8]) -> MemberFill {
 
 pub fn is_loop_result(value: &[u8]) -> bool {
     matches!(decode_value::<(UnixMillis, Transaction)>(value).1.detail, Detail::Loop { .. })
+}
+
+/// The offer of `value`, if that is the result of a cancel and the offer may have closed before `horizon`.
+pub fn find_cancelled_offer(value: &[u8], horizon: UnixMillis) -> Option<OfferId> {
+    let (log_time, transaction): (UnixMillis, Transaction) = decode_value(value);
+    let Detail::Cancel { offer_id } = transaction.detail else { return None };
+    (log_time < horizon || transaction.changes.is_empty()).then_some(offer_id)
 }
 
 pub fn build_receipt(log_time: UnixMillis, transaction: &Transaction) -> Option<Receipt> {
@@ -152,6 +170,8 @@ pub struct RetentionPolicy {
     pub slots: SlotSet,
     pub id_horizon: UnixMillis,
     pub fill_horizon: UnixMillis,
+    /// `None` keeps every closed offer.
+    pub deletable_offers: Option<Arc<DeletableOffers>>,
     /// An output: the newest receipt that was dropped for its age.
     pub receipt_horizon: Revision,
 }
@@ -173,10 +193,13 @@ impl RetentionPolicy {
             && match table {
                 // A copy of the slot derives its receipt index from the results of loops.
                 Table::Results => {
-                    parse_id_time(entry.indexing).is_none_or(|id_time| id_time >= self.id_horizon)
+                    is_id_retained(entry.indexing, self.id_horizon)
                         || is_recent() && is_loop_result(entry.value)
                 }
-                Table::ClosedOffers => true,
+                Table::ClosedOffers => self.deletable_offers.as_ref().is_none_or(|offers| {
+                    let offer_id = OfferId::new(Revision(entry.key.high), slot);
+                    !offers.contains(offer_id, decode_value::<EntryStamp>(entry.value).log_time)
+                }),
                 Table::Fills => is_recent(),
             }
     }

@@ -5,12 +5,11 @@
 
 use std::collections::VecDeque;
 
-use folkring_book::store::OfferRecord;
 use folkring_book::{Effect, Want};
 use folkring_storage::{HistoryKey, HistoryView, Result};
 use rustc_hash::FxHashMap;
 
-use super::history::{Table, decode_closed_offer, decode_result, parse_key, read_closed_offer};
+use super::history::{Table, decode_result, parse_key, read_closed_offer};
 use crate::Instant;
 use crate::validation::StoredResult;
 
@@ -23,14 +22,17 @@ const MAX_CACHED_BYTES: usize = 8 << 20;
 pub enum LoadedValue {
     Absent,
     Result(Box<StoredResult>),
-    ClosedOffer(Box<OfferRecord>),
+    /// The result of a cancel whose id has expired, and whose offer was deleted first.
+    ExpiredResult,
+    /// The encoded value.
+    ClosedOffer(Vec<u8>),
 }
 
 impl LoadedValue {
     fn estimate_bytes(&self) -> usize {
         let want_count = match self {
-            Self::Absent => 0,
-            Self::ClosedOffer(record) => record.to_stored_offer().wants.len(),
+            Self::Absent | Self::ExpiredResult => 0,
+            Self::ClosedOffer(value) => return 512 + value.len(),
             Self::Result(stored) => match &stored.result {
                 Ok(Effect::Offer(offer)) => offer.wants.len(),
                 _ => 0,
@@ -60,18 +62,14 @@ impl Load {
             return Ok((self.id, LoadedValue::Absent));
         };
         if parse_key(self.id.key).1 == Table::ClosedOffers {
-            return Ok((
-                self.id,
-                LoadedValue::ClosedOffer(Box::new(OfferRecord::new(decode_closed_offer(&value)))),
-            ));
+            return Ok((self.id, LoadedValue::ClosedOffer(value)));
         }
         let mut read_error = None;
         let result = decode_result(&value, |offer_id| {
-            read_closed_offer(history, offer_id).map_err(|error| read_error = Some(error)).ok()?
+            read_closed_offer(history, offer_id, 0).map_err(|error| read_error = Some(error)).ok()?
         });
-        let result =
-            result.ok_or_else(|| read_error.expect("the history holds the offer of every stored cancel"))?;
-        Ok((self.id, LoadedValue::Result(Box::new(result))))
+        let value = result.map_or(LoadedValue::ExpiredResult, |result| LoadedValue::Result(Box::new(result)));
+        read_error.map_or(Ok((self.id, value)), Err)
     }
 }
 

@@ -13,6 +13,7 @@ use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::history::RetentionPolicy;
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
+use super::sweep::{ReferenceScan, Sweep, compute_fill_horizon};
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
@@ -21,6 +22,7 @@ const SLOW_TICK_COUNT: u32 = 10;
 
 pub enum MaintenanceOutcome {
     HistoryStep(Box<(HistoryJob, RetentionPolicy)>, Result<bool>),
+    ScanStep(Box<ReferenceScan>, Result<bool>),
     CheckpointWritten(Result<Box<CheckpointFile>>),
     CheckpointCommitted(Result<u64>),
     LogMaintained(Result<()>),
@@ -44,6 +46,7 @@ pub struct Maintenance {
     pub file_system: Arc<dyn FileSystem>,
     log: Log,
     checkpoint: Option<PendingCheckpoint>,
+    sweep: Sweep,
     durable_log_position: LogPosition,
     checkpoint_bytes: u64,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
@@ -68,6 +71,7 @@ impl Maintenance {
             file_system,
             log,
             checkpoint: None,
+            sweep: Sweep::default(),
             durable_log_position: durable.log_position,
             checkpoint_bytes: 0,
             needs_immediate_checkpoint: false,
@@ -152,22 +156,38 @@ impl Maintenance {
     }
 
     fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState) {
+        if state.history.is_compacting() {
+            return;
+        }
+        if let Some(scan) = self.sweep.begin_scan(&context.settings, state) {
+            self.run_scan_step(context, scan);
+        }
         let metadata = &state.metadata;
-        let (fill_horizon, rewrite_horizon) = match context.settings.fill_retention_ms {
-            0 => (0, metadata.horizons.id_time),
-            retention_ms => {
-                let fill_horizon = metadata.log_time.saturating_sub(retention_ms);
-                (fill_horizon, fill_horizon.min(metadata.horizons.id_time))
-            }
+        // A run is rewritten once for its age, so that must wait until its closed offers can be deleted too.
+        let rewrite_horizon = match context.settings.fill_retention_ms {
+            0 => metadata.horizons.id_time,
+            _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
         };
-        let Some(job) = state.history.begin_compaction(metadata.log_time, rewrite_horizon) else { return };
+        let Some(job) = state.history.begin_compaction(metadata.log_time, rewrite_horizon) else {
+            self.sweep.deletable_offers = None;
+            return;
+        };
         let policy = RetentionPolicy {
             slots: metadata.slots.required.clone(),
             id_horizon: metadata.horizons.id_time,
-            fill_horizon,
+            fill_horizon: compute_fill_horizon(&context.settings, metadata.log_time),
+            deletable_offers: self.sweep.deletable_offers.clone(),
             receipt_horizon: Revision(0),
         };
         self.run_history_step(context, Box::new((job, policy)));
+    }
+
+    fn run_scan_step(&self, context: &mut Context, mut scan: Box<ReferenceScan>) {
+        let entry_count = 16 * context.settings.shard_step_count.max(1);
+        self.run_job(context, move || {
+            let result = scan.run_step(entry_count);
+            MaintenanceOutcome::ScanStep(scan, result)
+        });
     }
 
     fn run_history_step(&self, context: &mut Context, mut work: Box<(HistoryJob, RetentionPolicy)>) {
@@ -250,6 +270,12 @@ impl Maintenance {
         outcome: MaintenanceOutcome,
     ) -> Result<()> {
         match outcome {
+            MaintenanceOutcome::ScanStep(scan, Ok(false)) => self.run_scan_step(context, scan),
+            MaintenanceOutcome::ScanStep(scan, result) => {
+                self.sweep.finish_scan(*scan, result.is_ok());
+                result?;
+                context.count_event("shard_history_sweeps");
+            }
             MaintenanceOutcome::HistoryStep(work, Ok(false)) => self.run_history_step(context, work),
             MaintenanceOutcome::HistoryStep(work, result) => {
                 let (job, policy) = *work;

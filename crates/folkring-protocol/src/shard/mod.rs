@@ -27,6 +27,7 @@ pub mod restore;
 mod retention;
 mod slots;
 mod state;
+mod sweep;
 mod validator;
 
 use folkring_book::store::InvariantError;

@@ -11,7 +11,9 @@ use super::history::{
     decode_receipt, parse_receipt_key, read_closed_offer,
 };
 use super::state::ShardState;
+use super::sweep::compute_fill_horizon;
 use crate::DiskLane;
+use crate::Settings;
 use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
 
@@ -28,8 +30,9 @@ pub fn get_slot_start(slot: Slot) -> ScanCursor {
 }
 
 impl ShardState {
-    /// `step_count` bounds the items that a scan visits.
-    pub fn plan_query(&self, revision: Revision, query: ShardQuery, step_count: usize) -> QueryPlan {
+    /// `shard_step_count` bounds the items that a scan visits.
+    pub fn plan_query(&self, revision: Revision, query: ShardQuery, settings: &Settings) -> QueryPlan {
+        let step_count = settings.shard_step_count;
         let oldest_revision = self.offers.oldest_revision();
         // Fills and receipts never change, so they can be read at any revision.
         let reads_offers = match query {
@@ -45,7 +48,7 @@ impl ShardState {
         let can_read = |slot| self.slots().can_read_at(slot, required_revision);
         match query {
             ShardQuery::Offers(offer_ids) if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) => {
-                self.plan_offer_lookup(revision, offer_ids)
+                self.plan_offer_lookup(settings, revision, offer_ids)
             }
             ShardQuery::Scan(scan) if scan.cursor.slot < scan.end_slot && can_read(scan.cursor.slot) => {
                 let mut slots = (scan.cursor.slot.0..scan.end_slot.0).map(Slot);
@@ -79,7 +82,13 @@ impl ShardState {
         QueryPlan::Read(lane, Box::new(move || read_reply(&history)))
     }
 
-    fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
+    fn plan_offer_lookup(
+        &self,
+        settings: &Settings,
+        revision: Revision,
+        mut offer_ids: Vec<OfferId>,
+    ) -> QueryPlan {
+        let horizon = compute_fill_horizon(settings, self.metadata.log_time);
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
         let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
         for (index, offer_id) in offer_ids.into_iter().enumerate() {
@@ -87,7 +96,7 @@ impl ShardState {
             // An offer that is not in the store was closed before every readable revision.
             offers.push(offer.or_else(|| {
                 match self.history.look_up_key(build_closed_offer_key(offer_id), Indexing::Point) {
-                    Lookup::Found(value) => Some(decode_closed_offer(value)),
+                    Lookup::Found(value) => decode_closed_offer(value, horizon),
                     Lookup::Absent => None,
                     Lookup::NeedsRead(candidate_runs) => {
                         reads.push((index, offer_id, candidate_runs));
@@ -104,7 +113,7 @@ impl ShardState {
         }
         let read_reply = move || {
             for (index, offer_id, candidate_runs) in reads {
-                offers[index] = read_closed_offer(&candidate_runs, offer_id)?;
+                offers[index] = read_closed_offer(&candidate_runs, offer_id, horizon)?;
             }
             Ok(build_reply(offers))
         };

@@ -85,7 +85,7 @@ impl Reader {
                 replica.retention.pin_revision(context, &replica.state, revision);
             }
             cost += estimate_cost(&query);
-            match replica.state.plan_query(revision, query, context.settings.shard_step_count) {
+            match replica.state.plan_query(revision, query, &context.settings) {
                 QueryPlan::Reply(reply) => context.send_message(sender, Message::QueryReply { tag, reply }),
                 QueryPlan::Read(lane, read_reply) => {
                     self.reading_count += 1;

@@ -15,6 +15,7 @@ use super::history::{
 use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
+use super::sweep::compute_fill_horizon;
 use crate::codec::{append_value, decode_values};
 use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
 use crate::{Context, DiskLane, Instant, Message, NodeId, Settings};
@@ -125,7 +126,9 @@ impl ShardState {
         }
         match check {
             Check::Id(key) => self.answer_id_check(settings, key),
-            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => self.answer_offer_check(check, offer_id),
+            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => {
+                self.answer_offer_check(settings, check, offer_id)
+            }
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
                 Answer::OpenOffers(records.map(|record| (record.offer_id(), record.to_state())).collect())
@@ -133,23 +136,28 @@ impl ShardState {
         }
     }
 
-    fn answer_offer_check(&mut self, check: Check, offer_id: OfferId) -> Answer {
-        if let Some(record) = self.offers.get_offer(offer_id) {
+    fn answer_offer_check(&mut self, settings: &Settings, check: Check, offer_id: OfferId) -> Answer {
+        let horizon = compute_fill_horizon(settings, self.metadata.log_time);
+        // A cancel must not see an offer that closed before `horizon`, and only the history has that time.
+        if let Some(record) = self.offers.get_offer(offer_id)
+            && (horizon == 0 || record.is_open() || matches!(check, Check::Leg { .. }))
+        {
             return build_offer_answer(check, record);
         }
         if offer_id.post_revision() > self.revision() {
             return Answer::OfferMissing;
         }
         let key = build_closed_offer_key(offer_id);
-        match self.history.look_up_key(key, Indexing::Point) {
-            Lookup::Found(value) => build_offer_answer(check, &OfferRecord::new(decode_closed_offer(value))),
-            Lookup::Absent => Answer::OfferMissing,
+        let offer = match self.history.look_up_key(key, Indexing::Point) {
+            Lookup::Found(value) => decode_closed_offer(value, horizon),
+            Lookup::Absent => None,
             Lookup::NeedsRead(candidate_runs) => match self.loader.request_value(key, candidate_runs) {
-                Some(LoadedValue::ClosedOffer(record)) => build_offer_answer(check, record),
-                Some(_) => Answer::OfferMissing,
-                None => Answer::Loading,
+                Some(LoadedValue::ClosedOffer(value)) => decode_closed_offer(value, horizon),
+                Some(_) => None,
+                None => return Answer::Loading,
             },
-        }
+        };
+        offer.map_or(Answer::OfferMissing, |offer| build_offer_answer(check, &OfferRecord::new(offer)))
     }
 
     fn answer_id_check(&mut self, settings: &Settings, key: RequestKey) -> Answer {

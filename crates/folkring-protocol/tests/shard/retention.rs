@@ -1,6 +1,8 @@
 //! What ends with time or space: revisions, ids, fills and offers.
 
-use folkring_book::{Effect, Revision, Slot};
+use std::collections::BTreeSet;
+
+use folkring_book::{Effect, OfferId, OfferStatus, Revision, Slot};
 use folkring_protocol::batch::Control;
 use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::validation::{Answer, Check};
@@ -81,6 +83,61 @@ fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
     };
     let reply = cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query);
     assert!(matches!(reply, ShardReply::RevisionExpired { .. }));
+}
+
+/// The subset of `offer_ids` that the replica of `rank` returns. Reads and validations must agree.
+fn list_visible_closed_offers(
+    cluster: &mut Cluster,
+    offer_ids: &BTreeSet<OfferId>,
+    rank: usize,
+) -> BTreeSet<OfferId> {
+    let is_visible = |&offer_id: &OfferId| {
+        let replica = cluster.find_replica(offer_id.slot(), rank);
+        let reply =
+            cluster.query_replica(replica, cluster.get_revision(), ShardQuery::Offers(vec![offer_id]));
+        let ShardReply::Offers(offers) = reply else { panic!("the query returned {reply:?}") };
+        let answers = cluster.validate_checks(replica, &[Check::Offer(offer_id)]).unwrap();
+        assert_eq!(answers == [Answer::OfferMissing], offers.is_empty());
+        !offers.is_empty()
+    };
+    offer_ids.iter().copied().filter(is_visible).collect()
+}
+
+#[test]
+fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() {
+    let settings = Settings { fill_retention_ms: 1_000, request_timeout_ms: 1_000, ..create_settings() };
+    let mut cluster = Cluster::with_history(8, settings);
+    cluster.commit_transactions(400);
+    let (mut closed_ids, mut referenced_ids) = (BTreeSet::new(), BTreeSet::new());
+    for (key, stored) in cluster.get_model().results {
+        let Ok(Effect::Offer(offer)) = stored.result else { continue };
+        if cluster.generator.open_offers.iter().all(|open| open.offer_id != offer.offer_id) {
+            closed_ids.insert(offer.offer_id);
+        }
+        if key.time_s.is_none() && offer.status == OfferStatus::Cancelled {
+            referenced_ids.insert(offer.offer_id);
+        }
+    }
+    assert!(!referenced_ids.is_empty() && referenced_ids.len() < closed_ids.len());
+    advance_id_horizon(&mut cluster);
+    // More log causes checkpoints, which flush the older entries and make the compactions durable.
+    for _ in 0..2 {
+        cluster.commit_transactions(1_500);
+        advance_id_horizon(&mut cluster);
+    }
+    for rank in 0..3 {
+        assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), BTreeSet::new());
+    }
+    // Without a retention, a replica returns every record that is still on its disk.
+    cluster.settings = create_settings().into();
+    cluster.restart_all();
+    for rank in 0..3 {
+        assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), referenced_ids);
+        for (key, stored) in cluster.get_model().results.into_iter().filter(|(key, _)| key.time_s.is_none()) {
+            let answers = cluster.validate_checks(cluster.find_replica(key.slot, rank), &[Check::Id(key)]);
+            assert_eq!(answers, Some(vec![Answer::IdFound(Box::new(stored))]));
+        }
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! and ends with the recovery and history checks of a random run.
 
 mod budget;
+mod cancels;
 mod consensus;
 mod disks;
 mod elasticity;

@@ -20,14 +20,33 @@ fn shorten_slot_moves(config: &mut SimulationConfig) {
 fn start_slot_moves(fixture: &mut Fixture) {
     for slot in [fixture.offers[0].offer_id.slot(), fixture.proposal.compute_key().slot] {
         wait_for_slot_moves(fixture);
-        let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
-        let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
-        fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+        start_slot_move(fixture, slot);
     }
+}
+
+fn start_slot_move(fixture: &mut Fixture, slot: folkring_book::Slot) {
+    let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+    let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
 }
 
 fn wait_for_slot_moves(fixture: &mut Fixture) {
     fixture.wait_until("slot moves are complete", |simulation| simulation.cluster.map.slot_moves.is_empty());
+}
+
+#[test]
+fn slot_move_completes_with_the_default_retention() {
+    run_configured_scenario(
+        |_| {},
+        |fixture| {
+            start_slot_move(fixture, fixture.offers[0].offer_id.slot());
+            let retention = fixture.cluster.config.settings.revision_retention_ms * MILLISECOND;
+            fixture.run_workload(200, 20 * MILLISECOND);
+            fixture.run_for(retention);
+            wait_for_slot_moves(fixture);
+            fixture.assert_loop_cleared_once();
+        },
+    );
 }
 
 #[test]

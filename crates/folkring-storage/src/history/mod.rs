@@ -99,6 +99,10 @@ pub struct HistoryStore {
     compacting_range: Option<Range<usize>>,
 }
 
+fn is_run_expired(run: &Run, retention_horizon_ms: u64) -> bool {
+    (run.descriptor.horizon_ms..retention_horizon_ms).contains(&run.descriptor.flush_time_ms)
+}
+
 impl HistoryStore {
     /// Opens the runs of `manifest` and removes all others. The default manifest gives an empty store.
     pub fn open(
@@ -190,15 +194,25 @@ impl HistoryStore {
         self.is_flushing.then(|| self.create_job(build_view(&[], self.frozen.iter()), now_ms))
     }
 
+    pub fn is_compacting(&self) -> bool {
+        self.compacting_range.is_some()
+    }
+
+    /// Whether [`Self::begin_compaction`] would rewrite a run because of `retention_horizon_ms`.
+    pub fn has_expired_run(&self, retention_horizon_ms: u64) -> bool {
+        self.runs.iter().any(|run| is_run_expired(run, retention_horizon_ms))
+    }
+
     /// Returns a compaction if one is due and none is running. Besides merging runs of similar size,
     /// it rewrites each run once after the run's flush time has fallen below `retention_horizon_ms`.
     pub fn begin_compaction(&mut self, now_ms: u64, retention_horizon_ms: u64) -> Option<HistoryJob> {
-        if self.compacting_range.is_some() {
+        if self.is_compacting() {
             return None;
         }
-        let expired_index = self.runs.iter().position(|Run { descriptor: run, .. }| {
-            run.needs_rewrite || (run.horizon_ms..retention_horizon_ms).contains(&run.flush_time_ms)
-        });
+        let expired_index = self
+            .runs
+            .iter()
+            .position(|run| run.descriptor.needs_rewrite || is_run_expired(run, retention_horizon_ms));
         let range = expired_index.map(|index| index..index + 1).or_else(|| self.select_merge_range())?;
         let inputs = &mut self.runs[range.clone()];
         let flush_time_ms = inputs.iter().map(|run| run.descriptor.flush_time_ms).max()?;

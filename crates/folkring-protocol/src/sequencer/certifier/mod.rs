@@ -160,6 +160,10 @@ impl Certifier {
     ) -> Result<(), Failure> {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
+        if matches!(header.kind, CandidateKind::CancelWithDeadline { deadline } if conditions.log_time > deadline)
+        {
+            return Err(Failure::Revalidate(self.revision));
+        }
         self.resolve_offers(header, offers, conditions.log_time)?;
         // Logging an edit can evict the terms that it inherits, so they are copied.
         let mut terms_buffer = std::mem::take(&mut self.terms_buffer);
@@ -344,7 +348,9 @@ fn build_detail<'a>(
             StateOperation::OwnerFill { quantity } => Detail::OwnerFill { quantity },
             operation => panic!("an OwnerFill candidate has the operation {operation:?}"),
         },
-        CandidateKind::Cancel => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
+        CandidateKind::Cancel | CandidateKind::CancelWithDeadline { .. } => {
+            Detail::Cancel { offer_id: offers[0].candidate.offer_id }
+        }
         CandidateKind::CloseOffers => Detail::CloseOffers,
         CandidateKind::Loop { body } => Detail::Loop { body },
         CandidateKind::Reject { ref rejection, is_permanent } => {

@@ -1,0 +1,49 @@
+//! A cancel-all of `cancel_all_chunk_size` or more offers takes several transactions.
+//!
+//! The first one reserves the request id, so that no other body can commit under it after offers were closed.
+//! It stores the complement of the body hash, which only the same body recognizes as a reservation. The last
+//! one stores the result under a second key. Any attempt that finds only the reservation continues the work.
+
+use folkring_book::{Operation, RequestKey, Revision};
+
+use super::request::{Observation, RequestState, Task};
+use crate::Settings;
+use crate::batch::RequestDigest;
+use crate::gateway::PreparedWrite;
+use crate::validation::Answer;
+
+/// It has the slot and the time of `key`, so both move and expire together.
+pub(super) fn build_completion_key(key: RequestKey) -> RequestKey {
+    RequestKey { high: !key.high, low: !key.low, ..key }
+}
+
+/// Whether `id`, the answer to the id check of `write`, is the reservation by an earlier part of `write`.
+pub(super) fn is_id_reserved(write: &PreparedWrite, id: &Observation) -> bool {
+    matches!(&id.answer, Answer::IdFound(stored) if stored.body_hash == !write.digest.body_hash)
+        && matches!(write.request.operation, Operation::CancelAll { .. })
+}
+
+impl RequestState {
+    /// Whether the candidate is a part of a cancel-all, and not the last one.
+    pub(super) fn is_partial_cancel(&self, settings: &Settings) -> bool {
+        matches!(
+            self.observations.get(1).map(|observation| &observation.answer),
+            Some(Answer::OpenOffers(offers)) if offers.len() >= settings.cancel_all_chunk_size as usize
+        )
+    }
+
+    /// The id under which the candidate commits, and the revision at which that id was absent.
+    pub(super) fn get_candidate_id(&self, settings: &Settings) -> Option<(RequestDigest, Revision)> {
+        let Task::Write(write) = &self.task else { return None };
+        let (digest, id) = (write.digest, &self.observations[0]);
+        match (is_id_reserved(write, id), self.is_partial_cancel(settings)) {
+            (false, false) => Some((digest, id.revision)),
+            (false, true) => Some((RequestDigest { body_hash: !digest.body_hash, ..digest }, id.revision)),
+            (true, true) => None,
+            (true, false) => {
+                let key = build_completion_key(digest.key);
+                Some((RequestDigest { key, ..digest }, self.observations[2].revision))
+            }
+        }
+    }
+}

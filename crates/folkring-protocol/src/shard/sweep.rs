@@ -1,0 +1,114 @@
+//! Finds the closed offers that `fill_retention_ms` allows a compaction to delete.
+//!
+//! The stored result of a cancel refers to the closed offer, and can be in any later run. A sweep therefore
+//! first scans the whole history for such references, and then lets compactions delete the other old offers.
+//! No reference to those can commit after the scan: validations do not see an offer before
+//! [`compute_fill_horizon`], and a cancel commits within `request_timeout_ms` of log time after its validation.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use folkring_book::{OfferId, SLOT_COUNT, Slot, UnixMillis};
+use folkring_storage::{HistoryKey, HistoryView, Result};
+
+use super::history::{Table, find_cancelled_offer, is_id_retained, parse_key};
+use super::state::ShardState;
+use crate::Settings;
+use crate::map::SlotSet;
+
+const SWEEPS_PER_RETENTION_PERIOD: u64 = 8;
+
+/// The log time before which fills, receipts and closed offers have expired, or 0 if they never expire.
+pub fn compute_fill_horizon(settings: &Settings, log_time: UnixMillis) -> UnixMillis {
+    match settings.fill_retention_ms {
+        0 => 0,
+        retention_ms => log_time.saturating_sub(retention_ms),
+    }
+}
+
+#[derive(Debug)]
+pub struct DeletableOffers {
+    pub horizon: UnixMillis,
+    /// The slots whose results were complete when the scan began.
+    slots: SlotSet,
+    /// Sorted once the scan is complete.
+    referenced_offer_ids: Vec<OfferId>,
+}
+
+impl DeletableOffers {
+    pub fn contains(&self, offer_id: OfferId, closed_at: UnixMillis) -> bool {
+        closed_at < self.horizon
+            && self.slots.contains(offer_id.slot())
+            && self.referenced_offer_ids.binary_search(&offer_id).is_err()
+    }
+}
+
+#[derive(Debug)]
+pub struct ReferenceScan {
+    history: HistoryView,
+    next_key: HistoryKey,
+    id_horizon: UnixMillis,
+    offers: DeletableOffers,
+}
+
+impl ReferenceScan {
+    /// Reads up to `entry_count` entries from the disk, and returns whether the scan is complete.
+    pub fn run_step(&mut self, mut entry_count: usize) -> Result<bool> {
+        let last_key = Table::Results.build_key(Slot(SLOT_COUNT as u16 - 1), u64::MAX, u64::MAX);
+        let next_key = self.history.scan_range(self.next_key..=last_key, |entry| {
+            if entry_count == 0 {
+                return ControlFlow::Break(entry.key);
+            }
+            entry_count -= 1;
+            if parse_key(entry.key).1 == Table::Results && is_id_retained(entry.indexing, self.id_horizon) {
+                self.offers
+                    .referenced_offer_ids
+                    .extend(find_cancelled_offer(entry.value, self.offers.horizon));
+            }
+            ControlFlow::Continue(())
+        })?;
+        match next_key {
+            Some(key) => self.next_key = key,
+            None => self.offers.referenced_offer_ids.sort_unstable(),
+        }
+        Ok(next_key.is_none())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Sweep {
+    is_scanning: bool,
+    /// The horizon of the last complete scan.
+    last_horizon: UnixMillis,
+    /// Set from the end of a scan until no compaction is due.
+    pub deletable_offers: Option<Arc<DeletableOffers>>,
+}
+
+impl Sweep {
+    /// Returns a scan if one is due. Pass it to [`Self::finish_scan`] when it is complete or has failed.
+    pub fn begin_scan(&mut self, settings: &Settings, state: &ShardState) -> Option<Box<ReferenceScan>> {
+        let (log_time, id_horizon) = (state.metadata.log_time, state.metadata.horizons.id_time);
+        let horizon = compute_fill_horizon(settings, log_time)
+            .saturating_sub(settings.request_timeout_ms)
+            .min(id_horizon);
+        let is_due = !self.is_scanning
+            && self.deletable_offers.is_none()
+            && horizon > self.last_horizon + (log_time - horizon) / SWEEPS_PER_RETENTION_PERIOD
+            && state.history.has_expired_run(horizon);
+        self.is_scanning |= is_due;
+        is_due.then(|| {
+            let slots = state.slots().held.clone();
+            let offers = DeletableOffers { horizon, slots, referenced_offer_ids: Vec::new() };
+            let next_key = Table::Results.build_key(Slot(0), 0, 0);
+            Box::new(ReferenceScan { history: state.history.create_view(), next_key, id_horizon, offers })
+        })
+    }
+
+    pub fn finish_scan(&mut self, scan: ReferenceScan, is_complete: bool) {
+        self.is_scanning = false;
+        if is_complete {
+            self.last_horizon = scan.offers.horizon;
+            self.deletable_offers = Some(Arc::new(scan.offers));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A cancel-all in several transactions, and cancels of offers whose retention ends.
+
+use folkring_book::{MemberId, OfferStatus, Operation, RejectionReason, WriteRequest, WriteResult};
+use folkring_protocol::{Message, Role};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+
+use crate::fixture::{Fixture, carries_candidates, expect_commit, expect_rejection, run_configured_scenario};
+
+const OFFER_COUNT: usize = 7;
+
+fn shrink_cancel_all_chunks(config: &mut SimulationConfig) {
+    config.settings.cancel_all_chunk_size = 2;
+}
+
+fn enable_fill_retention(config: &mut SimulationConfig) {
+    config.shrink_retention();
+    let settings = &mut config.settings;
+    (settings.fill_retention_ms, settings.id_retention_ms, settings.request_timeout_ms) =
+        (6_000, 2_000, 2_000);
+}
+
+/// Checks the history, but not the final scans of other scenarios, which expect every closed offer and fill.
+fn run_retention_scenario(scenario: impl Fn(&mut Fixture)) {
+    for seed in 0..3 {
+        let mut config = SimulationConfig::new(seed, 3, 3);
+        enable_fill_retention(&mut config);
+        let mut fixture = Fixture::new(config);
+        scenario(&mut fixture);
+        fixture.verify_history();
+    }
+}
+
+/// Posts `OFFER_COUNT` offers, and returns a cancel-all and a post that have the same id.
+fn prepare_conflict(fixture: &mut Fixture, member_id: MemberId) -> [WriteRequest; 2] {
+    let operation = Operation::Post(Workload::create_terms(member_id, 5));
+    for _ in 0..OFFER_COUNT {
+        fixture.commit_operation(operation.clone());
+    }
+    let cancel_all = fixture.workload.create_request(Operation::CancelAll { member_id });
+    [cancel_all.clone(), WriteRequest { operation, ..cancel_all }]
+}
+
+fn count_cancelled_offers(fixture: &Fixture, member_id: MemberId) -> usize {
+    let offers = fixture.cluster.log.list_offers_at(fixture.cluster.log.get_last_revision());
+    offers.filter(|offer| offer.member_id == member_id && offer.status == OfferStatus::Cancelled).count()
+}
+
+/// Causes flushes and compactions in the first offer's shard for at least `duration_s`.
+fn post_offers_for(fixture: &mut Fixture, duration_s: u64) {
+    let operation = Operation::Post(Workload::create_terms(fixture.offers[0].member_id, 5));
+    for _ in 0..10 * duration_s {
+        fixture.commit_operation(operation.clone());
+        fixture.run_for(100 * MILLISECOND);
+    }
+}
+
+#[test]
+fn cancel_all_that_loses_its_id_closes_no_offer() {
+    run_configured_scenario(shrink_cancel_all_chunks, |fixture| {
+        for delay_ms in 0..30 {
+            let member_id = MemberId(5_000 + delay_ms);
+            let [cancel_all, post] = prepare_conflict(fixture, member_id);
+            let request_index = fixture.submit_write(&cancel_all, None);
+            fixture.run_for(delay_ms * MILLISECOND);
+            let post_result = fixture.execute_write(&post, None);
+            let (loser, expected_count) = match (fixture.wait_for_result(request_index), post_result) {
+                (WriteResult::Committed(_), loser) => (loser, OFFER_COUNT),
+                (loser, _) => (loser, 0),
+            };
+            assert_eq!(expect_rejection(loser), RejectionReason::IdConflict);
+            assert_eq!(count_cancelled_offers(fixture, member_id), expected_count);
+        }
+    });
+}
+
+#[test]
+fn interrupted_cancel_all_keeps_its_id_and_a_retry_completes_it() {
+    run_configured_scenario(shrink_cancel_all_chunks, |fixture| {
+        let member_id = MemberId(5_000);
+        let [cancel_all, post] = prepare_conflict(fixture, member_id);
+        let request_index = fixture.submit_write(&cancel_all, None);
+        let revision = fixture.cluster.log.get_last_revision();
+        let deadline = fixture.cluster.now + SECOND;
+        while fixture.cluster.log.get_last_revision() == revision && fixture.cluster.now < deadline {
+            fixture.run_for(MILLISECOND / 10);
+        }
+        fixture.cycle_power(fixture.cluster.list_nodes(Role::Proxy));
+        assert_eq!(count_cancelled_offers(fixture, member_id), 2);
+        assert_eq!(expect_rejection(fixture.execute_write(&post, None)), RejectionReason::IdConflict);
+        let original = expect_commit(fixture.wait_for_result(request_index));
+        fixture.commit_operation(post.operation);
+        assert_eq!(expect_commit(fixture.execute_write(&cancel_all, None)), original);
+        assert_eq!(count_cancelled_offers(fixture, member_id), OFFER_COUNT);
+    });
+}
+
+#[test]
+fn cancel_of_a_filled_offer_repeats_its_result_after_the_retention() {
+    run_retention_scenario(|fixture| {
+        let (fill, cancel) = (fixture.build_fill(fixture.offers[0].quantity), fixture.build_cancel());
+        let [early, late] = [cancel.clone(), cancel].map(|cancel| fixture.workload.create_request(cancel));
+        fixture.commit_operation(fill);
+        post_offers_for(fixture, 4);
+        let original = expect_commit(fixture.execute_write(&early, None));
+        post_offers_for(fixture, 20);
+        fixture.assert_branch_reached("shard_history_sweeps");
+        fixture.cycle_cluster_power();
+        assert_eq!(expect_commit(fixture.execute_write(&early, None)), original);
+        assert_eq!(expect_rejection(fixture.execute_write(&late, None)), RejectionReason::OfferNotFound);
+    });
+}
+
+#[test]
+fn delayed_cancel_does_not_commit_after_the_retention() {
+    run_retention_scenario(|fixture| {
+        let (fill, cancel) = (fixture.build_fill(fixture.offers[0].quantity), fixture.build_cancel());
+        fixture.commit_operation(fill);
+        let cancel = fixture.workload.create_request(cancel);
+        fixture.intercept_messages(MessageFate::Hold, carries_candidates);
+        let gateway = fixture.gateways[0];
+        fixture.submit_write(&cancel, Some(gateway));
+        fixture.run_for(20 * MILLISECOND);
+        let delayed = fixture.cluster.network.take_held_messages().remove(0);
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Certify { .. })
+        });
+        fixture.run_for(15 * SECOND);
+        fixture.cluster.clear_faults();
+        fixture.cluster.deliver_message(delayed);
+        fixture.run_for(SECOND);
+        assert_eq!(expect_rejection(fixture.execute_write(&cancel, None)), RejectionReason::OfferNotFound);
+    });
+}
+
+#[test]
+fn cancel_meets_its_deadline_in_an_idle_cluster() {
+    run_configured_scenario(
+        |config| config.settings.fill_retention_ms = 3_600_000,
+        |fixture| {
+            fixture.run_for(20 * SECOND);
+            let start = fixture.cluster.now;
+            fixture.cancel_first_offer();
+            assert!(fixture.cluster.now - start < 200 * MILLISECOND);
+        },
+    );
+}
