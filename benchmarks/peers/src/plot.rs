@@ -57,7 +57,7 @@ pub fn draw_plot(path: &Path, points: &[Point], systems: &[SystemName], modes: &
         chart
             .configure_series_labels()
             .label_font(("sans-serif", 15))
-            .position(SeriesLabelPosition::LowerLeft)
+            .position(SeriesLabelPosition::UpperLeft)
             .background_style(WHITE.mix(0.8))
             .draw()?;
     }

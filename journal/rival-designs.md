@@ -1,0 +1,39 @@
+# Rival commit designs, built and measured
+
+## Problem
+
+The commit design was chosen from estimates. `experiments/rival-designs` builds the two alternatives with real
+sockets and fsync: an unsharded serial executor, and per-shard logs with two-phase commit. Both get every
+advantage: a bare TCP protocol, no gateways, failover, old versions or history on disk. Two-phase commit also reads
+before it locks, so that a stale proposal costs no lock and no fsync. All runs passed the history check.
+
+## Measurements
+
+One 32-core AMD EPYC virtual machine, single runs of 5 s. Folkring has 2 shards and two-phase commit 3.
+
+| | Folkring | Serial | Two-phase |
+|---|---|---|---|
+| Highest batched rate at p99 <= 50 ms, 1 feed | 645,000 | 676,000 | 561,000 |
+| CPU s per million requests there | 21.3 | 4.6 | 10.1 |
+| Beyond it | 127 ms at 769,000 | 69 ms at 760,000 | clear efficiency 0.89 at 630,000, 0.33 at 709,000, 0.04 at 887,000 |
+| `folkring.toml`, 85,000/s, 300 feeds: cleared p50, p99 | 5.2, 9.9 ms | 2.1, 3.2 ms | 5.1, 6.9 ms |
+| Feed lag p99 there | 16 ms | 8.8 ms | 47 ms |
+| `hot-herd.toml`, 83,000/s, 300 feeds: cleared p50, p99 | 5.0, 7.7 ms | 2.2, 3.4 ms | 5.0, 13.4 ms |
+| Cleared loops/s there | 1,903 | 1,962 | 2,019 |
+
+The serial executor's limit is understated. It had unexplained stalls (377 ms in one run at 600,000/s and 20 ms in
+another), and in an earlier session it ran 800,000/s for 3 s with p99 7 ms.
+
+Two-phase commit at 300,000/s used 20 CPU s per million with 3 shards and 44 with 8, and its cleared p99 rose from
+9 to 17 ms: every shard leader talks to every other.
+
+## Conclusions
+
+- **On one large machine the serial executor wins**: a third of the latency and a fifth of the CPU. Part of that is
+  the prototype's missing features, and part is one fsync and few hops instead of two and many.
+- It is not adopted, because the target machine has one core and 4 GiB. Its leader must decode every request, nine
+  in ten proposals being rejections, and each replica must hold the whole book: 60 million offers at the
+  prototype's 72 bytes are 4.3 GB before any request id. That is arithmetic; these runs used no small machines.
+- Wrong guess: two-phase commit would lose badly on hot offers. At this load, with fast fsync and loopback, it
+  is competitive. It loses by growing dearer with each shard, by collapsing in overload (the prototype has no
+  admission control), and by making each fleet merge one feed per shard.
