@@ -35,13 +35,13 @@ pub(super) fn add_roles(placement: &mut Placement) {
     }
 }
 
-/// The least occupied machine without shards in each zone.
+/// The least occupied machine without shards in each zone, and among equals the newest.
 fn select_storage_hosts(placement: &Placement) -> Option<[MachineId; REPLICA_COUNT]> {
     let select_in_zone = |zone_index| {
         let hosts = placement.hosts.iter().filter(|&(&host, roles)| {
             placement.get_zone_index(host) == zone_index && !roles.contains(&STORAGE_RELAY)
         });
-        hosts.min_by_key(|(_, roles)| roles.len()).map(|(&host, _)| host)
+        hosts.rev().min_by_key(|(_, roles)| roles.len()).map(|(&host, _)| host)
     };
     Some([select_in_zone(0)?, select_in_zone(1)?, select_in_zone(2)?])
 }

@@ -72,7 +72,8 @@ impl<'a> Placement<'a> {
         let may_repeat_role = !matches!(role, Role::Shard(_) | Role::Sequencer)
             && source.is_some_and(|source| self.map.retired_machines.contains_key(&source));
         let candidates = self.hosts.iter().filter(|(_, roles)| may_repeat_role || !roles.contains(&role));
-        let host = candidates.min_by_key(|&(&host, roles)| {
+        // A machine can lose its gateway to the new role. Clients are least likely to use the newest machine.
+        let host = candidates.rev().min_by_key(|&(&host, roles)| {
             let zone_index = self.get_zone_index(host);
             let changes_zone = source.is_some_and(|source| self.get_zone_index(source) != zone_index);
             (

@@ -333,6 +333,15 @@ fn grown_cluster_has_the_roles_of_a_planned_one_and_even_shards() {
 }
 
 #[test]
+fn growth_keeps_the_gateways_that_clients_already_use() {
+    let mut model = Model::new(50);
+    let gateways: Vec<_> = model.state.map.list_nodes(Role::Gateway).collect();
+    model.run_command(build_add_command(50)).unwrap();
+    model.run_for(40);
+    assert!(gateways.iter().all(|gateway| model.state.map.nodes.contains_key(gateway)));
+}
+
+#[test]
 fn every_original_machine_can_be_removed() {
     for machine_count in [3, 12] {
         let mut model = Model::new(machine_count);
