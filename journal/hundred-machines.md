@@ -1,0 +1,90 @@
+# One hundred one-core machines
+
+Servers: one-core, 4 GiB AMD EPYC virtual machines in three failure domains, TLS on. Their network is tunnelled
+through their own core, and they differ in speed by up to 2x; some lost 10-50% of their time to the host.
+Generators: eight 4-core machines. Every row is one run, and runs with equal settings differed by about 20 ms
+at p99, mostly with the machine that won the election. Only larger differences mean anything.
+
+## Rehearsal on ten machines
+
+Scale 0.25: cleared p50 61 ms, p99 121 ms. Our processes reported half a core on the busiest machine, but `vmstat`
+showed it 95% busy: the tunnel, the block device's kernel threads and the host took the rest. Process CPU
+understates load here by a factor of 2 to 4.
+
+## The p99 of 50 ms was not reached
+
+Scale-1 rates, 300,000 offers, 10 s. Intervals are gateway, proxy and sequencer, in ms.
+
+| Change | Cleared p50 | p99 | Leader's machine busy |
+|---|---|---|---|
+| 4/4/4, the first default | 61 | 139 | 91% |
+| 8/8/8 | 42 | 95 | 61% |
+| 10/6/6, 3 proxies | 48 | 91 | 75% |
+| 10/6/8, 3 proxies, 2 storage groups | 43 | 130 | 69% |
+| 8/8/8, relays wait 8 ms for their slowest child instead of 4 | 46 | 93 | 63% |
+| That, without huge pages | 43 | 91 | 60% |
+| That, with huge pages and `SCHED_BATCH` | 40 | 84 | 56% |
+| That, with `SCHED_BATCH`, no huge pages and no purging of freed memory | 40 | 91 | 48% |
+| 8/8/8 on 40 machines, 3 storage groups | 44 | 94 | 52% |
+| New default: 8/8/8, `SCHED_BATCH`, no huge pages | 49 | 106 | 79% |
+| Default, relays wait 1.5 ms | 48 | 99 | 76% |
+| Default, 8 storage groups | 51 | 108 | 78% |
+| 2 storage groups directly under the leader, 3 proxies at 5 ms | 41 | 96 | 65% |
+| The same links on 25 machines | 54 | 496 | 64% |
+| 12/8/12, 3 proxies | 56 | 85 | not recorded |
+| Default, 3 proxies, 3 storage groups | 49 | 93 | not recorded |
+
+The first default was a wrong guess: it counted the timers' delay and not the messages. Past 8 ms nothing that we tried
+moved the p99 beyond the noise. Removing the zone relays from the storage path cut the wait for durability from
+about 15 to 11 ms, but gave the leader more links and no better tail, so we did not keep it.
+
+Where the mean of about 41 ms goes at 8/8/8: 8 between gateway and proxy, with their two timers; 6.4 validation; 11 from
+the leader's receipt to the Raft commit, with its timer; 15 from there until the shards are durable. That is 14
+network hops and about 12 ms of timers. A shorter timer costs more in queueing than it saves, and each hop has a
+long tail because any of the 15 or so machines on a request's path can lose its core for milliseconds.
+
+Not tried, in the order of expected gain:
+
+1. Move leadership and relay roles away from slow machines. The same settings gave p99 84 and 106 ms in two runs.
+2. Send entries to the shards before the Raft commit, so that the two syncs overlap: about 5 ms of the mean.
+3. Lock the phases of the three timers: up to 8 ms of the mean.
+4. One log per storage machine instead of one per replica: a quarter of the syncs.
+
+## A healed partition was worse than the partition
+
+Cutting off one zone of 33 machines cost 0.4 s. Healing it after 12 s stalled clearing repeatedly for 8 s (11 gaps,
+3 s in total, p50 above 1 s). Its nodes pulled their backlog at full speed, and by then they were also subscribed to
+the healthy zones' relays. Publishers now give all lagging subscribers one shared budget of 8 MB/s beyond the log's own
+rate, and keep 128 MiB instead of 32, so fewer fall back to the sequencers' disks. Both changed together. The same fault
+then left one gap of 139 ms and about two slow seconds.
+
+## Admission by minimum latency failed
+
+Under a burst of five times scale 1, cancel p99 was 3,523 ms and a proxy grew to 166 MiB. The window followed each
+period's minimum latency, as CoDel does. Our reading: with one storage group saturated, requests for the others stay
+fast, so the window kept growing. With the mean as the signal and a reserve of 512 instead of 128 requests for cancels,
+the same burst gave 253 ms, 28 MiB, and twice the cleared rate of the time before it. That second run was shorter and
+had a fresher book.
+
+## Growth took the gateways that clients used
+
+Adding 50 machines to 50 gave 21 machines new roles. Ties went to the lowest machine id, so these were old gateway
+machines, and the load generator, which does not discover new gateways, lost 28% of its requests from then on.
+Ties now go to the newest machine.
+
+## False violations
+
+Two runs on a reused book reported 13 and 194 atomicity violations. The cause was in the recording
+(`history-checker.md`). With the missing part added, the unchanged checker passed both original histories.
+
+## Mass bootstraps are slow
+
+150 fleets that downloaded 6 million offers at once needed 103 s, and the cleared p50 rose from about 60 to 135 ms meanwhile.
+Eight at once need 6 to 10 s. Downloads on one gateway share pages, but 65 gateways each scan all 12 storage
+machines. The feed relays should share pages too. Not built, and the cause is not confirmed by a profile.
+
+## Why there was no run on 1,000 machines
+
+At twice the scale-1 rates the commit stage was already 62 ms, and at three times the cluster refused 8% of requests.
+Scale 10 would only have repeated that at ten times the cost. The simulator's message counts say that the proxies
+and the relays above storage groups would also exceed their budget (`simulator.md`).
