@@ -45,8 +45,8 @@ Only the last transaction of a large cancel-all carried its request id, so it co
 
 - Three sequencers, of which one lost its log and another restarted, wait for an operator by design.
 - A slot move lasts for one retention period, 65 s by default, which exceeded the simulator's 60 s timeout.
-- With a replacement delay of 0, the controller replaced new nodes before their first report. The simulator now
-  uses at least 1.5 s. Likewise, 500-byte log fetches were slower than the log grew; it now uses 2,000 or more.
+- With a replacement delay of 0, the controller replaced new nodes before their first report. The simulator
+  was changed to use at least 1.5 s, and log fetches of 2,000 bytes instead of 500. The review below reversed both.
 - A wiped machine whose bundle names only nodes that have since been replaced cannot find the cluster. It needs a
   bundle with a current map, which the simulator now supplies.
 - Two checks were too strict: a request that guesses a future offer id or version can be rejected correctly.
@@ -58,7 +58,7 @@ Only the last transaction of a large cancel-all carried its request id, so it co
 |---|---|
 | A rejection is judged at its id's first attempt | Right, because a rejection is final, but too lax: another body under the same id inherited that time. It is now the first attempt of the same request. |
 | `STALE_VERSION` may name a version that did not exist yet | As strict as the promises. The exception needs the version to appear in the log after the request was sent. |
-| Replacement delay of at least 1.5 s, fetches of at least 2,000 bytes | A weaker workload, not an equal one. No safety check changed and the defaults are 25 s and 1 MiB, but progress is not shown for smaller values. The same commit raised the smallest `shard_step_count` from 2 to 4 without a note. |
+| Replacement delay of at least 1.5 s, fetches of at least 2,000 bytes | Not acceptable: it hid a livelock that an operator could configure. The same commit raised the smallest `shard_step_count` from 2 to 4. With the three original ranges, 7 of 365 seeds never recovered, and node ids reached the hundreds. The controller now waits at least `health_timeout_ms`, and the ranges are restored: 1 of 852 seeds failed, for the reason below. |
 | Retention of at most 6 s | Harsher for truncation, but no slot move ran with the default. A scenario now does. |
 | No second body under a cancel-all's id | Not acceptable: it hid a wrong answer. Fixed and restored. |
 
@@ -74,6 +74,11 @@ Two sequencer changes were reviewed by reading, and both are safe:
   useless transfers; the backoff limits each follower to one per 64 health timeouts.
 - `remove_surplus_sequencer` changes only the map, while quorums come from Raft's membership, whose voter count never
   falls. If it removed a learner that had just been promoted, the group would have one dead voter to exchange.
+
+Not fixed: the reachability rule does not always restore progress. In seed 466, a lasting partial partition cuts the
+leader off from all three proxies and one follower. The other follower never requests leadership, and writes time out.
+
+The new cancel scenarios fail when the id reservation, the reference scan or the cancel deadline is disabled.
 
 ## Do the scenarios detect a missing guard?
 

@@ -115,6 +115,7 @@ define_settings! {
 
     // Controller.
     /// A node that stays silent for this long after `health_timeout` is replaced on another machine.
+    /// A value below `health_timeout_ms` counts as `health_timeout_ms`.
     replacement_delay_ms: u64 = 25_000 => replacement_delay(from_millis);
     /// Loads are measured over this time before slots move away from a hot or full shard.
     rebalance_interval_ms: u64 = 60_000 => rebalance_interval(from_millis);

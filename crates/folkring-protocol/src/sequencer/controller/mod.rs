@@ -132,8 +132,9 @@ impl Controller {
             }
             assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
         }
-        assessment.dead_nodes =
-            select_dead_nodes(&state.map, &mut self.silences, context.settings.replacement_delay());
+        // With a shorter delay, each new node would be replaced before its first report.
+        let delay = context.settings.replacement_delay().max(context.settings.health_timeout());
+        assessment.dead_nodes = select_dead_nodes(&state.map, &mut self.silences, delay);
         assessment
     }
 }
