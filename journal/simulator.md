@@ -75,8 +75,9 @@ Two sequencer changes were reviewed by reading, and both are safe:
 - `remove_surplus_sequencer` changes only the map, while quorums come from Raft's membership, whose voter count never
   falls. If it removed a learner that had just been promoted, the group would have one dead voter to exchange.
 
-Not fixed: the reachability rule does not always restore progress. In seed 466, a lasting partial partition cuts the
-leader off from all three proxies and one follower. The other follower never requests leadership, and writes time out.
+In that seed, 466, a lasting partial partition cut the leader off from all three proxies, yet none searched for a
+leader. With `certify_timeout_ms` below `stream_timeout_ms`, a busy proxy abandoned each batch before the search was
+due. A proxy now also searches after half a health timeout of silence, and the seed passes.
 
 The new cancel scenarios fail when the id reservation, the reference scan or the cancel deadline is disabled.
 

@@ -127,13 +127,13 @@ impl Submitter {
             let batch = oldest.remove();
             self.abandon_batch(context, batch, self.leader.leader().is_some());
         }
-        let search_at = match (self.last_heard, self.sent_batches.first_key_value()) {
-            (None, _) => context.now,
-            (Some(last_heard), Some((_, oldest))) => {
-                last_heard.max(oldest.time) + context.settings.stream_timeout()
-            }
-            (Some(last_heard), None) => last_heard + context.settings.health_timeout() / 2,
-        };
+        let search_at = self.last_heard.map_or(context.now, |last_heard| {
+            // This also applies under load, because a batch can be abandoned before its `stream_timeout`.
+            let silence_deadline = last_heard + context.settings.health_timeout() / 2;
+            self.sent_batches.first_key_value().map_or(silence_deadline, |(_, oldest)| {
+                silence_deadline.min(last_heard.max(oldest.time) + context.settings.stream_timeout())
+            })
+        });
         if context.is_due(search_at) {
             self.leader.search_leader(context);
         }
