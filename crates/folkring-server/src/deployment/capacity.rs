@@ -16,7 +16,8 @@ const REQUEST_CPU_US_PER_S: f64 = 300_000.0;
 /// of one replica of every shard together, and of each sequencer or relay.
 const GATEWAY_CPU_US: f64 = 4.0;
 const PROXY_CPU_US: f64 = 2.0;
-const SHARD_CPU_US: f64 = 3.0;
+/// Fitted to the runs on 10 and 100 machines in `docs/scaling.md`, where storage set the limit.
+const SHARD_CPU_US: f64 = 10.0;
 const SEQUENCER_CPU_US: f64 = 0.3;
 const RELAY_CPU_US: f64 = 0.2;
 
