@@ -55,6 +55,16 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 | 1 | 3 machines, defaults; an operator ended finding 1 | 22 | 45,929 | 3,389 | 4,328 (750) | 0 |
 | 2 | 3 machines, small | 41 | 75,923 | 6,727 | 10,328 (2,006) | 0 |
 | 3 | 6 machines, small | 32 | 115,375 | 8,898 | 16,029 (3,081) | 0 |
+| 4 | 3 machines, small, `replica_log_bytes` 64 KiB | 36 | 54,635 | 5,550 | 7,268 (1,464) | 0 |
+| 5 | 20 machines, small | 26 | 75,095 | 5,730 | 10,624 (2,120) | 0 |
+| 6 | 3 machines, small, debug build; disk faults, kills and moves | 38 | 60,501 | 7,602 | 7,843 (1,613) | 0 |
+| 7 | 3 machines, defaults; both fixes included | 24 | 46,025 | 4,804 | 6,169 (1,190) | 0 |
+| 8 | 6 machines, small; both fixes included | 18 | 53,878 | 5,184 | 7,366 (1,390) | 0 |
+| 9 | 3 machines, small; debug build of `0512cf5` | 17 | 25,314 | 2,941 | 3,408 (678) | 0 |
+| 10 | 3 machines, defaults; leader pauses only | 20 | 20,293 | 426 | 3,148 (694) | 0 |
+
+Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
+interval, so the harness's own process had stalled; run 10 repeated only that fault.
 
 ## Findings
 
@@ -74,6 +84,6 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 
 ## Not covered
 
-gRPC, overload, wrong clocks, full disks, five sequencers and time limits. Locally there are no partitions, and
+gRPC, overload, wrong clocks, full disks, `ID_EXPIRED` and time limits. Locally there are no partitions, and
 SIGKILL keeps unsynced writes. A read between a commit and its acknowledgement is not distinguished from a later
 one. A rejection near an expiry is not compared with a clock.
