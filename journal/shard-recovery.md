@@ -32,6 +32,16 @@ copy's revision. Without that horizon the copy would report a forgotten id as ab
 | A receipt consumer could continue from a revision that a restore had abandoned | Writing the restore test | Shards record where each epoch ended |
 | The second host of a restored cluster took the first one's non-zero revision for a running cluster, and did not found it | Following the manual | Compare with the epoch's first revision |
 
+## Permanent ids were counted twice
+
+In three simulator seeds one replica's state hash exceeded its peers' by 13, 1 and 6. So small a difference
+points to the hash's count of permanent ids, not to an offer. A checkpoint that began during a slot copy omitted
+the incomplete slots' offers but kept their counts. After a restart the replica copied those slots again and added
+to the counts. Its offers and history were correct, but it would have reached `permanent_ids_per_shard` early, and
+it was quarantined and rebuilt. Different excesses on two replicas would have quarantined all three. Loading a
+checkpoint now discards the counts of slots that it does not hold, which also covers existing checkpoints of an
+unfinished copy.
+
 ## Backup figures
 
 One run each on a shared 8-core machine at load 40 to 70.

@@ -78,6 +78,8 @@ impl ShardState {
         history: HistoryStore,
     ) -> Self {
         metadata.slots.reset_at(metadata.position.revision);
+        // A checkpoint can include the counts of partly copied slots. Their next copy counts every id again.
+        metadata.permanent_id_counts.retain(|&slot, _| metadata.slots.held.contains(slot));
         let permanent_id_count = metadata.permanent_id_counts.values().sum();
         Self {
             shard_id,

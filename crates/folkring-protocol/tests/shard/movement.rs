@@ -74,6 +74,35 @@ fn move_survives_cancellation_and_crashes_of_both_sides() {
 }
 
 #[test]
+fn restart_from_a_checkpoint_during_a_copy_counts_each_permanent_id_once() {
+    let mut cluster = Cluster::with_history(5, create_settings());
+    let (sources, replica) = (cluster.map.shards[0].replicas, cluster.map.shards[1].replicas[0]);
+    let get_counter = |cluster: &Cluster, name: &str| {
+        cluster.processes[&replica].node.context.counters().get(name).copied().unwrap_or(0)
+    };
+    cluster.commit_transactions(2_000);
+    cluster.run_for(2 * RETENTION_MS);
+    let id_count = get_counter(&cluster, "shard_permanent_ids");
+    cluster.generator.permanent_id_share = 0.0;
+    // Non-consecutive slots need a page each, so the sources fail between the pages of one copy.
+    let slot_moves = (300..1_000).step_by(2).map(|slot| (Slot(slot), ShardId(1)));
+    cluster.commit_map(|map| map.slot_moves.extend(slot_moves));
+    cluster.wait_until(|cluster| get_counter(cluster, "shard_permanent_ids") > id_count);
+    sources.into_iter().for_each(|source| cluster.cut_power(source));
+
+    let checkpoint_count = get_counter(&cluster, "shard_checkpoints");
+    cluster.commit_transactions(2_000);
+    cluster.wait_until(|cluster| get_counter(cluster, "shard_checkpoints") > checkpoint_count);
+    cluster.recover_replica(replica);
+    sources.into_iter().for_each(|source| cluster.start_replica(source));
+    finish_move(&mut cluster);
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+    cluster.assert_all_current();
+    assert!(cluster.count_events("shard_hash_matches") > 0);
+    assert_eq!(cluster.count_events("shard_hash_disputes"), 0);
+}
+
+#[test]
 fn replica_that_missed_a_move_reports_no_durability_until_it_has_the_slots() {
     let mut cluster = Cluster::with_history(2, create_settings());
     let [replica, peers @ ..] = cluster.map.shards[1].replicas;
