@@ -19,8 +19,9 @@ events. No function had more than 7% of the profile, so it was not tuned.
 | First run | 60 | 20 |
 | `0c3583c`, after the first fixes | 11,384 | 104 |
 | `11a7d28` | 51,582 | 3 |
+| `931b55d` | 71,708 | 25 |
 
-Broken single connections and the phase in which one machine stays broken were added after these runs.
+Broken single connections and the phase in which one machine stays broken were added after `11a7d28`.
 
 ## Bugs in the system
 
@@ -92,6 +93,36 @@ ownership; report incarnations; and the shard's fsync.
 Thirteen scenarios failed at once. Without the offer window's floor, the id window's floor still forced a new
 validation; the scenario fails without both. The slot ownership check was a real gap in the tests: the conflict
 window masked it. A new scenario gives the proxy an old map, and fails without the check.
+
+## Liveness failures at `931b55d`
+
+Of 71,708 seeds, 25 failed. Four reported diverged replicas (2490670, 2640685, 2900754, 2960332); this section
+covers the other 21. Replay them at `931b55d`: any change of timing gives a seed another run, so a seed that passes
+on a later commit is weak evidence of a fix.
+
+**Partly fixed: a write is `UNKNOWN` or `REFUSED` after recovery.** Seeds 2300603, 2330629, 2360057, 2520799, 2560134,
+2570113, 2580640, 2640122, 2680822, 2680950, 2870730, 2910874, 2951023 and 3010966. All 14 combine
+`stream_buffer_bytes` of 500 (the default is 32 MiB) with disk latency of up to 20 ms. In the three traces that were
+read (2640122, 2680950, 2951023), replicas lag and refuse validations. They alternate between `TooOld` and a fetch
+from a sequencer's disk, which takes longer than the few batches in the relay's buffer last. The other eleven are
+attributed by their settings only.
+
+The proxy's leader search did not fix this: three of the four seeds rerun at `0512cf5` failed. A publisher could evict
+a batch before it had sent it to a current subscriber, so one large commit made all subscribers fetch. It now keeps
+unsent batches for up to `stream_window_bytes` more. Then 12 of the 14 passed; **2680950 and 2870730 still fail.**
+Nothing yet guarantees that a subscriber that is already fetching reaches a buffer this small.
+
+**Fixed: a leader with a stalled disk kept its leadership.** Seed 2760405. One follower needed entries that only the
+leader's disk could supply, so nothing committed, and the handover waited for a commit beyond the leader's persisted
+index. The leader now also hands over when that index stays constant and below a voter's for one election timeout.
+
+**Not fixed:**
+
+| Seeds | Cause | Possible fix |
+|---|---|---|
+| 2470471, 2730493, 2980687, 3030407 | A sequencer detects earlier corruption of its log only after the lasting fault has disabled another sequencer's machine. Two of three voters are then faulty. | Verify the log in the background, so that corruption is detected earlier |
+| 2330956 | A new replica applies one large fetch for longer than four `stream_timeout_ms`. Its route for reports expires, and the controller replaces it as silent, every 7 s. | Keep the route while fetched batches are queued |
+| 3000237 | A wiped machine's gateway keeps map version 1, whose other two sequencers were removed. Why it never receives a newer map is undiagnosed. | |
 
 ## Message budget
 

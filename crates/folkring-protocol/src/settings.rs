@@ -40,7 +40,7 @@ define_settings! {
     stream_heartbeat_ms: u64 = 60 => stream_heartbeat(from_millis);
     /// After this much silence a subscriber also subscribes to an alternate source.
     stream_timeout_ms: u64 = 250 => stream_timeout(from_millis);
-    /// Recent log that a publisher keeps in memory.
+    /// Recent log that a publisher keeps in memory. Unsent batches can add up to `stream_window_bytes`.
     stream_buffer_bytes: usize = 32 << 20;
     /// Unacknowledged log per subscriber.
     stream_window_bytes: usize = 8 << 20;

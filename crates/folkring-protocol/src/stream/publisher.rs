@@ -86,7 +86,15 @@ impl Publisher {
         let buffer = &mut self.buffer;
         let min_byte_offset =
             buffer.end_byte_offset.saturating_sub(context.settings.stream_buffer_bytes as u64);
-        while buffer.batches.front().is_some_and(|first| first.byte_offset < min_byte_offset) {
+        // An unsent batch stays for up to `stream_window_bytes` more. Otherwise one commit larger than
+        // `stream_buffer_bytes` would make every current subscriber fetch from the sequencers' disks.
+        let is_evictable = |first: &BufferedBatch| {
+            let is_next = |entry: &Subscription| entry.sent_index == Some(first.batch.previous.index);
+            first.byte_offset < min_byte_offset
+                && (min_byte_offset - first.byte_offset > context.settings.stream_window_bytes as u64
+                    || !self.subscriptions.values().any(is_next))
+        };
+        while buffer.batches.front().is_some_and(is_evictable) {
             buffer.batches.pop_front();
         }
         let byte_offset = buffer.end_byte_offset;
@@ -241,6 +249,34 @@ mod tests {
     use crate::gateway::tests::build_context;
     use crate::{Role, Settings};
 
+    /// Appends a batch of 10,000 bytes.
+    fn append_batch(publisher: &mut Publisher, context: &Context, index: u64) {
+        let [previous, position] = [index - 1, index].map(|index| Position { index, ..Position::default() });
+        let transactions = vec![0; 10_000 - size_of::<CommittedBatch>()].into();
+        let batch = CommittedBatch { previous, position, log_time: 0, control: None, transactions };
+        publisher.append_batch(context, batch);
+    }
+
+    #[test]
+    fn unsent_batches_exceed_the_buffer_limit_by_at_most_one_window() {
+        let settings =
+            Settings { stream_buffer_bytes: 10_000, stream_window_bytes: 50_000, ..Settings::default() };
+        let context = &mut build_context(Role::Gateway, settings);
+        let mut publisher = Publisher::default();
+        let message = SubscriberMessage::Subscribe { subscription_id: 1, after_index: Some(0), slots: None };
+        publisher.handle_message(context, NodeId(1), message);
+        (1..=5).for_each(|index| append_batch(&mut publisher, context, index));
+        publisher.poll(context);
+        assert_eq!(publisher.subscriptions[&NodeId(1)].sent_index, Some(5));
+
+        append_batch(&mut publisher, context, 6);
+        assert_eq!(publisher.buffer.batches.len(), 2);
+        (7..=100).for_each(|index| append_batch(&mut publisher, context, index));
+        assert_eq!(publisher.buffer.batches.len(), 2);
+        publisher.poll(context);
+        assert!(publisher.subscriptions.is_empty());
+    }
+
     #[test]
     fn lagging_subscribers_share_a_budget_and_do_not_delay_a_current_one() {
         let context = &mut build_context(
@@ -248,15 +284,6 @@ mod tests {
             Settings { catch_up_bytes_per_s: 1_000_000, ..Settings::default() },
         );
         let mut publisher = Publisher::default();
-        let append_batch = |publisher: &mut Publisher, context: &Context, index: u64| {
-            let [previous, position] =
-                [index - 1, index].map(|index| Position { index, ..Position::default() });
-            let transactions = vec![0; 10_000 - size_of::<CommittedBatch>()].into();
-            publisher.append_batch(
-                context,
-                CommittedBatch { previous, position, log_time: 0, control: None, transactions },
-            );
-        };
         (1..=500).for_each(|index| append_batch(&mut publisher, context, index));
         for (node_id, after_index) in [(1, 0), (2, 0), (3, 500)] {
             let message = SubscriberMessage::Subscribe {

@@ -96,6 +96,22 @@ fn writes_continue_when_the_leaders_disk_stalls() {
 }
 
 #[test]
+fn writes_continue_when_the_leaders_disk_stalls_while_a_follower_lags() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    config.settings.stream_buffer_bytes = 500;
+    let mut fixture = Fixture::new(config);
+    let sequencers = fixture.list_sequencers();
+    let follower_machine = fixture.get_machine(sequencers[1]);
+    fixture.cluster.isolate_machine(follower_machine);
+    fixture.run_workload(100, 10 * MILLISECOND);
+    fixture.cluster.set_disk_stalled(sequencers[0], true);
+    fixture.cluster.network.blocked_links.clear();
+    fixture.post_offers(1);
+    assert_ne!(fixture.cluster.find_leader(), Some(sequencers[0]));
+    fixture.recover_and_verify();
+}
+
+#[test]
 fn former_leader_that_resumes_after_a_pause_delays_no_write() {
     run_scenario(|fixture| {
         let machine_id = fixture.get_machine(fixture.list_sequencers()[0]);

@@ -28,7 +28,8 @@ pub(super) struct Timers {
     failed_election_count: u32,
     heartbeat_last_index: u64,
     previous_commit_index: u64,
-    /// Consecutive ticks at which this leader had not synced what was committed a tick earlier.
+    previous_persisted_index: u64,
+    /// Consecutive ticks at which this leader's disk was stalled, or lacked what was committed a tick earlier.
     disk_lag_ticks: usize,
     handover_tick: Option<usize>,
 }
@@ -119,8 +120,13 @@ impl Consensus {
         if self.timers.handover_tick.is_some_and(|start| tick_count >= start + ELECTION_TICKS / 2) {
             self.raft.abort_leader_transfer();
         }
+        // A stalled leader cannot load old entries for a lagging follower, so the commit index can stop too.
+        let persisted_index = self.raft.raft_log.persisted;
+        let is_disk_stalled = persisted_index == self.timers.previous_persisted_index
+            && self.membership.list_voters().any(|voter| self.get_match_index(voter) > persisted_index);
+        self.timers.previous_persisted_index = persisted_index;
         // Followers commit without a slow leader, but then the slowest of them sets the latency.
-        let is_disk_lagging = self.raft.raft_log.persisted < self.timers.previous_commit_index;
+        let is_disk_lagging = is_disk_stalled || persisted_index < self.timers.previous_commit_index;
         self.timers.previous_commit_index = self.applied().index();
         self.timers.disk_lag_ticks = if is_disk_lagging { self.timers.disk_lag_ticks + 1 } else { 0 };
         if self.timers.disk_lag_ticks >= ELECTION_TICKS {
