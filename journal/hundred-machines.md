@@ -88,3 +88,16 @@ machines. The feed relays should share pages too. Not built, and the cause is no
 At twice the scale-1 rates the commit stage was already 62 ms, and at three times the cluster refused 8% of requests.
 Scale 10 would only have repeated that at ten times the cost. The simulator's message counts say that the proxies
 and the relays above storage groups would also exceed their budget (`simulator.md`).
+
+## Later runs
+
+- **Growth again**, with the fix and seven generators: no request was lost, but single seconds still had a p99 of 360 to
+  900 ms while the new machines were in the map and not yet running, and while they took their roles. Not diagnosed.
+- **`folkring solve --duration-s 15`** ended before it had the book, beside seven other downloads, and printed zeros.
+  With 70 s it cleared 436,214 of 438,829 proposals.
+- **Rival designs** on the same machines, at the rates of scale 1 with 300,000 offers, four feeds and four
+  generators: the serial executor on 3 machines had cleared p50 23 ms and p99 83 ms on `folkring`; two-phase commit
+  on 12 machines had 137 and 319 ms on `hot-herd`, with a clear efficiency of 0.92. The other two combinations gave no
+  report within the 28 s that we allowed. So even a path of four hops missed 50 ms on these machines, though under more load per machine.
+- **Memory** over 30 minutes at scale 0.1, on one 8-core machine with 4 shards: all nodes together had 1,565 MiB after
+  3 minutes and 1,597 after 30, and `max_memory_growth_ratio` was 1.00. No violation in 16.3 million requests.
