@@ -66,6 +66,19 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
 interval, so the harness's own process had stalled; run 10 repeated only that fault.
 
+### Ten real machines
+
+One-core machines with TLS, beside `folkring bench` at scale 0.1, whose own check of 1.8 million requests also passed
+each time. The harness ran with `--skip-whole-book`, so only that other check covered the feed and snapshots.
+
+| Code | Faults | Commits (loops) | Violations |
+|---|---|---|---|
+| Before the cancel-all change | Leader paused; two-way and one-way partition; two disks at 15 IOPS; an emptied storage disk; power loss of all sequencers; a storage machine left off | 5,440 (921) | 0 |
+| `0512cf5` | Power loss on all machines at once; both partitions; two slow disks; a storage machine destroyed | 5,179 (804) | 0 |
+| `fc3ab08` | The same | 5,380 (858) | 0 |
+
+A local run of `fc3ab08` with every local fault also passed, with 53,411 exchanges.
+
 ## Findings
 
 1. **`cluster stop`, one emptied machine and `cluster start` never served**, and the command printed nothing
@@ -79,6 +92,8 @@ interval, so the harness's own process had stalled; run 10 repeated only that fa
    message "status is EXPIRED" while reads still showed `OPEN`; a cancel in that interval gives `CANCELLED`. The
    verifier first reported this as an unjustified rejection. No promise forbids it, because the status may follow
    within 1 s. The rule now accepts it only if the offer has an expiry and is never filled or edited afterwards.
+   On review this is laxer than before: it would accept an early rejection of such an offer. It should also
+   compare `expires_at` with the time of the response.
 4. Not changed: `token create` needs `--directory`; a usage error prints no JSON under `--json`; a refused
    `cluster start` leaves its new directory behind; `1000.0` is refused as an integer.
 

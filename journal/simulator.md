@@ -124,6 +124,18 @@ index. The leader now also hands over when that index stays constant and below a
 | 2330956 | A new replica applies one large fetch for longer than four `stream_timeout_ms`. Its route for reports expires, and the controller replaces it as silent, every 7 s. | Keep the route while fetched batches are queued |
 | 3000237 | A wiped machine's gateway keeps map version 1, whose other two sequencers were removed. Why it never receives a newer map is undiagnosed. | |
 
+## 122,936 seeds at `fc3ab08`
+
+No seed violated a promise or showed diverged replicas. 19 did not make progress in time, and none of them has been
+replayed yet:
+
+| Symptom | Seeds |
+|---|---|
+| No sequencer leads; most messages name a lost log or an unreachable voter, as in the double fault above | 4210534, 4230212, 4280801, 4410343, 4450292, 4631198, 4770409, 4880704, 5081655, 5083906, 5101034, 5113293 |
+| A shard replica does not become healthy | 4330340, 4680046, 4760867, 5100621 |
+| A gateway, or a sequencer, does not become healthy | 5082386, 4610726 |
+| A write times out after recovery | 4940798 |
+
 ## Message budget
 
 The budget is 4,000 messages and 100 MB per second for a one-core machine. The table gives writes in both
