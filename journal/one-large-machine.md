@@ -53,3 +53,38 @@ Filling with 4 KiB to 1 MiB writes gave the same 6 KB and 0.14-0.20 ms per sync,
 **mimalloc**, measured together with a longer generator send interval, so not alone: gateways went from 3.5 to 2.9
 cores at scale 1, and server CPU did not change at scale 5. Its huge pages doubled a replica's resident memory with the small
 book (35 to 70 MiB), so they are off.
+
+## Against the baseline, and beyond scale 1
+
+`benchmarks/single_machine.py`; the tables are in `docs/performance.md`. Scale 1, overload and the idle request ran
+on commit 7498335, and the rest on 0512cf5. The baseline had `--bench-options='--worker-count 4'`.
+
+**The tuning saved CPU, but hardly any latency.** In alternation, with the full book and 8 shards:
+
+| Round | Baseline: cleared p99, server cores | 7498335: the same |
+|---|---|---|
+| 1 | 18.6 ms, 15.1 | 16.0 ms, 10.7 |
+| 2 | 19.1 ms, 13.6 (invalid: send delay 2.2 ms) | 18.3 ms, 11.6 |
+| 3 | 18.7 ms, 13.6 | 18.4 ms, 11.3 |
+
+The 8 s runs above had suggested a gain of a third. They had a tenth of the book, no burst and no repetition. The
+shard count is what matters: 7.7 ms with 2 shards and 7.4 ms with 1.
+
+**Scales 3 and 5 failed**, with 4 shards. Scale 5 cleared 40,833 loops/s with an efficiency of 0.997, but its p99 was
+107 ms and the generator's own p99 send delay 34 ms. Scale 3 ran directly afterwards and was far worse: cleared p99
+1.7 s, feed lag p99 4.1 s, efficiency 0.879 and too many requests refused or unanswered, with a send delay of 4 ms and
+11.3 server cores. That looks like a stall rather than a lack of CPU. The timeline and logs were not kept, and there
+was no second run. Candidates, none tested: checkpoints of 12 replicas on one disk, the deletion of the previous
+run's data, and the host, for which the virtual CPUs waited 101 s during these two runs.
+
+**Cancels miss their limit in a real overload.** The bursts of `overload.toml` at scale 0.3 caused no refusal, so
+their cancel p99 of 12 ms says nothing about overload. We confined the servers to 2 cores (1 shard, 30 feeds, 600,000
+offers) and bisected: cleared p99 was 53.5 ms at scale 1, 43 at 0.5, 68.6 at 0.71 and 53.2 at 0.6. That is not
+monotonic, so 0.5 is a noisy latency limit and below the throughput limit. Five times scale 0.5 for 10 s gave 175,849
+refusals, 2.03 times the cleared rate and immediate recovery, but a cancel p99 of 1,028 ms. This is the client's 1 s
+timeout plus its first backoff, so those cancels probably got no response at all. An untested explanation is that
+they wait in a stream behind other writes, where the gateway's priority does not yet apply.
+
+**Not measured.** Of the script's small-book variations only the control ran on this machine (`exact`: cleared p99
+21.2 ms, 10.9 server cores). `SAME_TERMS`, the stale filter switched off, hot owners, 8-leg loops, partial fills, 64
+wants, old snapshots, the retry storm, text ids and HTTP have no figures from it.
