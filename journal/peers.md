@@ -22,10 +22,10 @@ share (6.6%) is the same at every rate; the fastest system therefore has the lar
 ## Tuning
 
 32-core AMD EPYC virtual machines, single 3-second runs. A pool is connections, requests per call and milliseconds
-of batching delay. p99 is the highest of cleared, rejected and edit. Session B had several times the host CPU wait
-of session A, and later drivers, so compare within a session only.
+of batching delay. p99 is the highest of cleared, rejected and edit. Series B had several times the host CPU wait
+of series A, and later drivers, so compare within a series only.
 
-| Session | Peer and pool | Offered/s | p99 ms | CPU s per million |
+| Series | Peer and pool | Offered/s | p99 ms | CPU s per million |
 |---|---|---|---|---|
 | A | PostgreSQL 24,100,5 | 200,000 | 20 | 84 |
 | A | PostgreSQL 48,100,5 | 200,000 | 166 | 104 |

@@ -22,7 +22,7 @@ One 32-core AMD EPYC virtual machine, single runs of 5 s. Folkring has 2 shards 
 | Cleared loops/s there | 1,903 | 1,962 | 2,019 |
 
 The serial executor's limit is understated. It had unexplained stalls (377 ms in one run at 600,000/s and 20 ms in
-another), and in an earlier session it ran 800,000/s for 3 s with p99 7 ms.
+another), and in an earlier series of runs it ran 800,000/s for 3 s with p99 7 ms.
 
 Two-phase commit at 300,000/s used 20 CPU s per million with 3 shards and 44 with 8, and its cleared p99 rose from
 9 to 17 ms: every shard leader talks to every other.
