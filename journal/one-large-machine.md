@@ -88,3 +88,27 @@ they wait in a stream behind other writes, where the gateway's priority does not
 **Not measured.** Of the script's small-book variations only the control ran on this machine (`exact`: cleared p99
 21.2 ms, 10.9 server cores). `SAME_TERMS`, the stale filter switched off, hot owners, 8-leg loops, partial fills, 64
 wants, old snapshots, the retry storm, text ids and HTTP have no figures from it.
+
+## Variations of the workload
+
+`benchmarks/single_machine.py CASE` at 9f238a4, with a small book, one short run each, no violation.
+
+| Case | Loops/s | Cleared p99 (ms) | Rejected p99 | Feed lag p99 | Server cores |
+|---|---|---|---|---|---|
+| `exact` | 6,602 | 14.9 | 5.9 | 18 | 10.8 |
+| `same-terms` (send delay 2.01 ms) | 12,630 | 16.2 | 8.6 | 20 | 11.8 |
+| `no-stale-filter` | 6,611 | 16.1 | 8.5 | 19 | 11.5 |
+| `hot-owners` | 6,607 | 10.9 | 5.1 | 17 | 10.6 |
+| `eight-legs` | 5,236 | 13.1 | 3.4 | 17 | 10.3 |
+| `partial-fills` | 6,450 | 12.4 | 4.2 | 17 | 10.0 |
+| `retry-storm` | 6,447 | 12.5 | 5.9 | 18 | 13.2 |
+| `text-ids` | 6,594 | 11.7 | 5.0 | 17 | 10.4 |
+| `many-wants` (send delay 4.1 ms) | 6,613 | 30.1 | 16.5 | 6,652 | 16.3 |
+| `http`, at a lower rate | 1,617 | 254 | 251 | 253 | 7.4 |
+
+`SAME_TERMS` nearly doubles the cleared loops. The stale filter saves only 0.7 core here, less than we expected,
+because the cost is per batch. The two worst cases are not fixed: feeds fall behind with many alternatives, and
+unbatched HTTP has a tail of 250 ms at a median of 7.5. `old-snapshots` was not run.
+
+Scale 3 stalled again (cleared p99 1,311 ms, p50 17 ms), so that was no accident. Cancel p99 was only 87 ms, and
+cancels bypass the admission window. That suggests that the window shrinks too far and refuses work; we have not checked.
