@@ -2,4 +2,6 @@
 //! depending on gRPC.
 
 pub mod cursor;
+pub mod feed_delay;
 pub mod retry;
+pub mod selection;

@@ -1,0 +1,72 @@
+//! When to move a feed to another gateway because it is slow. Does no I/O and reads no clock.
+//!
+//! A client's own commits are the reference, so no clocks are compared: a revision should arrive in the feed
+//! at about the time of its acknowledgement. Each move doubles the observation period, because moving does not
+//! help if the client itself or the whole cluster is slow.
+
+/// Above the longest time for which a gateway holds changes to fill a frame.
+const LATE_DELAY_US: u64 = 40_000;
+const INITIAL_PERIOD_US: u64 = 3_000_000;
+const MAX_PERIOD_US: u64 = 200_000_000;
+const MIN_SAMPLE_COUNT: u64 = 20;
+/// A feed is slow in a period if more than one in this many revisions is late.
+const SAMPLES_PER_LATE_SAMPLE: u64 = 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct FeedDelayMonitor {
+    period_start_us: Option<u64>,
+    move_count: u32,
+    sample_count: u64,
+    late_count: u64,
+    was_slow: bool,
+}
+
+impl FeedDelayMonitor {
+    /// Records the time from a commit's acknowledgement to its arrival in the feed, or 0 if it arrived first.
+    pub fn record_delay(&mut self, delay_us: u64) {
+        self.sample_count += 1;
+        self.late_count += u64::from(delay_us > LATE_DELAY_US);
+    }
+
+    /// Returns `true` after two consecutive slow periods. The caller then subscribes on another gateway.
+    pub fn poll_move(&mut self, now_us: u64) -> bool {
+        let period_us = (INITIAL_PERIOD_US << self.move_count.min(16)).min(MAX_PERIOD_US);
+        if self.sample_count < MIN_SAMPLE_COUNT
+            || now_us < *self.period_start_us.get_or_insert(now_us) + period_us
+        {
+            return false;
+        }
+        let is_slow = self.late_count * SAMPLES_PER_LATE_SAMPLE > self.sample_count;
+        let must_move = is_slow && self.was_slow;
+        *self = Self {
+            move_count: self.move_count + u32::from(must_move),
+            was_slow: is_slow && !must_move,
+            ..Self::default()
+        };
+        must_move
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_move_times_s(get_delay_us: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut monitor = FeedDelayMonitor::default();
+        let times_ms = (0..60_000).filter(|&time_ms| {
+            monitor.record_delay(get_delay_us(time_ms));
+            monitor.poll_move(time_ms * 1000)
+        });
+        times_ms.map(|time_ms| time_ms / 1000).collect()
+    }
+
+    #[test]
+    fn moves_less_and_less_often_while_the_feed_stays_slow() {
+        assert_eq!(list_move_times_s(|_| 100_000), [6, 18, 42]);
+    }
+
+    #[test]
+    fn tolerates_one_stall() {
+        assert_eq!(list_move_times_s(|time_ms| if time_ms < 2_000 { 1_000_000 } else { 5_000 }), [0; 0]);
+    }
+}
