@@ -9,6 +9,7 @@ pub mod demo;
 mod generator;
 mod history_file;
 mod measurements;
+mod observations;
 mod options;
 mod reference;
 pub mod report;

@@ -5,6 +5,7 @@ use std::ops::{AddAssign, Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::observations::Observation;
 use crate::schedule::WINDOW_US;
 
 /// Latencies in microseconds, with a relative error below 1%.
@@ -146,6 +147,10 @@ pub(crate) struct ClearCounts {
 }
 
 impl ClearCounts {
+    pub fn from_result(is_cleared: bool) -> Self {
+        Self { cleared: is_cleared.into(), missed: (!is_cleared).into() }
+    }
+
     pub fn count_samples(self) -> u64 {
         self.cleared + self.missed
     }
@@ -225,6 +230,11 @@ pub(crate) struct Measurements {
     pub in_doubt_ms: f64,
     /// The longest time that a fleet needed to catch up after a stall or a snapshot request.
     pub resync_s: Option<f64>,
+    /// Loops that cleared at their first attempt in the measured time, by the name of their server.
+    pub cleared_by_gateway: BTreeMap<String, Latencies>,
+    /// Scheduled times and observations that wait for the real times of the faults. They stay on their generator.
+    #[serde(skip)]
+    pub deferred_observations: Vec<(u64, Observation)>,
 }
 
 impl Measurements {
@@ -255,6 +265,10 @@ impl AddAssign for Measurements {
         for (reason, count) in other.reason_counts {
             *self.reason_counts.entry(reason).or_default() += count;
         }
+        for (name, latencies) in other.cleared_by_gateway {
+            *self.cleared_by_gateway.entry(name).or_default() += latencies;
+        }
+        self.deferred_observations.extend(other.deferred_observations);
         self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);
         if let Some(duration_s) = other.resync_s {
             self.record_resync(duration_s);

@@ -1,9 +1,12 @@
 //! Options of a run that do not depend on the system under test.
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
+use folkring_checker::event::Partition;
 
 use crate::workload::Workload;
 
@@ -45,6 +48,9 @@ pub struct RunOptions {
     /// Each worker sends to one server per interval
     #[arg(long, default_value_t = 1000, help_heading = "Generator")]
     pub send_interval_us: u64,
+    /// The gateways to which each worker writes, apart from its spares [default: by request rate]
+    #[arg(long, help_heading = "Generator")]
+    pub gateways_per_worker: Option<usize>,
     /// The most non-hot offers that this generator retains; it samples a larger share of the book
     #[arg(long, default_value_t = 100_000_000, help_heading = "Generator")]
     pub max_replica_offers: u64,
@@ -70,6 +76,12 @@ pub struct RunOptions {
     /// Another program injects the workload's faults at their times; only measure the recovery
     #[arg(long, help_heading = "Several generators")]
     pub external_faults: bool,
+    /// An external fault counts from its first effect on clearing within this time after its planned start
+    #[arg(long, value_name = "SECONDS", default_value_t = 10.0, help_heading = "Several generators")]
+    pub max_fault_delay_s: f64,
+    /// After the run, wait for this file with the real Unix times of the external faults, as "START [END]" lines
+    #[arg(long, value_name = "FILE", requires = "external_faults", help_heading = "Several generators")]
+    pub fault_times: Option<PathBuf>,
 }
 
 impl Default for RunOptions {
@@ -107,7 +119,9 @@ impl RunOptions {
             ("--worker-count", self.worker_count.unwrap_or(1) as f64, 1.0, 256.0),
             ("--send-interval-us", self.send_interval_us as f64, 10.0, 100_000.0),
             ("--max-replica-offers", self.max_replica_offers as f64, 1000.0, 4e9),
-            ("--generator-count", generator_count as f64, 1.0, 10_000.0),
+            ("--generator-count", generator_count as f64, 1.0, Partition::SLOT_COUNT.into()),
+            ("--gateways-per-worker", self.gateways_per_worker.unwrap_or(1) as f64, 1.0, 64.0),
+            ("--max-fault-delay-s", self.max_fault_delay_s, 0.0, 600.0),
         ] {
             crate::workload::check_range(name, value, minimum, maximum)?;
         }
@@ -120,8 +134,9 @@ impl RunOptions {
     }
 
     pub(crate) fn print_progress(&self, message: impl std::fmt::Display) {
+        static FIRST_MESSAGE_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
         if !self.quiet && self.generator_index == 0 {
-            eprintln!("{message}");
+            eprintln!("[{:5.1} s] {message}", FIRST_MESSAGE_AT.elapsed().as_secs_f64());
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::clock::{ms_to_us, seconds_to_us};
-use crate::workload::{Burst, EventKind, Workload};
+use crate::workload::{Burst, EventKind, Fault, Workload};
 
 /// The length of the windows in which clear efficiency is counted to find the time of recovery.
 pub(crate) const WINDOW_US: u64 = 250_000;
@@ -24,14 +24,14 @@ pub(crate) struct ScheduledEvent {
     pub fraction: f64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct ScheduledBurst {
     burst: Burst,
     /// `None` affects every class.
     class_index: Option<usize>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Schedule {
     /// The start of warmup.
     pub start_us: u64,
@@ -39,6 +39,8 @@ pub(crate) struct Schedule {
     pub events: Vec<ScheduledEvent>,
     /// Each fault from its start to its recovery deadline.
     pub faults_us: Vec<Range<u64>>,
+    /// Whether the real times of the faults are known only after the run.
+    pub has_provisional_faults: bool,
     bursts: Vec<ScheduledBurst>,
     overload_recovery_us: u64,
 }
@@ -47,6 +49,19 @@ pub(crate) struct Schedule {
 pub(crate) fn list_occurrences(start_s: f64, period_s: f64, duration_s: f64) -> impl Iterator<Item = f64> {
     std::iter::successors(Some(start_s), move |time_s| (period_s > 0.0).then_some(time_s + period_s))
         .take_while(move |&time_s| time_s < duration_s)
+}
+
+fn list_fault_times_us(faults: &[Fault], origin_us: u64) -> Vec<Range<u64>> {
+    let to_time_us = |offset_s| origin_us + seconds_to_us(offset_s);
+    faults.iter().map(|fault| to_time_us(fault.start_s)..to_time_us(fault.get_deadline_s())).collect()
+}
+
+impl Workload {
+    /// The rate of trader operations and proposals together in the largest burst of proposals.
+    pub(crate) fn find_peak_requests_per_s(&self) -> f64 {
+        self.get_requests_per_s()
+            * Schedule::new(self, 0).find_peak_multiplier(|burst| burst.proposal_multiplier)
+    }
 }
 
 impl Schedule {
@@ -71,14 +86,21 @@ impl Schedule {
             start_us,
             measured_us: to_range(0.0, workload.duration_s),
             events,
-            faults_us: workload
-                .faults
-                .iter()
-                .map(|fault| to_range(fault.start_s, fault.get_deadline_s()))
-                .collect(),
+            faults_us: list_fault_times_us(&workload.faults, origin_us),
+            has_provisional_faults: false,
             bursts: bursts.collect(),
             overload_recovery_us: ms_to_us(workload.pass.max_overload_recovery_ms.unwrap_or(0.0)),
         }
+    }
+
+    pub fn with_real_faults(&self, faults: &[Fault]) -> Self {
+        let faults_us = list_fault_times_us(faults, self.measured_us.start);
+        Self { faults_us, has_provisional_faults: false, ..self.clone() }
+    }
+
+    /// The first recovery deadline after `time_us`.
+    pub fn find_next_deadline_us(&self, time_us: u64) -> Option<u64> {
+        self.faults_us.iter().map(|fault| fault.end).filter(|&deadline_us| deadline_us > time_us).min()
     }
 
     /// The time since the end of warmup, if it has ended.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use folkring_checker::event::{OfferState, Operation, Outcome};
+use folkring_checker::event::{OfferState, Operation, Outcome, Partition};
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
@@ -16,9 +16,14 @@ use crate::clock::Clock;
 ///
 /// The generator owns timeouts, retries and failover, so an implementation makes one attempt per call.
 pub trait System: Send + Sync + 'static {
-    /// The number of servers that accept writes.
+    /// The number of servers that accept writes. It may grow during a run, but an index keeps its server.
     fn get_endpoint_count(&self) -> usize {
         1
+    }
+
+    /// Names a server in the report.
+    fn get_endpoint_name(&self, endpoint_index: usize) -> String {
+        endpoint_index.to_string()
     }
 
     /// Opens one worker thread's link to a server. The link delivers every result to `responses`.
@@ -34,6 +39,17 @@ pub trait System: Send + Sync + 'static {
         reader: Reader,
         minimum_revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>>;
+
+    /// Like [`Self::read_snapshot`], but offers outside `partition` may be omitted. Each of several generators
+    /// reads one partition, and a `revision` is the one that another generator received.
+    fn read_snapshot_part(
+        &self,
+        reader: Reader,
+        _partition: Partition,
+        revision: Option<u64>,
+    ) -> BoxStream<'static, Result<SnapshotChunk>> {
+        self.read_snapshot(reader, revision)
+    }
 }
 
 /// Carries writes to one server.
@@ -104,12 +120,18 @@ pub(crate) type TimedResponses = Vec<(u64, Response)>;
 #[derive(Clone)]
 pub struct ResponseSender {
     clock: Clock,
+    worker_index: usize,
     queue: Arc<Mutex<Vec<TimedResponses>>>,
 }
 
 impl ResponseSender {
-    pub(crate) fn new(clock: Clock) -> Self {
-        Self { clock, queue: Arc::default() }
+    pub(crate) fn new(clock: Clock, worker_index: usize) -> Self {
+        Self { clock, worker_index, queue: Arc::default() }
+    }
+
+    /// The worker's index among those of all generators.
+    pub fn worker_index(&self) -> usize {
+        self.worker_index
     }
 
     pub fn get_time_us(&self) -> u64 {

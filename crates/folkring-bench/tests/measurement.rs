@@ -1,8 +1,10 @@
 //! A run reports what the system under test really did. The system is the serial reference behind links that
 //! add one defect each.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use folkring_bench::servers::{FaultTargets, NodeSample};
@@ -204,6 +206,50 @@ fn outage_longer_than_its_deadline_fails_the_run() {
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script>") && page.contains(">pause</text>"));
 }
 
+/// Runs with an external fault that is planned at 1 s, but refuses every request from 3 s to 4.5 s.
+fn run_with_late_fault(fault_times: Option<&Path>) -> Report {
+    let get_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let origin_s = get_unix_time_s() + 8.0;
+    let system = create_system(move |_, _| match get_unix_time_s() - origin_s {
+        3.0..4.5 => Action::Answer(Outcome::Refused),
+        _ => Action::Execute,
+    });
+    fault_times.inspect(|path| std::fs::write(path, format!("{}\n", origin_s + 2.75)).unwrap());
+    let overrides = [
+        "duration_s=7",
+        PAUSE,
+        "faults.0.max_recovery_ms=3000",
+        "retries.max_attempts=1",
+        "pass.max_refused_share=0.1",
+    ];
+    let options = RunOptions {
+        external_faults: true,
+        measure_at_unix_s: Some(origin_s),
+        fault_times: fault_times.map(Path::to_owned),
+        ..create_options()
+    };
+    let report = run_benchmark(&create_workload(&overrides), &options, system, None).unwrap();
+    assert_verified(&report);
+    assert!((1000.0..=3000.0).contains(&report.faults[0].recovery_ms.unwrap()), "{report}");
+    assert!(
+        report.measured["max_refused_share"].unwrap() < 0.03,
+        "the real fault must be excluded: {report}"
+    );
+    report
+}
+
+#[test]
+fn late_external_fault_counts_from_its_first_effect() {
+    let report = run_with_late_fault(None);
+    assert!((2.0..3.5).contains(&report.faults[0].start_s), "{report}");
+}
+
+#[test]
+fn late_external_fault_counts_from_its_reported_time() {
+    let report = run_with_late_fault(Some(tempfile::NamedTempFile::new().unwrap().path()));
+    assert!((report.faults[0].start_s - 2.75).abs() < 0.001, "{report}");
+}
+
 #[test]
 fn faults_that_nobody_injects_are_listed_as_ignored() {
     let system = create_system(|_, _| Action::Execute);
@@ -246,4 +292,27 @@ fn three_generators_produce_one_merged_report() {
     assert_eq!(merged.book.loaded_offer_count, 20_000);
     assert!((420..580).contains(&merged.latency_ms["post"].count), "{merged}");
     assert!(second.latency_ms["post"].count < merged.latency_ms["post"].count / 2);
+}
+
+#[test]
+fn lost_generator_fails_the_run_but_leaves_a_report() {
+    let reference = ReferenceSystem::default();
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let threads = [0, 1, 2].map(|generator_index| {
+        // Generator 1 stops, because its posts are rejected.
+        let defect = move |_, _: &Request<'_>| {
+            if generator_index == 1 { Action::Answer(Outcome::Rejected) } else { Action::Execute }
+        };
+        let (system, coordinator) =
+            (DefectiveSystem(reference.clone(), Arc::new(defect)), Some(address.clone()));
+        let options = RunOptions { generator_index, generator_count: 3, coordinator, ..create_options() };
+        std::thread::spawn(move || run_benchmark(&create_workload(&[]), &options, Arc::new(system), None))
+    });
+    let [merged, lost, _] = threads.map(|thread| thread.join().unwrap());
+    let report = merged.unwrap();
+    assert!(lost.is_err() && report.rates.cleared_per_s > 0.0, "{report}");
+    assert_eq!(
+        (report.failures[0].as_str(), report.check.violation_count),
+        ("invalid run: lost generators [1]", 0)
+    );
 }

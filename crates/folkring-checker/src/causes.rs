@@ -7,80 +7,18 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Report, ViolationKind};
 
-/// A multiset of revisions, as inclusive ranges. Serialized as differences, which are short integers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<u64>", into = "Vec<u64>")]
-pub(crate) struct RevisionSet {
-    ranges: Vec<[u64; 2]>,
-}
-
-impl RevisionSet {
-    pub fn insert_revision(&mut self, revision: u64) {
-        match self.ranges.last_mut() {
-            Some([_, last]) if last.checked_add(1) == Some(revision) => *last = revision,
-            _ => self.ranges.push([revision, revision]),
-        }
-    }
-
-    pub fn merge_set(&mut self, other: Self) {
-        self.ranges.extend(other.ranges);
-    }
-
-    /// Sorts the ranges and makes them disjoint. Returns the first revision of each overlap.
-    fn remove_overlaps(&mut self) -> Vec<u64> {
-        let mut repeated_revisions = Vec::new();
-        self.ranges.sort_unstable();
-        self.ranges.dedup_by(|&mut [first, last], [_, previous_last]| {
-            let is_overlap = first <= *previous_last;
-            if is_overlap {
-                repeated_revisions.push(first);
-                *previous_last = last.max(*previous_last);
-            }
-            is_overlap
-        });
-        repeated_revisions
-    }
-
-    /// Lists the revisions that `other` lacks, in order. Both sets must be sorted and disjoint.
-    fn subtract_set(&self, other: &Self) -> Vec<u64> {
-        let mut other_ranges = other.ranges.iter().peekable();
-        let revisions = self.ranges.iter().flat_map(|&[first, last]| first..=last);
-        revisions
-            .filter(|revision| {
-                while other_ranges.next_if(|[_, last]| last < revision).is_some() {}
-                other_ranges.peek().is_none_or(|[first, _]| first > revision)
-            })
-            .collect()
-    }
-}
-
-impl From<RevisionSet> for Vec<u64> {
-    fn from(set: RevisionSet) -> Self {
-        let mut previous = 0;
-        let ends = set.ranges.into_flattened().into_iter();
-        ends.map(|end| end.wrapping_sub(std::mem::replace(&mut previous, end))).collect()
-    }
-}
-
-impl From<Vec<u64>> for RevisionSet {
-    fn from(mut differences: Vec<u64>) -> Self {
-        for index in 1..differences.len() {
-            differences[index] = differences[index].wrapping_add(differences[index - 1]);
-        }
-        Self { ranges: differences.as_chunks().0.to_vec() }
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Causes {
     /// The transactions that only a request can have caused: neither empty nor an expiry.
-    pub requested: RevisionSet,
-    pub acknowledged: RevisionSet,
+    pub requested: RoaringTreemap,
+    acknowledged: RoaringTreemap,
+    acknowledged_twice: RoaringTreemap,
     /// For each unresolved request, the revisions that it can have caused.
     pub unresolved: Vec<Vec<u64>>,
     /// The transactions that change exactly the offers of an unresolved request whose effect cannot be
@@ -89,9 +27,16 @@ pub(crate) struct Causes {
 }
 
 impl Causes {
+    pub fn add_acknowledgement(&mut self, revision: u64) {
+        if !self.acknowledged.insert(revision) {
+            self.acknowledged_twice.insert(revision);
+        }
+    }
+
     pub fn merge_causes(&mut self, other: Self) {
-        self.requested.merge_set(other.requested);
-        self.acknowledged.merge_set(other.acknowledged);
+        self.requested |= other.requested;
+        self.acknowledged_twice |= other.acknowledged_twice | (&other.acknowledged & &self.acknowledged);
+        self.acknowledged |= other.acknowledged;
         self.unresolved.extend(other.unresolved);
         self.unverifiable.extend(other.unverifiable);
     }
@@ -108,13 +53,12 @@ impl Causes {
     }
 
     /// Reports revisions that were acknowledged twice, and returns those without a cause.
-    pub fn find_unexplained_revisions(&mut self, report: &mut Report) -> Vec<u64> {
-        for revision in self.acknowledged.remove_overlaps() {
+    pub fn find_unexplained_revisions(&self, report: &mut Report) -> Vec<u64> {
+        for revision in &self.acknowledged_twice {
             let message = format!("two requests were acknowledged at revision {revision}");
             report.add_violation(ViolationKind::LostWrite, message);
         }
-        self.requested.remove_overlaps();
-        let mut revisions = self.requested.subtract_set(&self.acknowledged);
+        let mut revisions = Vec::from_iter(&self.requested - &self.acknowledged);
         let mut matching =
             Matching { candidates: FxHashMap::default(), assigned: vec![None; self.unresolved.len()] };
         for (request_index, request_revisions) in self.unresolved.iter().enumerate() {
@@ -167,8 +111,8 @@ mod tests {
     fn find_unexplained(unresolved: &[&[u64]]) -> Vec<u64> {
         let mut causes =
             Causes { unresolved: unresolved.iter().map(|list| list.to_vec()).collect(), ..Causes::default() };
-        (1..=4).for_each(|revision| causes.requested.insert_revision(revision));
-        causes.acknowledged.insert_revision(4);
+        causes.requested.insert_range(1..=4);
+        causes.add_acknowledgement(4);
         causes.find_unexplained_revisions(&mut Report::default())
     }
 

@@ -4,9 +4,13 @@
 //! or rules cannot also be a defect of the checker. The binary format is positional: changing a field
 //! requires a new [`crate::FORMAT_VERSION`].
 
+use std::ops::Range;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::feed::CHUNK_REVISION_COUNT;
 
 /// Describes the recorder of a history. All times in one history come from one monotonic clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,11 +42,26 @@ pub struct Partition {
 
 impl Partition {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
+    /// The slot of an offer is its id modulo this count.
+    pub const SLOT_COUNT: u32 = 4096;
 
-    /// Whether this partition verifies `offer_id`. A later snapshot may omit all other offers, but the initial
-    /// one must also list each offer that a request of this machine names.
+    /// The slots that this partition verifies. A cluster can list them without visiting the others.
+    pub fn get_slots(self) -> Range<u32> {
+        let get_first_slot =
+            |index: u64| (index * u64::from(Self::SLOT_COUNT)).div_ceil(self.count.into()) as u32;
+        get_first_slot(self.index.into())..get_first_slot(u64::from(self.index) + 1)
+    }
+
+    /// Whether this partition verifies `offer_id`. A snapshot may omit all other offers, but some read at the
+    /// start of the feed must show each older offer that a request of this machine names.
     pub fn contains_offer(self, offer_id: u64) -> bool {
-        self.count == 1 || xxh3_64(&offer_id.to_le_bytes()) % u64::from(self.count) == u64::from(self.index)
+        let slot_count = u64::from(Self::SLOT_COUNT);
+        offer_id % slot_count * u64::from(self.count) / slot_count == u64::from(self.index)
+    }
+
+    /// Whether this partition verifies that the transaction at `revision` has a cause.
+    pub(crate) fn contains_revision(self, revision: u64) -> bool {
+        revision / CHUNK_REVISION_COUNT % u64::from(self.count) == u64::from(self.index)
     }
 }
 
@@ -272,8 +291,23 @@ pub struct Transaction {
     pub offers: SmallVec<[OfferState; 1]>,
 }
 
+/// Some of the transactions of a range of revisions, from [`crate::ReceivedFrame::extract_excerpts`]. The check
+/// treats the others as empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Excerpt {
+    pub subscriber_id: u32,
+    pub received_at_us: u64,
+    pub first_revision: u64,
+    pub last_revision: u64,
+    /// Covers all transactions of the range, so that machines can compare their feeds.
+    pub digest: u64,
+    /// Whole transactions, in the order of their revision, which is the `version` of their entries.
+    pub offers: Vec<OfferState>,
+}
+
 /// What a subscriber received. One subscriber's events must be recorded in order, through one writer.
-/// On each machine, one subscriber must record every `Transaction` of the run.
+/// On each machine, one subscriber must record a `Transaction` or an `Excerpt` for every revision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum FeedEvent {
@@ -290,6 +324,7 @@ pub enum FeedEvent {
         last_revision: u64,
     },
     Transaction(Transaction),
+    Excerpt(Excerpt),
 }
 
 /// A lookup of offers, or one page of a snapshot.

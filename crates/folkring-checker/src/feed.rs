@@ -7,7 +7,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Error;
-use crate::event::{FeedEvent, Transaction};
+use crate::event::{Excerpt, FeedEvent, OfferState, Transaction};
 use crate::format::BlockKind;
 use crate::history::Recording;
 use crate::report::{Report, ViolationKind};
@@ -38,13 +38,26 @@ impl ReferenceFeed<'_> {
     /// Visits the transactions in increasing revision order, skipping any that go backward.
     pub fn visit_transactions(&self, mut visit_transaction: impl FnMut(&Transaction)) -> Result<(), Error> {
         let mut last_revision = 0;
-        visit_feed_events(self.recording, |history_index, event| {
-            if let FeedEvent::Transaction(transaction) = event
-                && (history_index, transaction.subscriber_id) == self.subscriber_key
-                && transaction.revision > last_revision
-            {
+        let mut visit_if_new = |transaction: &Transaction| {
+            if transaction.revision > last_revision {
                 last_revision = transaction.revision;
                 visit_transaction(transaction);
+            }
+        };
+        self.visit_events(|event| match event {
+            FeedEvent::Transaction(transaction) => visit_if_new(&transaction),
+            FeedEvent::Excerpt(excerpt) => expand_excerpt(excerpt, &mut visit_if_new),
+            _ => {}
+        })
+    }
+
+    fn visit_events(&self, mut visit_event: impl FnMut(FeedEvent)) -> Result<(), Error> {
+        visit_feed_events(self.recording, |history_index, event| {
+            if let FeedEvent::Transaction(Transaction { subscriber_id, .. })
+            | FeedEvent::Excerpt(Excerpt { subscriber_id, .. }) = event
+                && (history_index, subscriber_id) == self.subscriber_key
+            {
+                visit_event(event);
             }
         })
     }
@@ -56,7 +69,8 @@ impl ReferenceFeed<'_> {
             if let FeedEvent::Transaction(transaction) = event
                 && (history_index, transaction.subscriber_id) != self.subscriber_key
             {
-                others.push((transaction.revision, compute_digest(transaction), transaction.subscriber_id));
+                let Transaction { subscriber_id, revision, offers, .. } = transaction;
+                others.push((revision, compute_digest(revision, &offers), subscriber_id));
             }
         })?;
         others.sort_unstable();
@@ -65,7 +79,8 @@ impl ReferenceFeed<'_> {
             while let Some((revision, digest, subscriber_id)) =
                 others.next_if(|other| other.0 <= transaction.revision)
             {
-                if revision == transaction.revision && digest != compute_digest(transaction) {
+                if revision == transaction.revision && digest != compute_digest(revision, &transaction.offers)
+                {
                     let message = format!("subscriber {subscriber_id} differs from {transaction:?}");
                     report.add_violation(ViolationKind::FeedFork, message);
                 }
@@ -75,37 +90,72 @@ impl ReferenceFeed<'_> {
 
     pub fn compute_chunk_digests(&self) -> Result<ChunkDigests, Error> {
         let mut chunks: Vec<((u64, u64), u64)> = Vec::new();
-        self.visit_transactions(|transaction| {
-            let (revision, digest) = (transaction.revision, compute_digest(transaction));
-            match chunks.last_mut() {
-                Some(((_, last), sum)) if *last + 1 == revision && revision % CHUNK_REVISION_COUNT != 0 => {
-                    (*last, *sum) = (revision, sum.wrapping_add(digest));
+        self.visit_events(|event| {
+            let (first, last, digest) = match event {
+                FeedEvent::Transaction(Transaction { revision, offers, .. }) => {
+                    (revision, revision, compute_digest(revision, &offers))
                 }
-                _ => chunks.push(((revision, revision), digest)),
+                FeedEvent::Excerpt(excerpt) => {
+                    (excerpt.first_revision, excerpt.last_revision, excerpt.digest)
+                }
+                _ => return,
+            };
+            match chunks.last_mut() {
+                Some(((_, end), _)) if first <= *end => {}
+                Some(((_, end), sum)) if *end + 1 == first && first % CHUNK_REVISION_COUNT != 0 => {
+                    (*end, *sum) = (last, sum.wrapping_add(digest));
+                }
+                _ => chunks.push(((first, last), digest)),
             }
         })?;
         Ok(chunks.into_iter().collect())
     }
 }
 
+/// Visits a transaction for each revision of `excerpt`, which ends with its chunk at the latest.
+fn expand_excerpt(excerpt: Excerpt, mut visit_transaction: impl FnMut(&Transaction)) {
+    let Excerpt { subscriber_id, received_at_us, first_revision, last_revision, offers, .. } = excerpt;
+    let mut transaction =
+        Transaction { subscriber_id, received_at_us, revision: 0, offers: Default::default() };
+    let mut entries = offers.into_iter();
+    for revision in first_revision..=last_revision.min(first_revision | (CHUNK_REVISION_COUNT - 1)) {
+        let entry_count = entries.as_slice().iter().take_while(|entry| entry.version <= revision).count();
+        transaction.revision = revision;
+        transaction.offers.clear();
+        entries.by_ref().take(entry_count).for_each(|entry| transaction.offers.push(entry));
+        visit_transaction(&transaction);
+    }
+}
+
+fn check_entry_order(excerpt: &Excerpt, report: &mut Report) {
+    let &Excerpt { subscriber_id, first_revision: first, last_revision: last, .. } = excerpt;
+    let versions = excerpt.offers.iter().map(|entry| entry.version);
+    if ![first].into_iter().chain(versions).chain([last]).is_sorted() {
+        let message = format!(
+            "subscriber {subscriber_id} received versions out of order in revisions {first} to {last}"
+        );
+        report.add_violation(ViolationKind::VersionRegression, message);
+    }
+}
+
 /// Covers the fields that every feed encoding carries, in any order of the offers.
-fn compute_digest(transaction: &Transaction) -> u64 {
-    let digests = transaction.offers.iter().map(|offer| {
+pub(crate) fn compute_digest(revision: u64, offers: &[OfferState]) -> u64 {
+    let digests = offers.iter().map(|offer| {
         let hash =
             FxBuildHasher.hash_one((offer.offer_id, offer.version, offer.filled_quantity, offer.status));
-        xxh3_64_with_seed(&hash.to_le_bytes(), transaction.revision)
+        xxh3_64_with_seed(&hash.to_le_bytes(), revision)
     });
     digests.fold(0, u64::wrapping_add)
 }
 
 fn visit_feed_events(
     recording: &Recording,
-    mut visit_event: impl FnMut(usize, &FeedEvent),
+    mut visit_event: impl FnMut(usize, FeedEvent),
 ) -> Result<(), Error> {
     recording
         .list_blocks(BlockKind::Feed)
         .into_iter()
-        .try_for_each(|block| block.visit_events(|_, event| visit_event(block.history_index, &event)))
+        .try_for_each(|block| block.visit_events(|_, event| visit_event(block.history_index, event)))
 }
 
 pub(crate) fn check_subscribers<'a>(
@@ -115,7 +165,7 @@ pub(crate) fn check_subscribers<'a>(
 ) -> Result<ReferenceFeed<'a>, Error> {
     let mut subscribers: FxHashMap<SubscriberKey, Subscriber> = FxHashMap::default();
     visit_feed_events(recording, |history_index, event| {
-        let (subscriber_id, received_at_us, first, last) = match *event {
+        let (subscriber_id, received_at_us, first, last) = match event {
             FeedEvent::Subscribe { subscriber_id, after_revision } => {
                 subscribers.entry((history_index, subscriber_id)).or_default().position =
                     Some(after_revision);
@@ -127,10 +177,16 @@ pub(crate) fn check_subscribers<'a>(
             FeedEvent::Transaction(Transaction { subscriber_id, received_at_us, revision, .. }) => {
                 (subscriber_id, received_at_us, revision, revision)
             }
+            FeedEvent::Excerpt(ref excerpt) => {
+                check_entry_order(excerpt, report);
+                (excerpt.subscriber_id, excerpt.received_at_us, excerpt.first_revision, excerpt.last_revision)
+            }
         };
         timelines[history_index].add_observation(received_at_us, last);
         let subscriber = subscribers.entry((history_index, subscriber_id)).or_default();
-        subscriber.transaction_count += u64::from(matches!(event, FeedEvent::Transaction(_)));
+        if !matches!(event, FeedEvent::Range { .. }) {
+            subscriber.transaction_count += last.saturating_sub(first).min(CHUNK_REVISION_COUNT) + 1;
+        }
         if let Some(position) = subscriber.position.replace(last)
             && Some(first) != position.checked_add(1)
         {

@@ -16,6 +16,7 @@ mod book;
 mod causes;
 mod diagnosis;
 pub mod event;
+mod excerpt;
 mod feed;
 mod format;
 mod history;
@@ -32,6 +33,7 @@ mod writer;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+pub use excerpt::ReceivedFrame;
 pub use format::FORMAT_VERSION;
 pub use report::{Counts, Report, Violation, ViolationKind};
 pub use summary::{Summary, merge_summaries};

@@ -1,19 +1,19 @@
 //! Replays the feed in revision order and checks each write and read against the book at its revision.
 //!
-//! Every thread of every machine decodes the whole feed but keeps only its share of the offers, plus those
+//! Every thread of every machine decodes its recorded feed but keeps only its share of the offers, plus those
 //! that its own requests name. The feed gives the new state of each changed offer, so an offer can be
 //! followed without the other legs of its loops, and threads exchange nothing.
 
 use std::iter::Peekable;
 
 use rayon::prelude::*;
+use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 
 use crate::Error;
 use crate::book::{Book, Share};
-use crate::causes::RevisionSet;
 use crate::event::{Attempt, Commit, Operation, Partition, Read, Status, Transaction};
-use crate::feed::{CHUNK_REVISION_COUNT, ReferenceFeed};
+use crate::feed::ReferenceFeed;
 use crate::history::{Location, Recording};
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
@@ -38,7 +38,7 @@ pub(crate) struct ReplayInput<'a> {
 pub(crate) struct ReplayOutput {
     pub report: Report,
     /// The revisions in this partition's chunks that only a request can have caused.
-    pub requested_revisions: RevisionSet,
+    pub requested_revisions: RoaringTreemap,
     /// An index into the unresolved writes, and a revision whose transaction is that write's whole effect.
     pub matches: Vec<(usize, u64)>,
     /// The revisions that may match an unresolved write on an offer that predates the history.
@@ -57,7 +57,7 @@ pub(crate) fn replay_feed(input: ReplayInput) -> Result<ReplayOutput, Error> {
         ReplayOutput::default,
         |mut total, output| {
             total.report.merge_report(output.report);
-            total.requested_revisions.merge_set(output.requested_revisions);
+            total.requested_revisions |= output.requested_revisions;
             total.matches.extend(output.matches);
             total.unverifiable_revisions.extend(output.unverifiable_revisions);
             Ok(total)
@@ -139,9 +139,8 @@ impl<'a> Replay<'a> {
         }
         if transaction.offers.iter().any(|state| state.status != Status::Expired) {
             let Share { partition, thread_index, .. } = self.book.share;
-            let chunk_owner = revision / CHUNK_REVISION_COUNT % u64::from(partition.count);
-            if thread_index == 0 && chunk_owner == u64::from(partition.index) {
-                self.output.requested_revisions.insert_revision(revision);
+            if thread_index == 0 && partition.contains_revision(revision) {
+                self.output.requested_revisions.insert(revision);
             }
             if !is_acknowledged && !self.unresolved_indices.is_empty() {
                 self.match_unresolved_writes(transaction);

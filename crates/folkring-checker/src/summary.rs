@@ -68,7 +68,7 @@ impl Summary {
         let has_all_writes = histories.iter().all(|history| history.header.has_all_writes);
         let mut chunk_digests = Vec::new();
         if partition == Partition::WHOLE {
-            let mut causes = std::mem::take(&mut causes);
+            let causes = std::mem::take(&mut causes);
             let revisions = causes.find_unexplained_revisions(&mut report);
             if has_all_writes {
                 let revisions = causes.remove_unverifiable_revisions(revisions, &mut report);
@@ -98,10 +98,10 @@ fn collect_causes(input: ReplayInput, report: &mut Report) -> Result<Causes, Err
         let part = is_cancel_all(attempt).then_some(revision);
         unresolved.entry((attempt.request_key, part)).or_default().push(revision);
     }
-    let unresolved = unresolved.into_values().collect();
-    let mut causes = Causes { requested: output.requested_revisions, unresolved, ..Causes::default() };
+    let mut causes = Causes::default();
+    (causes.requested, causes.unresolved) = (output.requested_revisions, unresolved.into_values().collect());
     causes.unverifiable.extend(output.unverifiable_revisions);
-    input.requests.acknowledged.iter().for_each(|write| causes.acknowledged.insert_revision(write.revision));
+    input.requests.acknowledged.iter().for_each(|write| causes.add_acknowledgement(write.revision));
     Ok(causes)
 }
 
@@ -120,6 +120,7 @@ pub fn merge_summaries(summaries: Vec<Summary>) -> Result<Report, Error> {
         report.merge_report(summary.report);
         causes.merge_causes(summary.causes);
         timeline.merge_timeline(summary.timeline);
+        timeline.compact_points();
         for ((first, last), digest) in summary.chunk_digests {
             if *chunk_digests.entry((first, last)).or_insert(digest) != digest {
                 let message =

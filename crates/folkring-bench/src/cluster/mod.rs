@@ -1,22 +1,26 @@
 //! A Folkring cluster as the system under test, through its public gRPC API.
 
 pub(crate) mod conversion;
+mod endpoints;
 mod http;
 mod link;
 mod machines;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use folkring_api::columns::Decoder;
 use folkring_api::v1;
-use folkring_client::{Client, ClientOptions, Connector, Stub};
+use folkring_checker::event::Partition;
+use folkring_client::{ClientOptions, Connector, Stub};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::token::Role;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 
 use self::conversion::decode_columns;
+use self::endpoints::{Endpoints, discover_endpoints};
 use self::http::HttpLink;
 use self::link::GatewayLink;
 pub use self::machines::ClusterMachines;
@@ -39,7 +43,9 @@ pub struct ApiOptions {
 pub struct ClusterSystem {
     access: ClientAccess,
     directory: Option<ClusterDirectory>,
-    class_count: usize,
+    endpoints: Arc<Endpoints>,
+    /// The number of fleets in each class.
+    fleet_counts: Vec<usize>,
     api_options: ApiOptions,
 }
 
@@ -47,7 +53,7 @@ impl ClusterSystem {
     /// Verifies the token and discovers all gateways. With the cluster's `directory`, traders and fleets
     /// get tokens of their own instead of that of `access`.
     pub fn connect(
-        mut access: ClientAccess,
+        access: ClientAccess,
         directory: Option<ClusterDirectory>,
         workload: &Workload,
         api_options: ApiOptions,
@@ -58,14 +64,16 @@ impl ClusterSystem {
             access.token.clone(),
             access.ca_certificate_pem.clone(),
         );
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let gateways = runtime.block_on(async {
-            Client::connect(options).await?.list_gateways(v1::ListGatewaysRequest {}).await
-        })?;
-        if !gateways.endpoints.is_empty() {
-            access.endpoints = gateways.endpoints;
-        }
-        Ok(Self { access, directory, class_count: workload.fleet_classes.len(), api_options })
+        let fleet_counts = workload.fleet_classes.iter().map(|class| class.fleet_count).collect();
+        Ok(Self { access, directory, endpoints: discover_endpoints(options)?, fleet_counts, api_options })
+    }
+
+    fn get_endpoint(&self, endpoint_index: usize) -> String {
+        self.endpoints.read()[endpoint_index].clone()
+    }
+
+    fn create_fleet_token(&self, fleet_index: usize) -> Result<String> {
+        self.create_token(Role::Solver, &format!("bench-fleet-{fleet_index}"))
     }
 
     fn create_token(&self, role: Role, subject: &str) -> Result<String> {
@@ -81,21 +89,44 @@ impl ClusterSystem {
 
     /// Every fleet reads through a connection of its own.
     fn create_reader_stub(&self, reader: Reader) -> Result<Stub> {
-        let token = self.create_token(Role::Solver, &format!("bench-fleet-{}", reader.fleet_index))?;
-        Ok(self.create_connector(&token)?.create_stub(&self.access.endpoints[reader.endpoint_index])?)
+        let token = self.create_fleet_token(reader.fleet_index)?;
+        Ok(self.create_connector(&token)?.create_stub(&self.get_endpoint(reader.endpoint_index))?)
+    }
+
+    fn stream_snapshot(
+        &self,
+        reader: Reader,
+        request: v1::StreamSnapshotRequest,
+    ) -> BoxStream<'static, Result<SnapshotChunk>> {
+        let stub = self.create_reader_stub(reader);
+        let mut decoder = reader.needs_offers.then(Decoder::default);
+        let call = async move {
+            anyhow::Ok(stub?.stream_snapshot(request).await?.into_inner().map(move |chunk| {
+                let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
+                Ok(SnapshotChunk { revision, offers: decode_columns(&mut decoder, &columns, offer_count)? })
+            }))
+        };
+        call.try_flatten_stream().boxed()
     }
 }
 
 impl System for ClusterSystem {
     fn get_endpoint_count(&self) -> usize {
-        self.access.endpoints.len()
+        self.endpoints.read().len()
+    }
+
+    fn get_endpoint_name(&self, endpoint_index: usize) -> String {
+        self.get_endpoint(endpoint_index).rsplit("://").next().unwrap_or_default().to_owned()
     }
 
     fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
-        let endpoint = &self.access.endpoints[endpoint_index];
+        let endpoint = &self.get_endpoint(endpoint_index);
         let mut tokens = vec![self.create_token(Role::Trader, "bench-traders")?];
-        for class_index in 0..self.class_count {
-            tokens.push(self.create_token(Role::Solver, &format!("bench-class-{class_index}"))?);
+        // A stream has one subject, so a worker writes as one fleet of each class, which keeps its batches whole.
+        let mut first_fleet_index = 0;
+        for fleet_count in &self.fleet_counts {
+            tokens.push(self.create_fleet_token(first_fleet_index + responses.worker_index() % fleet_count)?);
+            first_fleet_index += fleet_count;
         }
         let channel = self.create_connector(&tokens[0])?.create_channel(endpoint)?;
         let stubs =
@@ -131,15 +162,15 @@ impl System for ClusterSystem {
         reader: Reader,
         minimum_revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
-        let stub = self.create_reader_stub(reader);
-        let mut decoder = reader.needs_offers.then(Decoder::default);
-        let call = async move {
-            let request = v1::StreamSnapshotRequest { minimum_revision, ..Default::default() };
-            anyhow::Ok(stub?.stream_snapshot(request).await?.into_inner().map(move |chunk| {
-                let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
-                Ok(SnapshotChunk { revision, offers: decode_columns(&mut decoder, &columns, offer_count)? })
-            }))
-        };
-        call.try_flatten_stream().boxed()
+        self.stream_snapshot(reader, v1::StreamSnapshotRequest { minimum_revision, ..Default::default() })
+    }
+
+    fn read_snapshot_part(
+        &self,
+        reader: Reader,
+        _partition: Partition,
+        revision: Option<u64>,
+    ) -> BoxStream<'static, Result<SnapshotChunk>> {
+        self.stream_snapshot(reader, v1::StreamSnapshotRequest { revision, ..Default::default() })
     }
 }

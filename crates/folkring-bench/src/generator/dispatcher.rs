@@ -37,12 +37,12 @@ pub(crate) trait Observer {
 struct OpenAttempt {
     handle: RequestHandle,
     sent_at_us: u64,
-    route_index: u16,
+    endpoint_index: u16,
 }
 
 pub(crate) struct Dispatcher {
     context: Arc<Context>,
-    router: Router,
+    pub router: Router,
     history: Option<History>,
     /// Each request with the serial number of its handle.
     requests: Slab<(u32, PendingRequest)>,
@@ -108,7 +108,7 @@ impl Dispatcher {
             scheduled_us: time_us,
             first_sent_us: 0,
             attempt_count: 0,
-            previous_route: None,
+            previous_endpoint: None,
             is_in_doubt: false,
             has_failed: false,
             duplicate: None,
@@ -160,41 +160,48 @@ impl Dispatcher {
         self.due_requests.push(handle);
     }
 
-    /// Handles timeouts, then sends every due request to one server.
-    pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) {
-        self.expire_attempts(now_us, observer);
+    /// Sends every due request to one server, except the retries that must avoid it. Returns whether any was due.
+    pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) -> bool {
         while let Some((_, handle)) = self.timers.pop_due(now_us) {
-            self.due_requests.push(handle);
+            // A late response may have ended the request meanwhile.
+            if self.is_pending(handle) {
+                self.due_requests.push(handle);
+            }
         }
         if self.due_requests.is_empty() {
-            return;
+            return false;
         }
-        let (route_index, has_alternative) = self.router.select_route(now_us);
-        let must_switch = has_alternative && self.context.workload.retries.switch_endpoint;
         let mut handles = std::mem::take(&mut self.due_requests);
-        handles.retain(|&handle| self.is_pending(handle));
-        let is_deferred = |handle: &mut RequestHandle| {
-            must_switch && self.requests[handle.index as usize].1.previous_route == Some(route_index as u16)
-        };
-        let deferred: Vec<_> = handles.extract_if(.., is_deferred).collect();
-        self.send_requests(&handles, route_index, now_us, observer);
-        if let Some(probed_index) = self.router.find_route_to_probe(now_us)
-            && let Some(&post) = handles
-                .iter()
-                .find(|handle| matches!(self.requests[handle.index as usize].1.operation, Operation::Post(_)))
+        let (requests, selector) = (&self.requests, &mut self.router.selector);
+        let get_request = |handle: &RequestHandle| &requests[handle.index as usize].1;
+        let post = handles
+            .iter()
+            .copied()
+            .find(|handle| matches!(get_request(handle).operation, Operation::Post(_)));
+        let endpoint_index = selector.select_gateway(now_us, post.is_some());
+        let probe = selector.find_gateway_to_probe(now_us).zip(post);
+        if self.context.workload.retries.switch_endpoint
+            && let Some(alternate_index) = selector.select_alternate(endpoint_index, now_us)
         {
-            let probe = self.copy_request(post);
-            self.send_requests(&[probe], probed_index, now_us, observer);
+            let is_repeated =
+                |handle: &mut _| get_request(handle).previous_endpoint == Some(endpoint_index as u16);
+            let retries = Vec::from_iter(handles.extract_if(.., is_repeated));
+            self.send_requests(&retries, alternate_index, now_us, observer);
+        }
+        self.send_requests(&handles, endpoint_index, now_us, observer);
+        if let Some((probed_index, post)) = probe {
+            let copy = self.copy_request(post);
+            self.send_requests(&[copy], probed_index, now_us, observer);
         }
         handles.clear();
-        handles.extend(deferred);
         self.due_requests = handles;
+        true
     }
 
     fn send_requests(
         &mut self,
         handles: &[RequestHandle],
-        route_index: usize,
+        endpoint_index: usize,
         now_us: u64,
         observer: &mut impl Observer,
     ) {
@@ -203,20 +210,21 @@ impl Dispatcher {
             self.attempts.push_back(Some(OpenAttempt {
                 handle,
                 sent_at_us: now_us,
-                route_index: route_index as u16,
+                endpoint_index: endpoint_index as u16,
             }));
             let request = &mut self.requests[handle.index as usize].1;
             if request.attempt_count == 0 {
                 request.first_sent_us = now_us;
             }
             request.attempt_count += 1;
-            request.previous_route = Some(route_index as u16);
+            request.previous_endpoint = Some(endpoint_index as u16);
             observer.handle_attempt(request, now_us);
-            if matches!(request.operation, Operation::Post(_)) {
-                self.router.record_post(route_index, now_us);
+            if let Operation::Post(terms) = &request.operation {
+                self.context.own_posts.iter().for_each(|filter| filter.insert_post(terms));
+                self.router.selector.handle_write(endpoint_index, now_us);
             }
             if let Some((duplicate, delay_us)) = request.duplicate.take() {
-                self.get_request(duplicate).previous_route = Some(route_index as u16);
+                self.get_request(duplicate).previous_endpoint = Some(endpoint_index as u16);
                 self.timers.push(now_us + delay_us, duplicate);
             }
         }
@@ -225,11 +233,11 @@ impl Dispatcher {
             Request { tag, id: request.id, sender: request.sender, operation: &request.operation }
         });
         for batch in requests.collect::<Vec<_>>().chunks(self.max_batch_size) {
-            self.router.submit_batch(route_index, batch);
+            self.router.submit_batch(endpoint_index, batch);
         }
     }
 
-    fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
+    pub fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
         let timeout_us = self.timeout_us;
         let has_ended = |attempt: &mut Option<OpenAttempt>| {
             attempt.is_none_or(|attempt| attempt.sent_at_us + timeout_us <= now_us)
@@ -272,7 +280,17 @@ impl Dispatcher {
         observer: &mut impl Observer,
     ) {
         if matches!(response.outcome, Outcome::Committed(_)) {
-            self.router.record_commit(attempt.route_index.into());
+            let is_first_attempt = self.is_pending(attempt.handle)
+                && matches!(
+                    self.get_request(attempt.handle),
+                    PendingRequest {
+                        attempt_count: 1,
+                        purpose: Purpose::Trader { .. } | Purpose::Proposal(_),
+                        ..
+                    }
+                );
+            let latency_us = is_first_attempt.then(|| now_us.saturating_sub(attempt.sent_at_us));
+            self.router.selector.handle_commit(attempt.endpoint_index.into(), latency_us);
         }
         // Another attempt of the request may have delivered its final result.
         if !self.is_pending(attempt.handle) {

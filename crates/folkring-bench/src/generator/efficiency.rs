@@ -14,12 +14,12 @@ use super::replica::{Replica, hash_offer_version};
 use super::request::ProposalTraits;
 use super::sharded_map::ExpiringMap;
 use super::timers::TimerQueue;
-use crate::measurements::{ClearCounts, EfficiencyCounts, get_or_extend};
-use crate::schedule::{Phase, Schedule, WINDOW_US};
+use crate::measurements::{ClearCounts, Measurements, get_or_extend};
+use crate::observations::Observation;
+use crate::schedule::{Schedule, WINDOW_US};
 
 /// The time allowed for an operation that was submitted before a verdict to be acknowledged.
 const SETTLE_TIME_US: u64 = 1_000_000;
-const TOP_RANK_COUNT: u32 = 100;
 
 /// The result of a valid proposal.
 pub(crate) struct Verdict {
@@ -39,8 +39,7 @@ struct Candidate {
 }
 
 pub(crate) struct EfficiencyTracker {
-    pub counts: EfficiencyCounts,
-    pub undetermined_count: u64,
+    pub measurements: Measurements,
     candidates: Slab<Candidate>,
     timers: TimerQueue<usize>,
     missed_versions: ExpiringMap<()>,
@@ -53,8 +52,7 @@ pub(crate) struct EfficiencyTracker {
 impl EfficiencyTracker {
     pub fn new() -> Self {
         Self {
-            counts: EfficiencyCounts::default(),
-            undetermined_count: 0,
+            measurements: Measurements::default(),
             candidates: Slab::new(),
             timers: TimerQueue::new(),
             missed_versions: ExpiringMap::new(15_000_000),
@@ -124,36 +122,21 @@ impl EfficiencyTracker {
             if !candidate.verdict.is_cleared {
                 keys.for_each(|key| self.missed_versions.insert(due_us, key, ()));
             }
-            let phase = schedule.get_phase(candidate.verdict.scheduled_us);
-            self.undetermined_count += u64::from(is_stale.is_none() && phase == Phase::Ordinary);
-            self.count_candidate(&candidate, phase, schedule);
+            self.count_candidate(&candidate, is_stale.is_none(), schedule);
         }
     }
 
-    fn count_candidate(&mut self, candidate: &Candidate, phase: Phase, schedule: &Schedule) {
+    fn count_candidate(&mut self, candidate: &Candidate, is_undetermined: bool, schedule: &Schedule) {
         let Verdict { traits, is_cleared, scheduled_us, .. } = candidate.verdict;
-        let sample = ClearCounts { cleared: is_cleared.into(), missed: (!is_cleared).into() };
-        let (counts, class_index) = (&mut self.counts, usize::from(traits.class_index));
+        let (sample, counts) = (ClearCounts::from_result(is_cleared), &mut self.measurements.efficiency);
         let window_index = ((scheduled_us - schedule.measured_us.start) / WINDOW_US) as usize;
         *get_or_extend(&mut counts.windows, window_index) += sample;
         if candidate.has_faulted_offer {
             *get_or_extend(&mut counts.faulted_windows, window_index) += sample;
         }
-        if phase == Phase::Overload && schedule.is_other_class_overloaded(scheduled_us, class_index) {
-            *get_or_extend(&mut counts.by_class_in_overload, class_index) += sample;
-        }
-        if phase != Phase::Ordinary {
-            return;
-        }
-        counts.overall += sample;
-        *get_or_extend(&mut counts.by_leg_count, candidate.offer_versions.len()) += sample;
-        *get_or_extend(&mut counts.by_class, class_index) += sample;
-        if traits.best_hot_rank.is_some_and(|rank| rank < TOP_RANK_COUNT) {
-            counts.top_ranks += sample;
-        }
-        if traits.has_old_snapshot {
-            counts.old_snapshots += sample;
-        }
+        let leg_count = candidate.offer_versions.len() as u8;
+        let observation = Observation::Clearing { traits, leg_count, is_cleared, is_undetermined };
+        self.measurements.record_observation(schedule, scheduled_us, observation);
     }
 }
 

@@ -1,4 +1,7 @@
 //! Posts one worker's share of the initial book, as fast as the system accepts it.
+//!
+//! The rate is the number of posts in flight over their latency, so a fixed window limits a large cluster and
+//! overloads a small one. The window grows until the posts take [`TARGET_ROUND_US`].
 
 use folkring_checker::event::Operation;
 use rand::RngExt;
@@ -10,9 +13,12 @@ use super::replica::Replica;
 use super::request::Purpose;
 use crate::workload::{HotSelection, Random, seed_random};
 
-/// Posts in flight over all workers, and the least per worker.
+/// The initial number of posts in flight over all workers.
 const TOTAL_WINDOW_SIZE: usize = 16_384;
-const MIN_WINDOW_SIZE: usize = 512;
+const MIN_WINDOW_SIZE: usize = 64;
+const MAX_WINDOW_SIZE: usize = 16_384;
+/// Long enough to keep a queue in front of the servers, and shorter than the time after which they refuse.
+const TARGET_ROUND_US: u64 = 250_000;
 /// Loading pauses while the replica is this many revisions behind, so that its feed position cannot expire.
 const MAX_FEED_BACKLOG: u64 = 500_000;
 
@@ -20,6 +26,10 @@ pub(crate) struct Loader {
     remaining_count: u64,
     vacant_ranks: Vec<u32>,
     random: Random,
+    window_size: usize,
+    /// A round ends when it has sent `window_size` posts.
+    round_started_at_us: u64,
+    round_post_count: usize,
 }
 
 impl Loader {
@@ -32,11 +42,28 @@ impl Loader {
         vacant_ranks.shuffle(&mut random);
         let missing_count = context.workload.book.offer_count.saturating_sub(existing_count);
         let share = (missing_count + worker_index as u64) / context.worker_count as u64;
-        Self { remaining_count: share.max(vacant_ranks.len() as u64), vacant_ranks, random }
+        Self {
+            remaining_count: share.max(vacant_ranks.len() as u64),
+            vacant_ranks,
+            random,
+            window_size: (TOTAL_WINDOW_SIZE / context.worker_count).max(MIN_WINDOW_SIZE),
+            round_started_at_us: context.clock.get_time_us(),
+            round_post_count: 0,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
         self.remaining_count == 0
+    }
+
+    fn adjust_window(&mut self, now_us: u64, sent_count: usize) {
+        self.round_post_count += sent_count;
+        if self.round_post_count >= self.window_size {
+            let round_us = now_us - std::mem::replace(&mut self.round_started_at_us, now_us);
+            let eighths = if round_us < TARGET_ROUND_US { 9 } else { 7 };
+            self.window_size = (self.window_size * eighths / 8).clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+            self.round_post_count = 0;
+        }
     }
 
     pub fn fill_window(
@@ -46,13 +73,13 @@ impl Loader {
         replica: &Replica,
         dispatcher: &mut Dispatcher,
     ) {
-        let window_size = (TOTAL_WINDOW_SIZE / context.worker_count).max(MIN_WINDOW_SIZE);
-        let batch_size = window_size / 8;
-        if dispatcher.count_requests() + batch_size > window_size
+        let batch_size = self.window_size / 8;
+        if dispatcher.count_requests() + batch_size > self.window_size
             || context.progress.get_acknowledged_revision() > replica.revision + MAX_FEED_BACKLOG
         {
             return;
         }
+        self.adjust_window(now_us, batch_size);
         for _ in 0..self.remaining_count.min(batch_size as u64) {
             let position = match context.workload.hot_set.selection {
                 HotSelection::Newest => self.remaining_count - 1,

@@ -111,6 +111,12 @@ pub(crate) struct Change {
     pub listing: Option<Listing>,
 }
 
+impl Change {
+    pub fn claims_hot_rank(&self) -> bool {
+        self.listing.is_some_and(|listing| listing.hot_rank.is_some())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Market {
     goods_count: u32,

@@ -2,17 +2,19 @@
 //!
 //! A [`Worker`] generates an equal share of the load from its own replica. It performs no I/O and never
 //! sleeps, so the same code runs on a thread in real time and against the serial reference in virtual time.
-//! Its driver calls [`Worker::apply_batch`] for the snapshot and the feed, and [`Worker::run_step`] once per
-//! send interval: first after [`Worker::start_loading`], then after [`Worker::start_workload`], each time until
-//! [`Worker::is_idle`].
+//! Its driver calls [`Worker::apply_batch`] for the snapshot and the feed, and [`Worker::send_requests`] and
+//! [`Worker::handle_responses`] once per send interval: first after [`Worker::start_loading`], then after
+//! [`Worker::start_workload`], each time until [`Worker::is_idle`].
 
 mod bulk;
 mod dispatcher;
+mod distributor;
 mod efficiency;
 mod fleets;
 mod loader;
 mod loops;
 mod market;
+mod post_filter;
 mod progress;
 mod recorder;
 mod replica;
@@ -22,19 +24,22 @@ mod sharded_map;
 mod timers;
 mod traders;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail};
-use folkring_checker::event::OfferState;
+pub(crate) use distributor::ChangeDistributor;
 pub use progress::OfferFilter;
 pub(crate) use replica::ChangeBatch;
+pub(crate) use request::ProposalTraits;
 
 use self::bulk::BulkChange;
 use self::dispatcher::{Dispatcher, Observer};
 use self::fleets::Fleets;
 use self::loader::Loader;
 use self::market::Market;
+use self::post_filter::PostFilter;
 use self::progress::Progress;
 use self::recorder::{Recorder, Records};
 use self::replica::{Partition, Replica};
@@ -59,20 +64,43 @@ pub(crate) struct Context {
     /// The number of workers of all generators.
     pub worker_count: usize,
     pub progress: Progress,
+    /// `None` for the only generator of a run, which records the whole feed.
+    pub own_posts: Option<PostFilter>,
+    /// The number of partitions of the non-hot offers. Those from `worker_count` on are not sampled.
+    partition_count: u64,
 }
 
 impl Context {
     pub fn new(workload: Workload, options: RunOptions, clock: Clock, worker_count: usize) -> Arc<Self> {
         let market = Market::new(&workload, options.want_count);
         let progress = Progress::new(clock.get_time_us(), workload.get_requests_per_s());
-        Arc::new(Self { workload, options, clock, market, worker_count, progress })
+        let (offer_count, generator_count) = (workload.book.offer_count, options.generator_count as u64);
+        let partition_count =
+            worker_count as u64 * offer_count.div_ceil(options.max_replica_offers * generator_count);
+        let post_count = offer_count + (workload.traders.operations_per_s * workload.duration_s / 2.0) as u64;
+        let own_posts =
+            (generator_count > 1).then(|| PostFilter::new((post_count / generator_count) as usize));
+        Arc::new(Self {
+            workload,
+            options,
+            clock,
+            market,
+            worker_count,
+            progress,
+            own_posts,
+            partition_count,
+        })
     }
 
-    /// Converts a feed frame or snapshot chunk that has just arrived, once for all workers.
-    pub fn parse_batch(&self, offers: &[OfferState], last_revision: u64, is_snapshot: bool) -> ChangeBatch {
-        let received_at_us = self.clock.get_time_us();
-        let changes = offers.iter().map(|offer| self.market.parse_offer(offer)).collect();
-        ChangeBatch { received_at_us, last_revision, is_snapshot, changes }
+    /// The indexes of this generator's workers.
+    pub fn list_local_workers(&self) -> Range<usize> {
+        let local_count = self.worker_count / self.options.generator_count;
+        self.options.generator_index * local_count..(self.options.generator_index + 1) * local_count
+    }
+
+    /// The index of the worker that retains a non-hot offer. It is at least `worker_count` if none does.
+    pub fn find_worker(&self, offer_id: u64) -> usize {
+        Partition::find_index(offer_id, self.partition_count) as usize
     }
 
     /// The hot ranks that a worker keeps occupied.
@@ -105,16 +133,13 @@ impl Worker {
     pub fn new(
         context: Arc<Context>,
         index: usize,
-        system: &dyn System,
+        system: Arc<dyn System>,
         history: Option<History>,
     ) -> Result<Self> {
-        let Context { workload, options, .. } = &*context;
-        let responses = ResponseSender::new(context.clock.clone());
-        let router = Router::open(system, index, context.worker_count, &responses)?;
-        let sampling_factor =
-            workload.book.offer_count.div_ceil(options.max_replica_offers * options.generator_count as u64);
-        let partition =
-            Partition { index: index as u64, count: context.worker_count as u64 * sampling_factor };
+        let workload = &context.workload;
+        let responses = ResponseSender::new(context.clock.clone(), index);
+        let router = Router::open(&context, system, responses.clone())?;
+        let partition = Partition { index: index as u64, count: context.partition_count };
         Ok(Self {
             index,
             schedule: Arc::new(Schedule::new(workload, u64::MAX / 2)),
@@ -131,7 +156,7 @@ impl Worker {
     pub fn apply_batch(&mut self, batch: &ChangeBatch) {
         self.replica.apply_batch(batch);
         if self.index == 0 && self.schedule.measured_us.contains(&batch.received_at_us) {
-            self.records.measurements[Counter::FeedRecords] += batch.changes.len() as u64;
+            self.records.measurements[Counter::FeedRecords] += batch.entry_count;
         }
     }
 
@@ -165,16 +190,24 @@ impl Worker {
             && (self.sources.is_none() || self.context.clock.get_time_us() > self.schedule.measured_us.end)
     }
 
-    /// Generates and sends the requests that are due, and handles the responses that have arrived.
-    pub fn run_step(&mut self) -> Result<()> {
-        let started_at_us = self.context.clock.get_time_us();
-        self.generate_requests(started_at_us);
+    /// Generates and sends the requests that are due. Returns whether there were any.
+    pub fn send_requests(&mut self) -> bool {
+        self.generate_requests(self.context.clock.get_time_us());
         let Self { context, schedule, replica, records, dispatcher, .. } = self;
+        let mut recorder = Recorder { context, schedule, replica, records };
+        dispatcher.send_due_requests(context.clock.get_time_us(), &mut recorder)
+    }
+
+    /// Handles the responses that have arrived, and the timeouts.
+    pub fn handle_responses(&mut self) -> Result<()> {
+        let Self { context, schedule, replica, records, dispatcher, .. } = self;
+        let started_at_us = context.clock.get_time_us();
         let mut recorder = Recorder { context, schedule, replica, records };
         for (received_at_us, response) in self.responses.take_responses().into_iter().flatten() {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
-        dispatcher.send_due_requests(context.clock.get_time_us(), &mut recorder);
+        dispatcher.expire_attempts(started_at_us, &mut recorder);
+        dispatcher.router.update_links(started_at_us)?;
 
         context.progress.record_acknowledged_revision(records.acknowledged_revision);
         context
@@ -199,8 +232,9 @@ impl Worker {
         for rank in replica.vacated_ranks.drain(..).chain(records.unclaimed_ranks.drain(..)) {
             traders.add_vacant_rank(rank);
         }
-        for (cancel, deadline_us) in records.cancel_probes.drain(..) {
-            let handle = dispatcher.create_request(cancel, Purpose::CancelProbe { deadline_us }, now_us);
+        for (cancel, proposal_scheduled_us) in records.cancel_probes.drain(..) {
+            let handle =
+                dispatcher.create_request(cancel, Purpose::CancelProbe { proposal_scheduled_us }, now_us);
             dispatcher.release_request(handle, now_us);
         }
         let mut repost_count = 0;
@@ -235,7 +269,8 @@ impl Worker {
 
     /// The replica must hold every change of the run.
     pub fn into_measurements(self) -> Measurements {
-        let Records { mut measurements, mut efficiency, reason_counts, .. } = self.records;
+        let Records { mut measurements, mut efficiency, reason_counts, cleared_by_endpoint, .. } =
+            self.records;
         efficiency.count_candidates(
             u64::MAX,
             usize::MAX,
@@ -243,8 +278,11 @@ impl Worker {
             &self.replica,
             &self.context.progress,
         );
-        measurements[Counter::UndeterminedProposals] = efficiency.undetermined_count;
-        measurements.efficiency = efficiency.counts;
+        measurements += efficiency.measurements;
+        for (endpoint_index, latencies) in cleared_by_endpoint {
+            let name = self.dispatcher.router.get_endpoint_name(endpoint_index.into());
+            measurements.cleared_by_gateway.insert(name, latencies);
+        }
         let reason_counts = reason_counts.into_iter().filter(|entry| entry.1 > 0);
         measurements.reason_counts =
             reason_counts.map(|(reason, count)| (reason.to_owned(), count)).collect();

@@ -10,7 +10,8 @@ use super::progress::LagSample;
 use super::replica::Replica;
 use super::request::{PendingRequest, Purpose};
 use crate::clock::ms_to_us;
-use crate::measurements::{Counter, Measurements, Series};
+use crate::measurements::{Counter, Latencies, Measurements, Series};
+use crate::observations::Observation;
 use crate::schedule::{Phase, Schedule};
 use crate::system::Response;
 
@@ -30,9 +31,11 @@ pub(crate) struct Records {
     pub load_rejection: Option<&'static str>,
     /// Hot ranks whose post did not commit.
     pub unclaimed_ranks: Vec<u32>,
-    /// Cancels to send, each with the recovery deadline that it tests.
+    /// Cancels to send, each with the scheduled time of the proposal that it tests.
     pub cancel_probes: Vec<(Operation, u64)>,
-    probe_counts: FxHashMap<u64, usize>,
+    pub cleared_by_endpoint: FxHashMap<u16, Latencies>,
+    /// By the number of faults that were planned to have started.
+    probe_counts: FxHashMap<usize, usize>,
     commit_count: u64,
 }
 
@@ -47,6 +50,7 @@ impl Records {
             load_rejection: None,
             unclaimed_ranks: Vec::new(),
             cancel_probes: Vec::new(),
+            cleared_by_endpoint: FxHashMap::default(),
             probe_counts: FxHashMap::default(),
             commit_count: 0,
         }
@@ -123,7 +127,17 @@ impl Recorder<'_> {
             Purpose::Proposal(traits) => {
                 records.measurements[Counter::ClearedInvalidProposals] += u64::from(!traits.is_valid);
                 if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
-                    records.measurements.record_clearing(offset_us, now_us - request.scheduled_us);
+                    let latency_us = now_us - request.scheduled_us;
+                    records.measurements.record_clearing(offset_us, latency_us);
+                    if let Some(endpoint_index) =
+                        request.previous_endpoint.filter(|_| request.attempt_count == 1)
+                    {
+                        records
+                            .cleared_by_endpoint
+                            .entry(endpoint_index)
+                            .or_default()
+                            .record_latency(Some(latency_us));
+                    }
                 }
             }
             // The cancel of a closed offer changes nothing, so it has no feed lag.
@@ -134,11 +148,9 @@ impl Recorder<'_> {
         records.commit_count += 1;
         let commits_per_s = (workload.traders.operations_per_s + workload.proposals.proposals_per_s / 10.0)
             / options.generator_count as f64;
-        if records.commit_count.is_multiple_of((commits_per_s / LAG_SAMPLES_PER_S) as u64 + 1)
-            && self.schedule.get_phase(request.scheduled_us) == Phase::Ordinary
-        {
-            progress
-                .add_lag_sample(LagSample { revision: commit.revision, scheduled_us: request.scheduled_us });
+        if records.commit_count.is_multiple_of((commits_per_s / LAG_SAMPLES_PER_S) as u64 + 1) {
+            let (revision, scheduled_us) = (commit.revision, request.scheduled_us);
+            progress.add_lag_sample(LagSample { revision, scheduled_us, acknowledged_us: now_us });
         }
     }
 
@@ -156,22 +168,9 @@ impl Recorder<'_> {
             }
             _ => return,
         };
-        let measurements = &mut self.records.measurements;
-        let latency_us = response.map(|_| now_us - request.scheduled_us);
-        match self.schedule.get_phase(request.scheduled_us) {
-            Phase::Ordinary => {
-                measurements[Counter::OrdinaryRequests] += 1;
-                measurements[Counter::OrdinaryFailures] += u64::from(response.is_none());
-                measurements[series].record_latency(latency_us);
-                if series == Series::HotCancel {
-                    measurements[Series::Cancel].record_latency(latency_us);
-                }
-            }
-            Phase::Overload if matches!(series, Series::Cancel | Series::HotCancel) => {
-                measurements[Series::OverloadCancel].record_latency(latency_us);
-            }
-            _ => {}
-        }
+        let result =
+            Observation::Result { series, latency_us: response.map(|_| now_us - request.scheduled_us) };
+        self.records.measurements.record_observation(self.schedule, request.scheduled_us, result);
     }
 
     fn classify_proposal(
@@ -211,27 +210,27 @@ impl Recorder<'_> {
 
     /// Measures `max_in_doubt_ms`. `resolved_at_us` is `None` if the request never got a final result.
     pub fn record_resolution(&mut self, request: &PendingRequest, resolved_at_us: Option<u64>) {
-        let deadlines_us = self.schedule.faults_us.iter().map(|fault| fault.end);
-        let deadline_us = match request.purpose {
-            Purpose::CancelProbe { deadline_us } => Some(deadline_us),
-            Purpose::Proposal(_) => {
-                deadlines_us.filter(|&deadline_us| deadline_us > request.scheduled_us).min()
-            }
-            _ => None,
+        let (records, faults_us) = (&mut *self.records, &self.schedule.faults_us);
+        let scheduled_us = match request.purpose {
+            Purpose::CancelProbe { proposal_scheduled_us } => proposal_scheduled_us,
+            Purpose::Proposal(_) if !faults_us.is_empty() => request.scheduled_us,
+            _ => return,
         };
-        let (Some(deadline_us), records) = (deadline_us, &mut *self.records) else { return };
-        let delay_ms =
-            resolved_at_us.map_or(f64::INFINITY, |time_us| time_us.saturating_sub(deadline_us) as f64 / 1e3);
-        records.measurements.in_doubt_ms = records.measurements.in_doubt_ms.max(delay_ms);
+        records.measurements.record_observation(
+            self.schedule,
+            scheduled_us,
+            Observation::Resolution { resolved_at_us },
+        );
         if request.is_in_doubt
             && let Operation::Propose { legs, .. } = &request.operation
-            && let probe_count = records.probe_counts.entry(deadline_us).or_default()
+            && let started_count = faults_us.partition_point(|fault| Some(fault.start) <= resolved_at_us)
+            && let probe_count = records.probe_counts.entry(started_count).or_default()
             && *probe_count < MAX_CANCEL_PROBES
             && let Some(entry) = legs.iter().find_map(|leg| self.replica.get_entry(leg.offer_id))
         {
             *probe_count += 1;
             let cancel = Operation::Cancel { offer_id: entry.offer_id, member_id: entry.member_id.into() };
-            records.cancel_probes.push((cancel, deadline_us));
+            records.cancel_probes.push((cancel, scheduled_us));
         }
     }
 }

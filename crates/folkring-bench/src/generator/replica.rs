@@ -50,12 +50,15 @@ pub(crate) struct Supersession {
 #[derive(Debug)]
 pub(crate) struct ChangeBatch {
     pub received_at_us: u64,
+    /// 0 if another batch of the frame follows.
     pub last_revision: u64,
     pub is_snapshot: bool,
+    /// The entries of the frame, whichever worker they concern. 0 if another batch follows.
+    pub entry_count: u64,
     pub changes: Vec<Change>,
 }
 
-/// The worker keeps the non-hot offers whose hash modulo `count` equals `index`.
+/// The worker keeps the non-hot offers whose hash is in range `index` of `count` equal ranges.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Partition {
     pub index: u64,
@@ -64,7 +67,11 @@ pub(crate) struct Partition {
 
 impl Partition {
     fn contains_offer(self, offer_id: u64) -> bool {
-        self.count == 1 || hash_offer_version(offer_id, 0) % self.count == self.index
+        self.count == 1 || Self::find_index(offer_id, self.count) == self.index
+    }
+
+    pub fn find_index(offer_id: u64, count: u64) -> u64 {
+        ((u128::from(hash_offer_version(offer_id, 0)) * u128::from(count)) >> 64) as u64
     }
 }
 
@@ -108,7 +115,7 @@ impl Replica {
 
     pub fn apply_batch(&mut self, batch: &ChangeBatch) {
         self.received_at_us = batch.received_at_us;
-        self.revision = batch.last_revision;
+        self.revision = self.revision.max(batch.last_revision);
         for change in &batch.changes {
             match self.locations.get(change.offer_id) {
                 Some(location) => self.update_offer(location, change),

@@ -30,7 +30,7 @@ pub(crate) enum Purpose {
     Duplicate,
     /// A cancel which shows that an offer of a formerly in-doubt proposal is not locked.
     CancelProbe {
-        deadline_us: u64,
+        proposal_scheduled_us: u64,
     },
 }
 
@@ -43,8 +43,8 @@ pub(crate) struct PendingRequest {
     pub scheduled_us: u64,
     pub first_sent_us: u64,
     pub attempt_count: u32,
-    /// The route of the previous attempt under this id.
-    pub previous_route: Option<u16>,
+    /// The endpoint of the previous attempt under this id.
+    pub previous_endpoint: Option<u16>,
     /// Whether an attempt may have committed without a response.
     pub is_in_doubt: bool,
     /// Whether the request exhausted its attempts and was reported as failed. If it is in doubt, it is

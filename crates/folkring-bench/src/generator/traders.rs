@@ -18,6 +18,10 @@ use crate::workload::{HotSelection, Random, ZipfIndex, draw_index, draw_interval
 const MAX_TARGET_DRAWS: usize = 16;
 /// The deviation of the live offer count beyond which posts become cancels or the reverse.
 const MAX_SIZE_DEVIATION: f64 = 0.02;
+/// The next post of the whole load is to take a vacant rank, but one of hundreds of generators posts only every
+/// few milliseconds. For these top ranks, where that wait would lower the contention, it sends its next post early.
+const URGENT_RANK_COUNT: u32 = 1000;
+const MAX_EARLY_POST_COUNT: u32 = 4;
 
 /// A trader's request before it has an id.
 pub(crate) struct TraderRequest {
@@ -65,6 +69,8 @@ pub(crate) struct Traders {
     drifting_ranks: Vec<u32>,
     next_drift_us: f64,
     initial_offer_count: f64,
+    /// Posts that were sent before their arrival in the schedule.
+    early_post_count: u32,
 }
 
 impl Traders {
@@ -94,6 +100,7 @@ impl Traders {
                 f64::INFINITY
             },
             initial_offer_count: replica.estimated_offer_count() as f64,
+            early_post_count: 0,
             context,
             schedule,
         };
@@ -108,9 +115,18 @@ impl Traders {
 
     /// Lets the next post take `rank`, if this worker is responsible for it.
     pub fn add_vacant_rank(&mut self, rank: u32) {
-        if rank as usize % self.context.worker_count == self.worker_index {
-            self.vacant_ranks.push_back(rank);
+        if rank as usize % self.context.worker_count != self.worker_index {
+            return;
         }
+        if self.is_urgent(rank) {
+            self.vacant_ranks.push_front(rank)
+        } else {
+            self.vacant_ranks.push_back(rank)
+        }
+    }
+
+    fn is_urgent(&self, rank: u32) -> bool {
+        rank < URGENT_RANK_COUNT && self.context.options.generator_count > 1
     }
 
     /// Releases every operation until `now_us`. This worker will post `repost_count` cancelled offers again.
@@ -123,6 +139,13 @@ impl Traders {
     ) {
         if now_us as f64 >= self.next_drift_us {
             self.start_drift();
+        }
+        while self.early_post_count < MAX_EARLY_POST_COUNT
+            && self.vacant_ranks.front().is_some_and(|&rank| self.is_urgent(rank))
+            && (self.schedule.start_us..self.schedule.measured_us.end).contains(&now_us)
+        {
+            self.early_post_count += 1;
+            self.build_post().release_at(now_us, dispatcher);
         }
         let offer_count =
             replica.estimated_offer_count() as f64 + (repost_count * self.context.worker_count) as f64;
@@ -139,6 +162,10 @@ impl Traders {
             let series = match [Series::Post, Series::Edit, Series::Reduce, Series::Cancel]
                 [draw_index(&mut self.arrival_random, weights)]
             {
+                Series::Post if self.early_post_count > 0 => {
+                    self.early_post_count -= 1;
+                    continue;
+                }
                 Series::Post if size_deviation > MAX_SIZE_DEVIATION && self.vacant_ranks.is_empty() => {
                     Series::Cancel
                 }

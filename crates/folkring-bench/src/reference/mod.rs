@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::clock::Clock;
-use crate::generator::{Context, Worker};
+use crate::generator::{ChangeDistributor, Context, Worker};
 use crate::measurements::Measurements;
 use crate::options::RunOptions;
 use crate::report::Rates;
@@ -102,24 +102,32 @@ pub fn run_wrapped_reference<S: System>(
     let options = RunOptions { generator_count: 1, generator_index: 0, ..options.clone() };
     let mut workload = options.resolve_workload(workload)?;
     workload.faults.clear();
-    Ok(Rates::new(&workload, &measure_reference(workload.clone(), options, &system, &wrap(system.clone()))?))
+    Ok(Rates::new(
+        &workload,
+        &measure_reference(workload.clone(), options, &system, Arc::new(wrap(system.clone())))?,
+    ))
 }
 
 fn measure_reference(
     workload: Workload,
     options: RunOptions,
     system: &ReferenceSystem,
-    wrapper: &dyn System,
+    wrapper: Arc<dyn System>,
 ) -> Result<Measurements> {
     let time_us = Arc::new(AtomicU64::new(VIRTUAL_START_US));
     let context = Context::new(workload, options, Clock::Virtual(Arc::clone(&time_us)), 1);
     let mut worker = Worker::new(Arc::clone(&context), 0, wrapper, None)?;
-    let run_until_idle = |worker: &mut Worker| -> Result<()> {
+    let mut distributor = ChangeDistributor::new(Arc::clone(&context));
+    let mut run_until_idle = |worker: &mut Worker| -> Result<()> {
         while !worker.is_idle() {
-            worker.run_step()?;
+            worker.send_requests();
             for frame in system.frames.send_replace(Vec::new()) {
-                worker.apply_batch(&context.parse_batch(&frame.offers, frame.last_revision, false));
+                frame.offers.iter().for_each(|offer| _ = distributor.add_entry(offer));
+                distributor.take_batches(frame.last_revision, false)[0]
+                    .iter()
+                    .for_each(|batch| worker.apply_batch(batch));
             }
+            worker.handle_responses()?;
             time_us.fetch_add(VIRTUAL_STEP_US, Ordering::Relaxed);
         }
         Ok(())

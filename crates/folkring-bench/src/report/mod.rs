@@ -9,6 +9,7 @@ mod usage;
 use std::collections::BTreeMap;
 
 pub use criteria::Criterion;
+pub(crate) use recovery::find_disturbance_start_s;
 pub use recovery::{ClearingGap, FaultResult, OverloadResult};
 use serde::Serialize;
 pub(crate) use usage::UsageMonitor;
@@ -17,7 +18,7 @@ pub use usage::{RoleUsage, ServerUsage};
 use crate::generator::Context;
 use crate::measurements::{Counter, EfficiencyCounts, Latencies, Measurements, Series};
 use crate::schedule::WINDOW_US;
-use crate::workload::{Expected, Workload};
+use crate::workload::{Expected, Fault, Workload};
 
 /// The relative difference from an `[expected]` rate above which the generator should be investigated.
 const EXPECTED_TOLERANCE: f64 = 0.25;
@@ -205,6 +206,29 @@ pub struct GeneratorSummary {
     pub undetermined_proposal_count: u64,
 }
 
+/// How one quantity differs between generators or gateways.
+#[derive(Clone, Debug, Serialize)]
+pub struct Spread {
+    /// `generator` or `gateway`.
+    pub group: &'static str,
+    pub quantity: &'static str,
+    /// Names and values, the largest first.
+    pub values: Vec<(String, f64)>,
+}
+
+impl Spread {
+    /// Returns `None` for fewer than two values.
+    pub(crate) fn new(
+        group: &'static str,
+        quantity: &'static str,
+        mut values: Vec<(String, f64)>,
+    ) -> Option<Self> {
+        values.iter_mut().for_each(|entry| entry.1 = to_finite(entry.1));
+        values.sort_by(|left, right| right.1.total_cmp(&left.1));
+        (values.len() > 1).then_some(Self { group, quantity, values })
+    }
+}
+
 /// What a run collects for its report.
 #[derive(Default)]
 pub(crate) struct Evidence {
@@ -212,6 +236,9 @@ pub(crate) struct Evidence {
     pub check: folkring_checker::Report,
     pub ideal_cleared_per_s: Option<f64>,
     pub usage: Option<UsageMonitor>,
+    pub spreads: Vec<Spread>,
+    /// With their real times.
+    pub faults: Vec<Fault>,
     /// The machines of each injected fault.
     pub fault_machines: Vec<anyhow::Result<Vec<u32>>>,
     pub book: BookSummary,
@@ -244,6 +271,7 @@ pub struct Report {
     pub criteria: Vec<Criterion>,
     /// By kind of request, without the phases that the ordinary criteria exclude.
     pub latency_ms: BTreeMap<&'static str, LatencySummary>,
+    pub spreads: Vec<Spread>,
     pub efficiency: BTreeMap<String, EfficiencySlice>,
     /// Attempts that did not commit, by reason.
     pub reason_counts: BTreeMap<String, u64>,
@@ -281,9 +309,10 @@ impl Report {
             latency_ms: latencies
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
+            spreads: evidence.spreads,
             efficiency: list_efficiency_slices(workload, &measurements.efficiency),
             reason_counts: measurements.reason_counts.clone(),
-            faults: workload.faults.iter().enumerate().map(evaluate_fault).collect(),
+            faults: evidence.faults.iter().enumerate().map(evaluate_fault).collect(),
             overloads: recovery::evaluate_overloads(workload, measurements),
             clearing_gaps: recovery::find_clearing_gaps(
                 &measurements.clearing_bitmap,

@@ -1,8 +1,10 @@
 //! Times of recovery from faults and overload bursts, and gaps in clearing.
 
+use std::ops::Range;
+
 use serde::Serialize;
 
-use super::to_finite;
+use super::{Rates, to_finite};
 use crate::measurements::{ClearCounts, Measurements};
 use crate::schedule::{WINDOW_US, list_occurrences};
 use crate::workload::{Fault, FaultKind, FaultTarget, Workload};
@@ -52,6 +54,33 @@ fn to_window_index(time_s: f64) -> usize {
     (time_s / WINDOW_S) as usize
 }
 
+fn is_window_efficient(measurements: &Measurements, index: usize) -> bool {
+    [&measurements.efficiency.windows, &measurements.efficiency.faulted_windows].iter().all(|windows| {
+        let efficiency = windows.get(index).copied().and_then(ClearCounts::get_efficiency);
+        efficiency.is_none_or(|value| value >= RECOVERED_EFFICIENCY)
+    })
+}
+
+/// The start of the first gap in clearing within `times_s`, or of the first inefficient window if that is clearly
+/// earlier. A window counts proposals by their scheduled time, so it can start before the fault that affects it.
+pub(crate) fn find_disturbance_start_s(
+    workload: &Workload,
+    measurements: &Measurements,
+    times_s: Range<f64>,
+) -> Option<f64> {
+    let cleared_per_s = Rates::new(workload, measurements).cleared_per_s;
+    let gaps = find_clearing_gaps(&measurements.clearing_bitmap, workload.duration_s, cleared_per_s);
+    let gap = gaps.iter().find(|gap| gap.start_s + gap.duration_ms as f64 / 1e3 > times_s.start);
+    let gap_start_s = gap.map(|gap| gap.start_s).filter(|&start_s| start_s < times_s.end);
+    let end_s = gap_start_s.map_or(times_s.end, |start_s| start_s - WINDOW_S);
+    let window_index = (to_window_index(times_s.start)..to_window_index(end_s))
+        .find(|&index| !is_window_efficient(measurements, index));
+    window_index
+        .map(|index| index as f64 * WINDOW_S)
+        .or(gap_start_s)
+        .map(|start_s| start_s.max(times_s.start))
+}
+
 /// Returns the time from `origin_s` to recovery. A window without a clearable proposal does not prevent
 /// recovery, and the end of the run shortens the required sequence.
 fn measure_recovery_ms(
@@ -60,17 +89,8 @@ fn measure_recovery_ms(
     origin_s: f64,
     limit_ms: f64,
 ) -> Option<f64> {
-    let efficiency = &measurements.efficiency;
     let window_count = (workload.duration_s / WINDOW_S).ceil() as usize;
-    let is_recovered = |index: usize| {
-        [&efficiency.windows, &efficiency.faulted_windows].iter().all(|windows| {
-            windows
-                .get(index)
-                .copied()
-                .and_then(ClearCounts::get_efficiency)
-                .is_none_or(|value| value >= RECOVERED_EFFICIENCY)
-        })
-    };
+    let is_recovered = |index| is_window_efficient(measurements, index);
     let first_index = (to_window_index(origin_s)..window_count)
         .find(|&index| (index..window_count.min(index + RECOVERED_WINDOW_COUNT)).all(is_recovered));
     match first_index {

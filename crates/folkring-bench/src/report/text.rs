@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Rates, Report};
+use super::{Rates, Report, Spread};
 use crate::workload::format_keyword;
 
 /// A table whose first row is its header.
@@ -118,9 +118,16 @@ impl Report {
         });
         let stages = self.servers.iter().flat_map(|servers| &servers.stage_mean_ms);
         let stages = stages.map(|(name, &mean_ms)| [name.clone(), format_number(mean_ms)]);
+        let spreads = self.spreads.iter().map(|Spread { group, quantity, values }| {
+            let worst =
+                values.iter().take(3).map(|(name, value)| format!("{} ({name})", format_number(*value)));
+            let median = format_number(values[values.len() / 2].1);
+            [format!("{} {group}s: {quantity}", values.len()), median, Vec::from_iter(worst).join(" ")]
+        });
         let tables = [
             Table::new(["criterion", "measured", "limit", "result"], criteria),
             Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies),
+            Table::new(["spread", "median", "worst"], spreads),
             Table::new(["server stage", "mean (ms)"], stages),
             Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults),
             Table::new(["overload of class", "start (s)", "goodput ratio", "recovery (ms)"], overloads),

@@ -66,6 +66,8 @@ impl UsageMonitor {
     pub fn observe_run(servers: &dyn Servers, clock: &Clock, schedule: &Schedule) -> Self {
         let mut monitor = Self { is_single_host: servers.is_single_host(), ..Self::default() };
         let (start_us, end_us) = (schedule.measured_us.start, schedule.measured_us.end);
+        // On several hosts each sample costs the leader a TLS handshake.
+        let min_interval_s = if monitor.is_single_host { 1 } else { 5 };
         let mut first_sample_us = None;
         loop {
             let now_us = clock.get_time_us();
@@ -80,8 +82,9 @@ impl UsageMonitor {
             if now_us >= end_us {
                 return monitor;
             }
-            let interval =
-                Duration::from_secs((monitor.nodes.len() as u64 / MAX_NODE_SAMPLES_PER_S).clamp(1, 10));
+            let interval = Duration::from_secs(
+                (monitor.nodes.len() as u64 / MAX_NODE_SAMPLES_PER_S).clamp(min_interval_s, 10),
+            );
             std::thread::sleep(interval.min(clock.get_duration_until(if now_us < start_us {
                 start_us
             } else {

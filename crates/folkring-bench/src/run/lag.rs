@@ -3,15 +3,19 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use folkring_client_core::feed_delay::FeedDelayMonitor;
+
 use crate::generator::Context;
-use crate::measurements::Latencies;
+use crate::measurements::Measurements;
+use crate::observations::Observation;
+use crate::schedule::Schedule;
 
 /// A change can arrive before its acknowledgement makes it a sample, by at most the time of its retries.
 const ARRIVAL_RETENTION_US: u64 = 10_000_000;
 
 #[derive(Default)]
 pub(super) struct LagMeter {
-    pub latencies: Latencies,
+    pub delay_monitor: FeedDelayMonitor,
     /// Scheduled times that do not count, because the fleet was stalled or resynchronizing.
     pub exclusions_us: Vec<Range<u64>>,
     /// The last revision and the arrival time of recent frames.
@@ -25,8 +29,16 @@ impl LagMeter {
     }
 
     /// Measures the samples that have arrived. If `is_final`, the others count as never delivered.
-    pub fn measure_samples(&mut self, context: &Context, is_final: bool) {
-        for sample in &context.progress.get_lag_samples()[self.next_sample_index..] {
+    pub fn measure_samples(
+        &mut self,
+        context: &Context,
+        schedule: &Schedule,
+        measurements: &mut Measurements,
+        is_final: bool,
+    ) {
+        // A copy, because a worker waits while the lock is held.
+        let samples = context.progress.get_lag_samples()[self.next_sample_index..].to_vec();
+        for sample in samples {
             let arrival =
                 self.arrivals.get(self.arrivals.partition_point(|arrival| arrival.0 < sample.revision));
             if arrival.is_none() && !is_final {
@@ -34,8 +46,10 @@ impl LagMeter {
             }
             self.next_sample_index += 1;
             if !self.exclusions_us.iter().any(|range| range.contains(&sample.scheduled_us)) {
-                self.latencies
-                    .record_latency(arrival.map(|arrival| arrival.1.saturating_sub(sample.scheduled_us)));
+                let get_delay_us = |since_us| arrival.map(|arrival| arrival.1.saturating_sub(since_us));
+                self.delay_monitor.record_delay(get_delay_us(sample.acknowledged_us).unwrap_or(u64::MAX));
+                let lag = Observation::FeedLag { lag_us: get_delay_us(sample.scheduled_us) };
+                measurements.record_observation(schedule, sample.scheduled_us, lag);
             }
         }
         let horizon_us = context.clock.get_time_us() - ARRIVAL_RETENTION_US;

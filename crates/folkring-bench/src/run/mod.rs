@@ -1,14 +1,21 @@
 //! A run in real time: download the book, post what it lacks, apply the workload, read the final book, check
 //! the history and merge the results of all generators.
 
+mod connection;
 mod coordination;
+mod exchange;
+mod fault_times;
 mod faults;
+mod host;
+mod initial_book;
 mod lag;
+mod results;
 mod snapshots;
 mod stages;
 mod subscriber;
 mod workers;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
@@ -16,13 +23,13 @@ use folkring_checker::{merge_summaries, summarize_files};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::coordination::Generators;
+use self::results::merge_results;
 use self::stages::Stages;
 use crate::generator::Context;
-use crate::measurements::Measurements;
+use crate::measurements::Series;
 use crate::options::RunOptions;
 use crate::reference::run_reference;
 use crate::report::{Evidence, Report};
-use crate::schedule::Schedule;
 use crate::servers::Servers;
 use crate::system::System;
 use crate::workload::Workload;
@@ -42,10 +49,18 @@ pub fn run_benchmark(
     servers: Option<Arc<dyn Servers>>,
 ) -> Result<Report> {
     let mut resolved = options.resolve_workload(workload)?;
-    let inputs = (&resolved, options.generator_count, options.want_count, options.feed_count);
+    let inputs =
+        (&resolved, options.generator_count, options.want_count, options.feed_count, options.external_faults);
     let generators = Generators::join(options, xxh3_64(&postcard::to_stdvec(&inputs)?))?;
     let servers = servers.filter(|_| options.generator_index == 0);
     let mut evidence = Evidence::default();
+    if let absent_count @ 1.. = options.generator_count - generators.members.len() {
+        evidence
+            .notes
+            .push(format!("generators that did not join, and whose load the others took: {absent_count}"));
+    }
+    let (generator_index, generator_count) = (generators.index, generators.members.len());
+    let options = &RunOptions { generator_index, generator_count, ..options.clone() };
     let count_entries =
         |workload: &Workload| workload.bursts.len() + workload.events.len() + workload.faults.len();
     if let omitted_count @ 1.. = count_entries(workload) - count_entries(&resolved) {
@@ -79,25 +94,52 @@ pub fn run_benchmark(
         Some(file) => format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file)).into(),
         None => options.history.clone().unwrap_or_default(),
     };
-    let measurements = Stages::start(Arc::clone(&context), &generators, system, &history_path)?
+    let (schedule, result) = Stages::start(Arc::clone(&context), &generators, system, &history_path)?
         .run(servers.as_deref(), &mut evidence)?;
-    evidence.measurements = generators.gather_values(measurements)?.into_iter().fold(
-        Measurements::default(),
-        |mut total, part| {
-            total += part;
-            total
-        },
-    );
-
-    options.print_progress("checking the history");
-    let summaries = generators.gather_values(summarize_files(&[history_path])?)?;
+    merge_results(&context, &generators, &schedule, result, &mut evidence)?;
+    check_history(options, &generators, &history_path, &mut evidence)?;
     if options.generator_index == 0 {
-        evidence.check = merge_summaries(summaries)?;
         evidence.ideal_cleared_per_s = find_ideal_rate(workload, options, &mut evidence.notes)?;
-    } else {
-        evidence.check = summaries[0].report().clone();
     }
     Ok(Report::new(&context, evidence))
+}
+
+/// A history that cannot be checked fails the run, but its measurements are still reported.
+fn check_history(
+    options: &RunOptions,
+    generators: &Generators,
+    path: &Path,
+    evidence: &mut Evidence,
+) -> Result<()> {
+    let [cleared_ms, feed_lag_ms, send_delay_ms] = [Series::Cleared, Series::FeedLag, Series::SendDelay]
+        .map(|series| evidence.measurements[series].get_quantile_ms(0.99).unwrap_or(f64::NAN));
+    options.print_progress(format_args!(
+        "checking the history; p99 in ms: cleared {cleared_ms:.1}, feed lag {feed_lag_ms:.1}, send delay {send_delay_ms:.1}"
+    ));
+    let summary = summarize_files(&[path.to_owned()]).map_err(|error| error.to_string());
+    let (mut summaries, mut first_error) = (Vec::new(), None);
+    for (generator_id, summary) in generators.gather_values(summary)? {
+        match summary {
+            Ok(summary) => summaries.push(summary),
+            Err(error) => {
+                _ = first_error
+                    .get_or_insert(format!("generator {generator_id} cannot check its history: {error}"))
+            }
+        }
+    }
+    evidence.errors.extend(first_error);
+    let lost_ids = generators.list_lost_generators();
+    evidence
+        .errors
+        .extend((!lost_ids.is_empty()).then(|| format!("invalid run: lost generators {lost_ids:?}")));
+    // Closing a connection can discard unsent data, so the others wait until generator 0 has their summaries.
+    generators.agree_on_value((), drop)?;
+    evidence.check = match summaries.first() {
+        Some(summary) if options.generator_index > 0 => summary.report().clone(),
+        _ => merge_summaries(summaries)?,
+    };
+    options.print_progress("checked the history");
+    Ok(())
 }
 
 fn count_cores() -> usize {
@@ -106,8 +148,7 @@ fn count_cores() -> usize {
 
 fn choose_worker_count(workload: &Workload, options: &RunOptions) -> usize {
     let base_rate = workload.get_requests_per_s() / options.generator_count as f64;
-    let peak_rate =
-        base_rate * Schedule::new(workload, 0).find_peak_multiplier(|burst| burst.proposal_multiplier);
+    let peak_rate = workload.find_peak_requests_per_s() / options.generator_count as f64;
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
     options.worker_count.unwrap_or((required_count as usize).clamp(1, count_cores().div_ceil(3)))
@@ -120,6 +161,11 @@ fn find_ideal_rate(
 ) -> Result<Option<f64>> {
     if options.ideal_cleared_per_s.is_some() || workload.pass.min_ideal_ratio.is_none() {
         return Ok(options.ideal_cleared_per_s);
+    }
+    if options.generator_count > 1 {
+        // The reference holds a whole book, for which one of several generators may lack the memory.
+        notes.push("with several generators, min_ideal_ratio needs --ideal-cleared-per-s".into());
+        return Ok(None);
     }
     options.print_progress("running the serial reference");
     let scale = options.scale.min(MAX_REFERENCE_OFFER_COUNT / workload.book.offer_count as f64);

@@ -1,9 +1,10 @@
-//! Downloads snapshots, with failover between servers.
+//! Downloads snapshots, with failover between servers, and records them.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use folkring_checker::event::{Partition, Read, SnapshotPage};
+use folkring_client_core::selection::get_next_gateway;
 use futures::TryStreamExt;
 
 use crate::clock::Clock;
@@ -11,25 +12,43 @@ use crate::history_file::History;
 use crate::system::{Reader, SnapshotChunk, System};
 
 /// Generous, because a server may queue a download behind those of other fleets.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+const WHOLE_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+const PART_CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub(super) enum SnapshotRequest {
+    /// See [`System::read_snapshot`].
+    Whole { minimum_revision: Option<u64> },
+    /// See [`System::read_snapshot_part`].
+    Part { partition: Partition, revision: Option<u64> },
+}
 
 /// Returns the snapshot's revision. `handle_chunk` also receives the index of the attempt, which changes when
 /// a download fails and starts again.
 pub(super) async fn download_snapshot(
     system: &dyn System,
     mut reader: Reader,
-    minimum_revision: Option<u64>,
+    request: SnapshotRequest,
     mut handle_chunk: impl FnMut(u64, SnapshotChunk),
 ) -> Result<u64> {
     let mut first_failure = None;
     let mut attempt_index = 0;
     loop {
+        let (mut chunks, partition, timeout) = match request {
+            SnapshotRequest::Whole { minimum_revision } => {
+                (system.read_snapshot(reader, minimum_revision), Partition::WHOLE, WHOLE_CHUNK_TIMEOUT)
+            }
+            SnapshotRequest::Part { partition, revision } => {
+                (system.read_snapshot_part(reader, partition, revision), partition, PART_CHUNK_TIMEOUT)
+            }
+        };
         let attempt = async {
-            let (mut chunks, mut revision) = (system.read_snapshot(reader, minimum_revision), None);
-            while let Some(chunk) = tokio::time::timeout(CHUNK_TIMEOUT, chunks.try_next()).await?? {
+            let mut revision = None;
+            while let Some(mut chunk) = tokio::time::timeout(timeout, chunks.try_next()).await?? {
                 revision = Some(chunk.revision);
+                chunk.offers.retain(|offer| partition.contains_offer(offer.offer_id));
                 handle_chunk(attempt_index, chunk);
             }
             revision.context("the snapshot has no chunk")
@@ -39,39 +58,46 @@ pub(super) async fn download_snapshot(
             result => return result.context("cannot download a snapshot"),
         }
         attempt_index += 1;
-        reader.endpoint_index = (reader.endpoint_index + 1) % system.get_endpoint_count();
+        // The first attempt on a server can fail only because that server had yet to connect to the shards.
+        if attempt_index.is_multiple_of(2) {
+            reader.endpoint_index = get_next_gateway(reader.endpoint_index, system.get_endpoint_count());
+        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
-/// Downloads a linearizable snapshot like [`download_snapshot`], and records the offers of `partition`.
-pub(super) async fn record_snapshot(
-    system: &dyn System,
-    reader: Reader,
-    clock: &Clock,
-    (history, partition): (&mut History, Partition),
-    mut handle_chunk: impl FnMut(u64, &SnapshotChunk),
-) -> Result<u64> {
-    let sent_at_us = clock.get_time_us();
-    let mut record_page = |attempt_index: u64, SnapshotChunk { revision, mut offers }, is_last| {
-        offers.retain(|offer| partition.contains_offer(offer.offer_id));
-        history.record_read(&Read {
-            sent_at_us,
-            received_at_us: clock.get_time_us(),
+/// Records the chunks of a linearizable snapshot. Create it before the snapshot is requested.
+pub(super) struct SnapshotRecorder<'a> {
+    history: &'a mut History,
+    clock: &'a Clock,
+    sent_at_us: u64,
+    attempt_index: u64,
+}
+
+impl<'a> SnapshotRecorder<'a> {
+    pub fn new(history: &'a mut History, clock: &'a Clock) -> Self {
+        Self { history, clock, sent_at_us: clock.get_time_us(), attempt_index: 0 }
+    }
+
+    pub fn record_chunk(&mut self, attempt_index: u64, chunk: SnapshotChunk) {
+        self.attempt_index = attempt_index;
+        self.record_page(chunk, false);
+    }
+
+    /// Marks the latest attempt as complete.
+    pub fn finish(mut self, revision: u64) {
+        self.record_page(SnapshotChunk { revision, offers: Vec::new() }, true);
+    }
+
+    fn record_page(&mut self, SnapshotChunk { revision, offers }: SnapshotChunk, is_last: bool) {
+        self.history.record_read(&Read {
+            sent_at_us: self.sent_at_us,
+            received_at_us: self.clock.get_time_us(),
             revision,
             is_linearizable: true,
             offers,
             missing_offer_ids: Vec::new(),
-            snapshot: Some(SnapshotPage { snapshot_id: sent_at_us + attempt_index, is_last }),
+            snapshot: Some(SnapshotPage { snapshot_id: self.sent_at_us + self.attempt_index, is_last }),
         });
-    };
-    let mut last_attempt_index = 0;
-    let revision = download_snapshot(system, reader, None, |attempt_index, chunk| {
-        last_attempt_index = attempt_index;
-        handle_chunk(attempt_index, &chunk);
-        record_page(attempt_index, chunk, false);
-    })
-    .await?;
-    record_page(last_attempt_index, SnapshotChunk { revision, offers: Vec::new() }, true);
-    Ok(revision)
+    }
 }

@@ -14,7 +14,10 @@ use tokio::task::JoinHandle;
 use super::coordination::Generators;
 use super::count_cores;
 use super::faults::inject_fault;
-use super::snapshots::record_snapshot;
+use super::host::CpuTimes;
+use super::initial_book::SharedDownload;
+use super::results::GeneratorResult;
+use super::snapshots::{SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::subscriber::{Feeds, Subscriber};
 use super::workers::{Input, WorkerThreads};
 use crate::clock::seconds_to_us;
@@ -24,14 +27,15 @@ use crate::measurements::Measurements;
 use crate::report::{Evidence, UsageMonitor};
 use crate::schedule::{Schedule, ScheduledEvent};
 use crate::servers::Servers;
-use crate::system::{Reader, System};
+use crate::system::{Reader, SnapshotChunk, System};
 use crate::workload::EventKind;
 
-/// Bounds the error of the clock synchronization between generators plus their drift during a run.
-const MAX_CLOCK_OFFSET_US: u64 = 100_000;
+/// Bounds the drift between the clocks of two generators during a run.
+const MAX_CLOCK_DRIFT_US: u64 = 100_000;
 /// The time in which subscribers connect and workers build the proposals that are older than the run.
 const START_DELAY_US: u64 = 1_000_000;
 const FEED_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const FEED_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(90);
 const FEED_DRAIN_TIMEOUT_US: u64 = 10_000_000;
 /// One thread receives feed streams for each of these products of stream count and request rate.
 const STREAM_REQUESTS_PER_THREAD_S: f64 = 15e6;
@@ -40,15 +44,13 @@ pub(super) struct Stages<'a> {
     context: Arc<Context>,
     generators: &'a Generators,
     history: History,
-    partition: Partition,
     feeds: Arc<Feeds>,
     /// The indexes of this generator's feed streams among those of all generators.
     fleet_indexes: Range<usize>,
     feed_count: usize,
     subscribers: Vec<JoinHandle<Measurements>>,
     workers: WorkerThreads,
-    /// Writes, the decoded feed and the other feeds run on separate threads, so that none delays another.
-    _link_runtime: Runtime,
+    /// The decoded feed and the other feeds run on separate threads, so that neither delays the other.
     replica_runtime: Runtime,
     feed_runtime: Runtime,
 }
@@ -71,7 +73,7 @@ impl<'a> Stages<'a> {
         let Context { options, workload, .. } = &*context;
         let (index, count) = (options.generator_index, options.generator_count);
         let partition = Partition { index: index as u32, count: count as u32 };
-        let max_clock_offset_us = (count > 1).then_some(MAX_CLOCK_OFFSET_US);
+        let max_clock_offset_us = (count > 1).then_some(generators.clock_error_us + MAX_CLOCK_DRIFT_US);
         let history = create_history(
             history_path,
             &Header { partition, max_clock_offset_us, has_all_writes: options.exclusive },
@@ -83,14 +85,12 @@ impl<'a> Stages<'a> {
         let feed_thread_count = (fleet_indexes.len() as f64 * workload.get_requests_per_s()
             / STREAM_REQUESTS_PER_THREAD_S)
             .ceil();
-        let link_runtime = create_runtime("bench-link", context.worker_count / count)?;
-        let workers = {
-            let _runtime = link_runtime.enter();
-            WorkerThreads::spawn(&context, &*system, &history)?
-        };
+        let workers = WorkerThreads::spawn(&context, &system, &history)?;
         let feeds = Feeds {
             context: Arc::clone(&context),
             system,
+            partition,
+            schedule: Default::default(),
             forwarded_revision: 0.into(),
             end: Default::default(),
             last_error: Default::default(),
@@ -99,13 +99,11 @@ impl<'a> Stages<'a> {
             context,
             generators,
             history,
-            partition,
             feeds: Arc::new(feeds),
             fleet_indexes,
             feed_count,
             subscribers: Vec::new(),
             workers,
-            _link_runtime: link_runtime,
             replica_runtime: create_runtime("bench-replica", 1)?,
             feed_runtime: create_runtime(
                 "bench-feed",
@@ -114,81 +112,111 @@ impl<'a> Stages<'a> {
         })
     }
 
-    pub fn run(mut self, servers: Option<&dyn Servers>, evidence: &mut Evidence) -> Result<Measurements> {
+    pub fn run(
+        mut self,
+        servers: Option<&dyn Servers>,
+        evidence: &mut Evidence,
+    ) -> Result<(Arc<Schedule>, GeneratorResult)> {
         evidence.feed_count = self.feed_count;
         self.load_book(evidence)?;
         let schedule = self.agree_on_schedule(evidence)?;
+        self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
+        let cpu_times = CpuTimes::read();
         self.run_workload(&schedule, servers, evidence)?;
+        let mut result =
+            GeneratorResult { load: cpu_times.and_then(CpuTimes::measure_load), ..Default::default() };
 
-        self.generators.agree_on_maximum(0)?;
+        let acknowledged_revision =
+            self.generators.agree_on_maximum(self.context.progress.get_acknowledged_revision())?;
         // The measurements of a run that left the system unavailable are still worth reporting.
-        let revision = self.read_final_book(evidence).unwrap_or_else(|error| {
-            evidence.errors.push(format!("the final book is unverified: {error:#}"));
-            self.feeds.forwarded_revision.load(Ordering::Acquire)
+        let revision = self.read_final_book(&mut result).unwrap_or_else(|error| {
+            result.errors.push(format!("the final book is unverified: {error:#}"));
+            acknowledged_revision
         });
         self.feeds.end.get_or_init(|| (revision, self.context.clock.get_time_us() + FEED_DRAIN_TIMEOUT_US));
-        let mut measurements = Measurements::default();
         for subscriber in self.subscribers {
-            measurements += self.feed_runtime.block_on(subscriber)?;
+            result.measurements += self.feed_runtime.block_on(subscriber)?;
         }
-        measurements += self.workers.finish()?;
-        self.history.flush().context("cannot write the history")?;
-        Ok(measurements)
+        result.measurements += self.workers.finish()?;
+        result
+            .errors
+            .extend(self.history.flush().err().map(|error| format!("cannot write the history: {error}")));
+        Ok((schedule, result))
     }
 
     /// Returns the revision of the final book, once the workers have been sent the feed up to it.
-    fn read_final_book(&mut self, evidence: &mut Evidence) -> Result<u64> {
+    fn read_final_book(&mut self, result: &mut GeneratorResult) -> Result<u64> {
         self.context.options.print_progress("reading the final book");
         let started_at = Instant::now();
-        let (revision, offer_count) = self.read_book(false)?;
-        evidence.book.final_offer_count = offer_count;
-        evidence.book.snapshot_s = started_at.elapsed().as_secs_f64();
+        let (revision, offer_count) = self.read_partition(|_| {})?;
+        (result.final_offer_count, result.snapshot_s) = (offer_count, started_at.elapsed().as_secs_f64());
         self.wait_for_feed(revision)?;
         Ok(revision)
     }
 
+    /// Workers write to the first server of their share of the list, so a feed comes from the middle of its share.
     fn create_reader(&self, fleet_index: usize, needs_offers: bool) -> Reader {
-        let endpoint_index = fleet_index * self.feeds.system.get_endpoint_count() / self.feed_count;
+        let endpoint_index =
+            (2 * fleet_index + 1) * self.feeds.system.get_endpoint_count() / (2 * self.feed_count);
         Reader { fleet_index, endpoint_index, needs_offers }
     }
 
-    /// Records a snapshot and returns its revision and its number of synthetic offers.
-    fn read_book(&mut self, is_initial: bool) -> Result<(u64, u64)> {
+    /// Records a snapshot of this generator's partition, and returns its revision and number of synthetic offers.
+    fn read_partition(&mut self, mut handle_chunk: impl FnMut(&SnapshotChunk)) -> Result<(u64, u64)> {
         let reader = self.create_reader(self.fleet_indexes.start, true);
+        let request = match self.feeds.partition {
+            Partition::WHOLE => SnapshotRequest::Whole { minimum_revision: None },
+            partition => SnapshotRequest::Part { partition, revision: None },
+        };
+        let mut recorder = SnapshotRecorder::new(&mut self.history, &self.context.clock);
         let (mut counted_attempt, mut offer_count) = (0, 0);
-        // This generator's requests name offers of every partition, and checking them needs the initial states.
-        let history = (&mut self.history, if is_initial { Partition::WHOLE } else { self.partition });
-        let download = record_snapshot(
-            &*self.feeds.system,
-            reader,
-            &self.context.clock,
-            history,
-            |attempt_index, chunk| {
-                if std::mem::replace(&mut counted_attempt, attempt_index) != attempt_index {
-                    offer_count = 0;
-                }
-                let batch = self.context.parse_batch(&chunk.offers, chunk.revision, true);
-                offer_count += batch.changes.iter().filter(|change| change.listing.is_some()).count() as u64;
-                if is_initial {
-                    self.workers.inputs.send_input(&Input::Changes(Arc::new(batch)));
-                }
-            },
-        );
-        Ok((self.replica_runtime.block_on(download)?, offer_count))
+        let download = download_snapshot(&*self.feeds.system, reader, request, |attempt_index, chunk| {
+            if std::mem::replace(&mut counted_attempt, attempt_index) != attempt_index {
+                offer_count = 0;
+            }
+            let changes = chunk.offers.iter().map(|offer| self.context.market.parse_offer(offer));
+            offer_count += changes.filter(|change| change.listing.is_some()).count() as u64;
+            handle_chunk(&chunk);
+            recorder.record_chunk(attempt_index, chunk);
+        });
+        let revision = self.replica_runtime.block_on(download)?;
+        recorder.finish(revision);
+        Ok((revision, offer_count))
+    }
+
+    /// Returns the revision and the number of synthetic offers of the book that exists before the run.
+    fn read_initial_book(&mut self, handle_chunk: impl FnMut(&SnapshotChunk)) -> Result<(u64, u64)> {
+        self.context.options.print_progress("reading the initial book");
+        if self.feeds.partition == Partition::WHOLE {
+            return self.read_partition(handle_chunk);
+        }
+        let download = SharedDownload {
+            context: &self.context,
+            generators: self.generators,
+            system: &*self.feeds.system,
+            runtime: &self.replica_runtime,
+            reader: self.create_reader(self.fleet_indexes.start, true),
+            partition: self.feeds.partition,
+        };
+        download.download_replica(&mut self.history, handle_chunk)
     }
 
     fn load_book(&mut self, evidence: &mut Evidence) -> Result<()> {
-        let (revision, existing_count) = self.read_book(true)?;
+        let mut workers = self.workers.create_change_sender(&self.context);
+        let (revision, existing_count) = self.read_initial_book(|chunk| {
+            chunk.offers.iter().for_each(|offer| _ = workers.distributor.add_entry(offer));
+            workers.send_changes(chunk.revision, true);
+        })?;
         self.feeds.forwarded_revision.store(revision, Ordering::Release);
-        let (reader, workers) =
-            (self.create_reader(self.fleet_indexes.start, true), self.workers.inputs.clone());
+        let reader = self.create_reader(self.fleet_indexes.start, true);
         let subscriber =
             Subscriber::new(Arc::clone(&self.feeds), reader, Some(workers), Vec::new(), self.history.clone());
         self.subscribers.push(self.replica_runtime.spawn(subscriber.run()));
 
         let Context { options, workload, progress, .. } = &*self.context;
-        let existing_count = self.generators.agree_on_maximum(existing_count)?;
+        // No generator posts until all follow the feed, whose recent part alone is in the memory of the servers.
+        self.generators.agree_on_value((), drop)?;
         let started_at = Instant::now();
         let show_progress = || {
             let loaded_count =
@@ -200,18 +228,19 @@ impl<'a> Stages<'a> {
             ));
         };
         show_progress();
-        self.workers.run_stage(&Input::Load { existing_count }, show_progress)?;
+        self.workers.run_stage(|| Input::Load { existing_count }, show_progress)?;
+        options.print_progress("waiting for the other posts and the feed");
         self.wait_for_feed(self.generators.agree_on_maximum(progress.get_acknowledged_revision())?)?;
         let loaded_count = progress.loaded_offer_count.load(Ordering::Relaxed);
-        evidence.book.loaded_offer_count =
-            self.generators.agree_on_value(loaded_count, |counts| counts.into_iter().sum())?;
+        evidence.book.loaded_offer_count = self.generators.agree_on_sum(loaded_count)?;
         (evidence.book.existing_offer_count, evidence.book.load_s) =
             (existing_count, started_at.elapsed().as_secs_f64());
         Ok(())
     }
 
     fn wait_for_feed(&self, target_revision: u64) -> Result<()> {
-        let mut last_advance = (0, Instant::now());
+        let started_at = Instant::now();
+        let mut last_advance = (0, started_at);
         loop {
             let revision = self.feeds.forwarded_revision.load(Ordering::Acquire);
             if revision >= target_revision {
@@ -220,8 +249,8 @@ impl<'a> Stages<'a> {
                 last_advance = (revision, Instant::now());
             }
             ensure!(
-                last_advance.1.elapsed() < FEED_STALL_TIMEOUT,
-                "the feed stopped at revision {revision} of {target_revision}; last error: {:?}",
+                last_advance.1.elapsed() < FEED_STALL_TIMEOUT && started_at.elapsed() < FEED_CATCH_UP_TIMEOUT,
+                "the feed reached only revision {revision} of {target_revision}; last error: {:?}",
                 self.feeds.last_error.lock()
             );
             std::thread::sleep(Duration::from_millis(5));
@@ -230,7 +259,7 @@ impl<'a> Stages<'a> {
 
     fn agree_on_schedule(&self, evidence: &mut Evidence) -> Result<Arc<Schedule>> {
         let Context { options, workload, clock, .. } = &*self.context;
-        let earliest_us = self.generators.agree_on_value(0, |_| clock.get_time_us() + START_DELAY_US)?;
+        let earliest_us = self.generators.agree_on_value((), |_| clock.get_time_us() + START_DELAY_US)?;
         let mut schedule = Schedule::new(workload, earliest_us);
         // External faults keep their wall-clock times, so a late start shortens the warmup.
         if let Some(origin_us) = options.measure_at_unix_s.map(seconds_to_us) {
@@ -242,6 +271,7 @@ impl<'a> Stages<'a> {
             schedule = Schedule::new(workload, origin_us - seconds_to_us(workload.warmup_s));
             schedule.start_us = schedule.start_us.max(earliest_us);
         }
+        schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
         evidence.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
         evidence.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
         options.print_progress(format_args!("warmup ends at Unix time {:.3}", evidence.measured_from_unix_s));
@@ -285,15 +315,18 @@ impl<'a> Stages<'a> {
                     }))
                 })
                 .collect();
-            self.workers.run_stage(&Input::Start(Arc::clone(schedule)), || {
-                let elapsed_s =
-                    (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
-                let (duration_s, revision) =
-                    (context.workload.duration_s, context.progress.get_acknowledged_revision());
-                context
-                    .options
-                    .print_progress(format_args!("{elapsed_s:.0} of {duration_s} s, revision {revision}"));
-            })?;
+            self.workers.run_stage(
+                || Input::Start(Arc::clone(schedule)),
+                || {
+                    let elapsed_s =
+                        (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
+                    let (duration_s, revision) =
+                        (context.workload.duration_s, context.progress.get_acknowledged_revision());
+                    context.options.print_progress(format_args!(
+                        "{elapsed_s:.0} of {duration_s} s, revision {revision}"
+                    ));
+                },
+            )?;
             for fault in faults {
                 evidence.fault_machines.push(fault.join().map_err(|_| anyhow!("a fault thread panicked"))?);
             }

@@ -6,26 +6,28 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use folkring_checker::event::{FeedEvent, Transaction};
+use folkring_checker::ReceivedFrame;
+use folkring_checker::event::{FeedEvent, Partition};
+use folkring_client_core::selection::{SMALL_CLUSTER_GATEWAY_COUNT, get_next_gateway};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use super::lag::LagMeter;
-use super::snapshots::download_snapshot;
-use super::workers::{Input, InputSender};
+use super::snapshots::{SnapshotRequest, download_snapshot};
+use super::workers::ChangeSender;
 use crate::clock::{ms_to_us, seconds_to_us};
 use crate::generator::Context;
 use crate::history_file::History;
 use crate::measurements::{Counter, Measurements, Series};
-use crate::schedule::ScheduledEvent;
+use crate::schedule::{Schedule, ScheduledEvent};
 use crate::system::{FeedFrame, Reader, System};
 use crate::workload::EventKind;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream that delivers nothing for this long although it is behind moves to the next server.
 const SILENCE_TIMEOUT_US: u64 = 300_000;
-/// The same after a stall, when the server may have to read old frames from its log.
+/// The same while the book is loaded, and after a stall, when the server may have to read its log.
 const CATCH_UP_SILENCE_TIMEOUT_US: u64 = 5_000_000;
 /// After this many consecutive errors the position is presumed expired, and the fleet downloads a snapshot.
 const MAX_RESUME_ATTEMPTS: u32 = 4;
@@ -36,6 +38,10 @@ type Frames = BoxStream<'static, anyhow::Result<FeedFrame>>;
 pub(super) struct Feeds {
     pub context: Arc<Context>,
     pub system: Arc<dyn System>,
+    /// What this generator verifies.
+    pub partition: Partition,
+    /// Set once the book is loaded.
+    pub schedule: OnceLock<Arc<Schedule>>,
     /// The last revision that was forwarded to the workers.
     pub forwarded_revision: AtomicU64,
     /// Subscribers stop at this revision, or at this time if they do not reach it.
@@ -54,7 +60,7 @@ pub(super) struct Subscriber {
     feeds: Arc<Feeds>,
     reader: Reader,
     /// Present for the subscriber that decodes frames.
-    workers: Option<InputSender>,
+    workers: Option<ChangeSender>,
     history: History,
     revision: u64,
     /// Revisions after this one have arrived but are not yet recorded as a range.
@@ -76,7 +82,7 @@ impl Subscriber {
     pub fn new(
         feeds: Arc<Feeds>,
         reader: Reader,
-        workers: Option<InputSender>,
+        workers: Option<ChangeSender>,
         mut events: Vec<ScheduledEvent>,
         history: History,
     ) -> Self {
@@ -108,10 +114,10 @@ impl Subscriber {
             tokio::select! {
                 biased;
                 _ = checks.tick() => {
-                    self.lag.measure_samples(&self.feeds.context, false);
+                    self.measure_lag(false);
                     if self.run_due_event(&mut frames).await {
                         self.behind_since_us = None;
-                    } else if self.is_silent() {
+                    } else if self.is_silent() || self.is_slow() {
                         frames = self.switch_server().await;
                     }
                 }
@@ -127,8 +133,7 @@ impl Subscriber {
             }
         }
         self.record_range();
-        self.lag.measure_samples(&self.feeds.context, true);
-        self.measurements[Series::FeedLag] = self.lag.latencies;
+        self.measure_lag(true);
         if let Some(recovery) = self.recovery {
             let has_caught_up = self.feeds.end.get().is_some_and(|end| self.revision >= end.0);
             let duration_s = (self.feeds.context.clock.get_time_us() - recovery.started_at_us) as f64 / 1e6;
@@ -148,13 +153,29 @@ impl Subscriber {
             .is_some_and(|&(revision, time_us)| self.revision >= revision || self.get_time_us() >= time_us)
     }
 
+    fn measure_lag(&mut self, is_final: bool) {
+        if let Some(schedule) = self.feeds.schedule.get() {
+            self.lag.measure_samples(&self.feeds.context, schedule, &mut self.measurements, is_final);
+        }
+    }
+
+    /// In a small cluster, moving would only add to the load of another server that every client uses.
+    fn is_slow(&mut self) -> bool {
+        let now_us = self.get_time_us();
+        self.feeds.system.get_endpoint_count() > SMALL_CLUSTER_GATEWAY_COUNT
+            && self.lag.delay_monitor.poll_move(now_us)
+    }
+
     fn is_silent(&mut self) -> bool {
-        let timeout_us =
-            if self.recovery.is_some() { CATCH_UP_SILENCE_TIMEOUT_US } else { SILENCE_TIMEOUT_US };
+        let timeout_us = if self.recovery.is_some() || self.feeds.schedule.get().is_none() {
+            CATCH_UP_SILENCE_TIMEOUT_US
+        } else {
+            SILENCE_TIMEOUT_US
+        };
         let now_us = self.get_time_us();
         self.feeds.context.progress.get_acknowledged_revision() > self.revision
             && now_us - *self.behind_since_us.get_or_insert(now_us)
-                >= timeout_us << self.failure_count.saturating_sub(1).min(4)
+                >= (timeout_us << self.failure_count.min(4)).min(2 * CATCH_UP_SILENCE_TIMEOUT_US)
     }
 
     async fn switch_server(&mut self) -> Frames {
@@ -163,7 +184,7 @@ impl Subscriber {
         self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
         self.measurements[Counter::FeedReconnects] += 1;
         self.reader.endpoint_index =
-            (self.reader.endpoint_index + 1) % self.feeds.system.get_endpoint_count();
+            get_next_gateway(self.reader.endpoint_index, self.feeds.system.get_endpoint_count());
         if self.recovery.is_some()
             && self.failure_count >= MAX_RESUME_ATTEMPTS
             && let Some(revision) = self.download_book(&mut futures::stream::empty().boxed()).await
@@ -179,7 +200,8 @@ impl Subscriber {
     async fn download_book(&mut self, frames: &mut Frames) -> Option<u64> {
         let (system, started_at_us) = (Arc::clone(&self.feeds.system), self.get_time_us());
         let minimum_revision = self.feeds.context.progress.get_acknowledged_revision().max(self.revision);
-        let mut download = pin!(download_snapshot(&*system, self.reader, Some(minimum_revision), |_, _| {}));
+        let request = SnapshotRequest::Whole { minimum_revision: Some(minimum_revision) };
+        let mut download = pin!(download_snapshot(&*system, self.reader, request, |_, _| {}));
         let revision = loop {
             tokio::select! {
                 result = &mut download => break result.ok(),
@@ -253,12 +275,7 @@ impl Subscriber {
             self.lag.record_arrival(frame.last_revision, now_us);
         }
         self.check_recovery(now_us);
-        if let Some(workers) = &self.workers {
-            let batch = self.feeds.context.parse_batch(&frame.offers, frame.last_revision, false);
-            workers.send_input(&Input::Changes(Arc::new(batch)));
-            self.feeds.forwarded_revision.store(frame.last_revision, Ordering::Release);
-            self.record_transactions(frame, now_us);
-        }
+        self.forward_frame(&frame, now_us);
     }
 
     fn get_subscriber_id(&self) -> u32 {
@@ -287,23 +304,22 @@ impl Subscriber {
         }
     }
 
-    /// Records the frame's entries in their order, and an empty transaction for each revision between them.
-    fn record_transactions(&mut self, frame: FeedFrame, received_at_us: u64) {
+    /// Gives the workers their changes, and records the transactions that this generator's check needs.
+    fn forward_frame(&mut self, frame: &FeedFrame, received_at_us: u64) {
         let subscriber_id = self.get_subscriber_id();
-        let mut entries = frame.offers.into_iter().peekable();
-        let mut revision = frame.after_revision;
-        while revision < frame.last_revision || entries.peek().is_some() {
-            let next_version = entries.peek().map_or(u64::MAX, |offer| offer.version);
-            revision =
-                if revision < frame.last_revision { next_version.min(revision + 1) } else { next_version };
-            let offers = std::iter::from_fn(|| entries.next_if(|offer| offer.version == revision)).collect();
-            self.history.record_feed_event(&FeedEvent::Transaction(Transaction {
-                subscriber_id,
-                received_at_us,
-                revision,
-                offers,
-            }));
-        }
-        self.recorded_revision = frame.last_revision;
+        let Some(workers) = &mut self.workers else { return };
+        let FeedFrame { after_revision, last_revision, ref offers } = *frame;
+        let own_posts = self.feeds.context.own_posts.as_ref();
+        let frame = ReceivedFrame { subscriber_id, received_at_us, after_revision, last_revision, offers };
+        let excerpts = frame.extract_excerpts(self.feeds.partition, |offer| {
+            workers.distributor.add_entry(offer)
+                || own_posts
+                    .zip(offer.terms.as_ref())
+                    .is_some_and(|(posts, terms)| posts.may_contain_post(terms))
+        });
+        workers.send_changes(last_revision, false);
+        self.feeds.forwarded_revision.store(last_revision, Ordering::Release);
+        excerpts.into_iter().for_each(|excerpt| self.history.record_feed_event(&FeedEvent::Excerpt(excerpt)));
+        self.recorded_revision = last_revision;
     }
 }

@@ -1,86 +1,146 @@
-//! Runs each [`Worker`] on a thread of its own, in real time.
+//! Runs each [`Worker`] on a thread of its own, in real time, and its links on a second thread.
 //!
 //! Feed batches and stage changes share one queue per worker, so a stage begins only after every batch that
 //! was forwarded before it.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
-use crate::generator::{ChangeBatch, Context, Worker};
+use super::host::set_real_time_priority;
+use crate::generator::{ChangeBatch, ChangeDistributor, Context, Worker};
 use crate::history_file::History;
 use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
 use crate::system::System;
 
-const QUEUE_LENGTH: usize = 256;
+const QUEUE_LENGTH: usize = 4096;
 /// How long requests may stay without a final result after the measured time and every fault have ended.
 const DRAIN_TIMEOUT_US: u64 = 15_000_000;
 const LOAD_STALL_TIMEOUT_US: u64 = 30_000_000;
 
-#[derive(Clone)]
 pub(super) enum Input {
-    Changes(Arc<ChangeBatch>),
+    Changes(ChangeBatch),
     Load { existing_count: u64 },
     Start(Arc<Schedule>),
     Finish,
 }
 
-/// Delivers an input to every worker. It blocks while a worker's queue is full.
-#[derive(Clone)]
-pub(super) struct InputSender(Vec<SyncSender<Input>>);
+/// Not a channel, whose receiver spins while a sender is halfway through a send. A real-time worker that has
+/// preempted that sender on the only core would spin forever.
+type InputQueue = Mutex<VecDeque<Input>>;
 
-impl InputSender {
-    pub fn send_input(&self, input: &Input) {
-        for sender in &self.0 {
-            // A worker that has stopped reports its error through `stage_results`.
-            let _ = sender.send(input.clone());
+/// Delivers the snapshot and the feed to the workers.
+pub(super) struct ChangeSender {
+    pub distributor: ChangeDistributor,
+    queues: Vec<Weak<InputQueue>>,
+}
+
+impl ChangeSender {
+    /// Sends the entries that were added to `distributor`. It blocks while a running worker's queue is full.
+    pub fn send_changes(&mut self, last_revision: u64, is_snapshot: bool) {
+        for (queue, batches) in
+            self.queues.iter().zip(self.distributor.take_batches(last_revision, is_snapshot))
+        {
+            while queue.upgrade().is_some_and(|queue| queue.lock().len() >= QUEUE_LENGTH) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            if let Some(queue) = queue.upgrade() {
+                queue.lock().extend(batches.into_iter().map(Input::Changes));
+            }
+        }
+    }
+}
+
+/// Runs one worker's links until it is dropped.
+struct LinkThread {
+    runtime: Handle,
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl LinkThread {
+    fn spawn() -> Result<Self> {
+        // All tasks that the worker woke run before the connection's task, which then writes their data together.
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
+        let (handle, (stop_sender, stop)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = std::thread::Builder::new()
+            .name("bench-link".into())
+            .spawn(move || _ = runtime.block_on(stop))?;
+        Ok(Self { runtime: handle, thread: Some((stop_sender, thread)) })
+    }
+}
+
+impl Drop for LinkThread {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.thread.take() {
+            drop(stop_sender);
+            // The runtime catches the panics of its tasks.
+            let _ = thread.join();
         }
     }
 }
 
 pub(super) struct WorkerThreads {
-    pub inputs: InputSender,
+    queues: Vec<Weak<InputQueue>>,
     stage_results: Receiver<Result<()>>,
     threads: Vec<JoinHandle<Measurements>>,
+    link_threads: Vec<LinkThread>,
 }
 
 impl WorkerThreads {
-    /// Must be called inside the runtime on which the links run.
-    pub fn spawn(context: &Arc<Context>, system: &dyn System, history: &History) -> Result<Self> {
-        let local_count = context.worker_count / context.options.generator_count;
-        let first_index = context.options.generator_index * local_count;
+    pub fn spawn(context: &Arc<Context>, system: &Arc<dyn System>, history: &History) -> Result<Self> {
         let (result_sender, stage_results) = mpsc::channel();
-        let (mut senders, mut threads) = (Vec::new(), Vec::new());
-        for index in first_index..first_index + local_count {
-            let worker = Worker::new(Arc::clone(context), index, system, Some(history.clone()))?;
-            let (sender, inputs) = mpsc::sync_channel(QUEUE_LENGTH);
-            let stage_results = result_sender.clone();
+        let mut workers =
+            Self { queues: Vec::new(), stage_results, threads: Vec::new(), link_threads: Vec::new() };
+        for index in context.list_local_workers() {
+            let link_thread = LinkThread::spawn()?;
+            let runtime = link_thread.runtime.clone();
+            workers.link_threads.push(link_thread);
+            let worker = {
+                let _runtime = runtime.enter();
+                Worker::new(Arc::clone(context), index, Arc::clone(system), Some(history.clone()))?
+            };
             let driver = Driver {
                 context: Arc::clone(context),
                 worker,
-                inputs,
-                stage_results,
+                inputs: Arc::default(),
+                stage_results: result_sender.clone(),
                 stage: Stage::Waiting,
+                is_real_time: false,
                 busy_time: Duration::ZERO,
             };
-            let runtime = tokio::runtime::Handle::current();
-            senders.push(sender);
-            threads.push(std::thread::Builder::new().name("bench-worker".into()).spawn(move || {
-                let _runtime = runtime.enter();
-                driver.run()
-            })?);
+            workers.queues.push(Arc::downgrade(&driver.inputs));
+            workers.threads.push(std::thread::Builder::new().name("bench-worker".into()).spawn(
+                move || {
+                    let _runtime = runtime.enter();
+                    driver.run()
+                },
+            )?);
         }
-        Ok(Self { inputs: InputSender(senders), stage_results, threads })
+        Ok(workers)
+    }
+
+    pub fn create_change_sender(&self, context: &Arc<Context>) -> ChangeSender {
+        ChangeSender { distributor: ChangeDistributor::new(Arc::clone(context)), queues: self.queues.clone() }
+    }
+
+    /// A worker that has stopped gets nothing, and reports its error through `stage_results`.
+    fn send_input(&self, create_input: impl Fn() -> Input) {
+        self.queues.iter().filter_map(Weak::upgrade).for_each(|queue| queue.lock().push_back(create_input()));
     }
 
     /// Starts a stage and waits until every worker has completed it, calling `show_progress` periodically.
-    pub fn run_stage(&self, input: &Input, mut show_progress: impl FnMut()) -> Result<()> {
-        self.inputs.send_input(input);
+    pub fn run_stage(&self, create_input: impl Fn() -> Input, mut show_progress: impl FnMut()) -> Result<()> {
+        self.send_input(create_input);
         let mut remaining_count = self.threads.len();
         while remaining_count > 0 {
             match self.stage_results.recv_timeout(Duration::from_secs(5)) {
@@ -95,7 +155,7 @@ impl WorkerThreads {
     }
 
     pub fn finish(mut self) -> Result<Measurements> {
-        self.inputs.send_input(&Input::Finish);
+        self.send_input(|| Input::Finish);
         let mut total = Measurements::default();
         for thread in std::mem::take(&mut self.threads) {
             total += thread.join().map_err(|_| anyhow!("a worker thread panicked"))?;
@@ -106,7 +166,7 @@ impl WorkerThreads {
 
 impl Drop for WorkerThreads {
     fn drop(&mut self) {
-        self.inputs.send_input(&Input::Finish);
+        self.send_input(|| Input::Finish);
     }
 }
 
@@ -123,9 +183,10 @@ enum Stage {
 struct Driver {
     context: Arc<Context>,
     worker: Worker,
-    inputs: Receiver<Input>,
+    inputs: Arc<InputQueue>,
     stage_results: mpsc::Sender<Result<()>>,
     stage: Stage,
+    is_real_time: bool,
     busy_time: Duration,
 }
 
@@ -133,19 +194,16 @@ impl Driver {
     /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
     fn run(mut self) -> Measurements {
         let interval = Duration::from_micros(self.context.options.send_interval_us);
-        let mut input_budget = interval;
         loop {
             let woken_at = Instant::now();
-            if self.apply_inputs(woken_at + input_budget).is_break() {
-                break;
-            }
-            let step_started_at = Instant::now();
             if let Some(result) = self.run_step().transpose() {
-                self.stage = Stage::Waiting;
+                self.set_stage(Stage::Waiting);
                 let _ = self.stage_results.send(result);
             }
-            // A saturated worker gives the feed as much time as its requests, so that neither starves.
-            input_budget = interval.max(step_started_at.elapsed());
+            // The feed gets the rest of the interval, and on a saturated worker a third of the time.
+            if self.apply_inputs(woken_at + interval.max(woken_at.elapsed() * 3 / 2)).is_break() {
+                break;
+            }
             let busy_time = woken_at.elapsed();
             if let Stage::Running(schedule) = &self.stage
                 && schedule.measured_us.contains(&self.context.clock.get_time_us())
@@ -159,21 +217,32 @@ impl Driver {
         measurements
     }
 
+    /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
+    fn set_stage(&mut self, stage: Stage) {
+        let is_running = matches!(stage, Stage::Running(_));
+        Handle::current().spawn(async move { set_real_time_priority(is_running) });
+        self.is_real_time = set_real_time_priority(is_running);
+        self.stage = stage;
+    }
+
     fn apply_inputs(&mut self, deadline: Instant) -> ControlFlow<()> {
         loop {
-            match self.inputs.try_recv() {
-                Ok(Input::Changes(batch)) => self.worker.apply_batch(&batch),
-                Ok(Input::Load { existing_count }) => {
+            let input = self.inputs.lock().pop_front();
+            match input {
+                Some(Input::Changes(batch)) => self.worker.apply_batch(&batch),
+                Some(Input::Load { existing_count }) => {
                     self.worker.start_loading(existing_count);
-                    self.stage =
-                        Stage::Loading { revision: 0, advanced_at_us: self.context.clock.get_time_us() };
+                    self.set_stage(Stage::Loading {
+                        revision: 0,
+                        advanced_at_us: self.context.clock.get_time_us(),
+                    });
                 }
-                Ok(Input::Start(schedule)) => {
+                Some(Input::Start(schedule)) => {
                     self.worker.start_workload(Arc::clone(&schedule));
-                    self.stage = Stage::Running(schedule);
+                    self.set_stage(Stage::Running(schedule));
                 }
-                Ok(Input::Finish) | Err(TryRecvError::Disconnected) => return ControlFlow::Break(()),
-                Err(TryRecvError::Empty) => return ControlFlow::Continue(()),
+                Some(Input::Finish) => return ControlFlow::Break(()),
+                None => return ControlFlow::Continue(()),
             }
             if Instant::now() >= deadline {
                 return ControlFlow::Continue(());
@@ -183,7 +252,11 @@ impl Driver {
 
     /// Returns `Some` when the stage is complete.
     fn run_step(&mut self) -> Result<Option<()>> {
-        self.worker.run_step()?;
+        if self.worker.send_requests() && self.is_real_time {
+            // The link thread has the same priority. If it shares this core, it writes the batch now.
+            std::thread::yield_now();
+        }
+        self.worker.handle_responses()?;
         let now_us = self.context.clock.get_time_us();
         match &mut self.stage {
             Stage::Waiting => Ok(None),

@@ -1,6 +1,7 @@
 //! Gives the checker valid histories and histories with one seeded violation, whole and split over machines.
 
 mod builder;
+mod excerpts;
 mod files;
 mod initial_book;
 mod valid;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use folkring_checker::event::{Event, Header, Partition};
 use folkring_checker::{HistoryWriter, Report, check_files, summarize_files};
+use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MACHINE_COUNT: u32 = 3;
@@ -22,8 +24,23 @@ fn write_history(path: &Path, header: &Header, events: &[Event]) -> PathBuf {
     path.to_owned()
 }
 
-/// Gives each machine a share of the requests, and all of the feed and the reads.
+/// Moves consecutive offer ids a third of the slots apart, so that they belong to different machines.
+fn spread_offer_ids(value: &mut Value, is_offer_id: bool) {
+    match value {
+        Value::Number(id) if is_offer_id => *id = (id.as_u64().unwrap() * 1367).into(),
+        Value::Array(items) => items.iter_mut().for_each(|item| spread_offer_ids(item, is_offer_id)),
+        Value::Object(fields) => {
+            fields.iter_mut().for_each(|(name, field)| spread_offer_ids(field, name.contains("offer_id")))
+        }
+        _ => {}
+    }
+}
+
+/// Gives each machine a share of the requests and offers, and all of the feed and the reads.
 fn split_events(events: &[Event]) -> Vec<Vec<Event>> {
+    let mut events = serde_json::to_value(events).unwrap();
+    spread_offer_ids(&mut events, false);
+    let events: Vec<Event> = serde_json::from_value(events).unwrap();
     let is_recorded = |event: &Event, index: u32| match event {
         Event::Attempt(attempt) => {
             xxh3_64(attempt.request_key.to_string().as_bytes()) as u32 % MACHINE_COUNT == index

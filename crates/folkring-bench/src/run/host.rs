@@ -1,0 +1,63 @@
+//! The generator's own machine: the priority of its threads, and its load.
+
+use serde::{Deserialize, Serialize};
+
+/// Lets the calling thread preempt all ordinary threads, or makes it ordinary again. Returns whether it now has
+/// real-time priority, which needs `CAP_SYS_NICE` or an `RLIMIT_RTPRIO` of at least 1.
+///
+/// On a machine with one core, an ordinary thread that wakes up to send can wait several milliseconds for the
+/// thread that decodes the feed. Threads that share data with a real-time thread must not make it spin.
+#[cfg(target_os = "linux")]
+pub(super) fn set_real_time_priority(is_real_time: bool) -> bool {
+    let policy = if is_real_time { libc::SCHED_RR } else { libc::SCHED_OTHER } | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
+    let status = unsafe {
+        let mut parameters: libc::sched_param = std::mem::zeroed();
+        parameters.sched_priority = is_real_time.into();
+        libc::sched_setscheduler(0, policy, &parameters)
+    };
+    is_real_time && status == 0
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn set_real_time_priority(_is_real_time: bool) -> bool {
+    false
+}
+
+/// The cumulative times in the first line of `/proc/stat`.
+pub(super) struct CpuTimes {
+    total: f64,
+    idle: f64,
+    stolen: f64,
+}
+
+/// The load of a generator's machine during the workload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct HostLoad {
+    pub busy_percent: f64,
+    /// Time in which the hypervisor did not run the machine. It is part of the busy time.
+    pub stolen_percent: f64,
+    pub peak_memory_mib: f64,
+}
+
+impl CpuTimes {
+    /// Returns `None` without a `/proc` file system.
+    pub fn read() -> Option<Self> {
+        let text = std::fs::read_to_string("/proc/stat").ok()?;
+        let times: Vec<f64> = text.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+        let [_, _, _, idle, waiting, _, _, stolen] = times[..] else { return None };
+        Some(Self { total: times.iter().sum(), idle: idle + waiting, stolen })
+    }
+
+    /// Returns the load since these times were read.
+    pub fn measure_load(self) -> Option<HostLoad> {
+        let (end, status) = (Self::read()?, std::fs::read_to_string("/proc/self/status").ok()?);
+        let peak_kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+        let to_percent = |time: f64| time * 100.0 / (end.total - self.total).max(1.0);
+        Some(HostLoad {
+            busy_percent: 100.0 - to_percent(end.idle - self.idle),
+            stolen_percent: to_percent(end.stolen - self.stolen),
+            peak_memory_mib: peak_kib / 1024.0,
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! Merges what the generators measured.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::coordination::Generators;
+use super::fault_times::find_real_faults;
+use super::host::HostLoad;
+use crate::generator::Context;
+use crate::measurements::{Measurements, Series};
+use crate::report::{Evidence, Spread};
+use crate::schedule::Schedule;
+
+const MAX_LISTED_ERROR_COUNT: usize = 3;
+/// A gateway with fewer cleared loops only served as a spare, and has no meaningful p99.
+const MIN_GATEWAY_SAMPLE_COUNT: u64 = 200;
+
+/// What one generator measured.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct GeneratorResult {
+    pub measurements: Measurements,
+    pub load: Option<HostLoad>,
+    /// The synthetic offers in this generator's partition of the final book.
+    pub final_offer_count: u64,
+    pub snapshot_s: f64,
+    /// Errors that fail the run without ending it.
+    pub errors: Vec<String>,
+}
+
+/// Adds the results of all generators to `evidence` on generator 0, and `result` alone elsewhere.
+pub(super) fn merge_results(
+    context: &Context,
+    generators: &Generators,
+    schedule: &Schedule,
+    mut result: GeneratorResult,
+    evidence: &mut Evidence,
+) -> Result<()> {
+    let deferred_observations = std::mem::take(&mut result.measurements.deferred_observations);
+    let results = generators.gather_values(result)?;
+    evidence.spreads = list_generator_spreads(&results);
+    let mut errors = Vec::new();
+    for (generator_id, result) in results {
+        evidence.measurements += result.measurements;
+        evidence.book.final_offer_count += result.final_offer_count;
+        evidence.book.snapshot_s = evidence.book.snapshot_s.max(result.snapshot_s);
+        errors.extend(result.errors.iter().map(|error| format!("generator {generator_id}: {error}")));
+    }
+    let omitted_count = errors.len().saturating_sub(MAX_LISTED_ERROR_COUNT);
+    evidence.errors.extend(errors.into_iter().take(MAX_LISTED_ERROR_COUNT));
+    evidence.errors.extend((omitted_count > 0).then(|| format!("{omitted_count} more errors of generators")));
+    evidence.spreads.extend(list_gateway_spreads(&evidence.measurements));
+
+    evidence.faults.clone_from(&context.workload.faults);
+    if schedule.has_provisional_faults {
+        evidence.faults = generators.agree_on_value((), |_| find_real_faults(context, evidence))?;
+        let (schedule, mut measurements) =
+            (schedule.with_real_faults(&evidence.faults), Measurements::default());
+        for (scheduled_us, observation) in deferred_observations {
+            measurements.record_observation(&schedule, scheduled_us, observation);
+        }
+        let results =
+            generators.gather_values(GeneratorResult { measurements, ..GeneratorResult::default() })?;
+        evidence.spreads.extend(list_generator_spreads(&results));
+        results.into_iter().for_each(|(_, result)| evidence.measurements += result.measurements);
+    }
+    Ok(())
+}
+
+fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
+    type Getter = fn(&GeneratorResult) -> Option<f64>;
+    let quantities: [(&str, Getter); 7] = [
+        ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
+        ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
+        ("feed_lag_p99_ms", |result| result.measurements[Series::FeedLag].get_quantile_ms(0.99)),
+        ("send_delay_p99_ms", |result| result.measurements[Series::SendDelay].get_quantile_ms(0.99)),
+        ("busy_percent", |result| Some(result.load?.busy_percent)),
+        ("stolen_percent", |result| Some(result.load?.stolen_percent)),
+        ("memory_mib", |result| Some(result.load?.peak_memory_mib)),
+    ];
+    let create_spread = |(quantity, get_value): (&'static str, Getter)| {
+        let values = results.iter().filter_map(|(id, result)| Some((id.to_string(), get_value(result)?)));
+        Spread::new("generator", quantity, values.collect())
+    };
+    quantities.into_iter().filter_map(create_spread).collect()
+}
+
+fn list_gateway_spreads(measurements: &Measurements) -> impl Iterator<Item = Spread> {
+    [("cleared_p50_ms", 0.5), ("cleared_p99_ms", 0.99)].into_iter().filter_map(|(quantity, quantile)| {
+        let values = (measurements.cleared_by_gateway.iter())
+            .filter(|(_, latencies)| latencies.count_samples() >= MIN_GATEWAY_SAMPLE_COUNT)
+            .filter_map(|(name, latencies)| Some((name.clone(), latencies.get_quantile_ms(quantile)?)));
+        Spread::new("gateway", quantity, values.collect())
+    })
+}

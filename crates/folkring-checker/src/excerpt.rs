@@ -1,0 +1,61 @@
+//! Reduces a feed frame to what one machine's check needs.
+//!
+//! Every machine of a run receives the whole feed. Recording it everywhere would make each history grow with
+//! the load of all machines, although a machine verifies only its partition and its own requests.
+
+use crate::event::{Excerpt, OfferState, Partition};
+use crate::feed::{CHUNK_REVISION_COUNT, compute_digest};
+
+/// Every change in `after_revision + 1..=last_revision`, as a subscriber received it.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceivedFrame<'a> {
+    pub subscriber_id: u32,
+    pub received_at_us: u64,
+    pub after_revision: u64,
+    pub last_revision: u64,
+    /// Consecutive entries with one `version` are the transaction of that revision.
+    pub offers: &'a [OfferState],
+}
+
+impl ReceivedFrame<'_> {
+    /// Keeps the transactions that `partition` verifies, and those with an entry for which `may_be_named`
+    /// holds. It is called once for each entry, in order, and must hold for every offer that a request of this
+    /// machine posted or names, from the version that the request saw.
+    pub fn extract_excerpts(
+        self,
+        partition: Partition,
+        mut may_be_named: impl FnMut(&OfferState) -> bool,
+    ) -> Vec<Excerpt> {
+        let Self { subscriber_id, received_at_us, .. } = self;
+        let mut transactions = self.offers.chunk_by(|left, right| left.version == right.version).peekable();
+        let (mut excerpts, mut first_revision) = (Vec::new(), self.after_revision + 1);
+        while first_revision <= self.last_revision || transactions.peek().is_some() {
+            let last_revision = self.last_revision.min(first_revision | (CHUNK_REVISION_COUNT - 1));
+            // The last excerpt also takes any entry beyond the frame's range, for the check to report.
+            let is_in_excerpt = |entries: &&[OfferState]| {
+                entries[0].version <= last_revision || last_revision == self.last_revision
+            };
+            let (mut digest, mut offers) = (0, Vec::with_capacity(self.offers.len()));
+            while let Some(entries) = transactions.next_if(is_in_excerpt) {
+                digest = compute_digest(entries[0].version, entries).wrapping_add(digest);
+                let mut is_kept = partition.contains_revision(first_revision);
+                for entry in entries {
+                    is_kept |= may_be_named(entry) | partition.contains_offer(entry.offer_id);
+                }
+                if is_kept {
+                    offers.extend_from_slice(entries);
+                }
+            }
+            excerpts.push(Excerpt {
+                subscriber_id,
+                received_at_us,
+                first_revision,
+                last_revision,
+                digest,
+                offers,
+            });
+            first_revision = last_revision + 1;
+        }
+        excerpts
+    }
+}
