@@ -35,7 +35,7 @@ impl CheckpointWriter {
     /// Durably replaces any earlier file of this name, and returns the file's length.
     pub fn commit(mut self) -> Result<u64> {
         self.writer.buffer_record(true, &[]);
-        self.writer.sync()?;
+        self.writer.finish()?;
         self.file_system.rename_file(&self.writer.file().name, &self.name)?;
         self.file_system.sync_directory()?;
         Ok(self.writer.get_length())

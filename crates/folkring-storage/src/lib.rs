@@ -19,7 +19,7 @@ pub use file_system::{
     File, FileSystem, MemoryDiskSnapshot, MemoryFileSystem, RealFileSystem, VolatileFileSystem,
 };
 pub use history::{
-    HistoryEntry, HistoryExport, HistoryJob, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore,
-    HistoryView, Indexing, Lookup, decode_history_export,
+    HistoryEntry, HistoryJob, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, HistoryView,
+    Indexing, Lookup,
 };
 pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{File, FileSystem, Result, StorageError};
+use crate::{File, FileSystem, Result, StorageError, file_system::BLOCK_BYTES};
 
 pub const FILE_HEADER_BYTES: u64 = 24;
 pub const RECORD_HEADER_BYTES: usize = 16;
 pub const RECORD_ALIGNMENT: usize = 8;
-/// Background writers sync after this many bytes, so that a log sync never waits behind more.
-pub const SYNC_INCREMENT_BYTES: usize = 512 << 10;
+/// Background writers write this much at a time, so that a log write never waits behind more.
+pub const WRITE_INCREMENT_BYTES: usize = 256 << 10;
+/// Background writers sync after this much, which bounds what a log sync flushes from the disk's cache.
+const SYNC_INCREMENT_BYTES: u64 = 2 << 20;
 const FORMAT_VERSION: u32 = 1;
 const FLAG_BIT: u32 = 1 << 31;
 const MAXIMUM_READ_AHEAD_BYTES: usize = 256 << 10;
@@ -31,6 +33,13 @@ pub fn encode_file_header(magic: Magic, salt: u64) -> Vec<u8> {
 
 pub const fn compute_record_length(payload_length: usize) -> usize {
     RECORD_HEADER_BYTES + payload_length.next_multiple_of(RECORD_ALIGNMENT)
+}
+
+/// Writes one increment of a background writer.
+pub fn write_increment(file: &dyn File, offset: u64, data: &[u8]) -> std::io::Result<()> {
+    file.append_at(offset, data)?;
+    let is_sync_due = offset % SYNC_INCREMENT_BYTES + data.len() as u64 >= SYNC_INCREMENT_BYTES;
+    if is_sync_due { file.sync() } else { Ok(()) }
 }
 
 pub struct Record {
@@ -128,11 +137,17 @@ pub struct RecordReader {
     buffer: Bytes,
     /// Doubles with each read, so that a point read is small and a scan makes few system calls.
     read_ahead_bytes: usize,
+    is_cached: bool,
 }
 
 impl RecordReader {
     pub fn new(file: Arc<RecordFile>, offset: u64, end_offset: u64) -> Self {
-        Self { file, offset, end_offset, buffer: Bytes::new(), read_ahead_bytes: 20 << 10 }
+        Self { file, offset, end_offset, buffer: Bytes::new(), read_ahead_bytes: 20 << 10, is_cached: true }
+    }
+
+    /// Makes later reads use [`File::read_uncached_at`].
+    pub fn bypass_cache(&mut self) {
+        self.is_cached = false;
     }
 
     pub fn report_corruption(&self, reason: &'static str) -> StorageError {
@@ -169,7 +184,9 @@ impl RecordReader {
         }
         let mut data = vec![0; self.read_ahead_bytes.clamp(minimum_length, available_length)];
         data[..buffered_length].copy_from_slice(&self.buffer);
-        match self.file.file.read_at(self.offset + buffered_length as u64, &mut data[buffered_length..]) {
+        let (offset, unread) = (self.offset + buffered_length as u64, &mut data[buffered_length..]);
+        let read_at = if self.is_cached { File::read_at } else { File::read_uncached_at };
+        match read_at(&*self.file.file, offset, unread) {
             Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 return Err(self.report_corruption("the file is truncated"));
             }
@@ -185,7 +202,7 @@ impl RecordReader {
 #[derive(Debug)]
 pub struct RecordWriter {
     file: Arc<RecordFile>,
-    synced_length: u64,
+    written_length: u64,
     buffer: Vec<u8>,
     is_poisoned: bool,
 }
@@ -194,12 +211,12 @@ impl RecordWriter {
     pub fn create(file_system: &dyn FileSystem, name: &str, magic: Magic) -> Result<Self> {
         let salt = xxh3_64(name.as_bytes());
         let file = Arc::new(RecordFile { name: name.to_owned(), file: file_system.create_file(name)?, salt });
-        Ok(Self { file, synced_length: 0, buffer: encode_file_header(magic, salt), is_poisoned: false })
+        Ok(Self { file, written_length: 0, buffer: encode_file_header(magic, salt), is_poisoned: false })
     }
 
     /// Continues a file whose header is already synced.
     pub fn open_after_header(file: Arc<RecordFile>) -> Self {
-        Self { file, synced_length: FILE_HEADER_BYTES, buffer: Vec::new(), is_poisoned: false }
+        Self { file, written_length: FILE_HEADER_BYTES, buffer: Vec::new(), is_poisoned: false }
     }
 
     pub fn file(&self) -> &Arc<RecordFile> {
@@ -212,7 +229,7 @@ impl RecordWriter {
 
     /// Returns the offset of the next record.
     pub fn get_length(&self) -> u64 {
-        self.synced_length + self.buffer.len() as u64
+        self.written_length + self.buffer.len() as u64
     }
 
     /// Buffers a record without I/O, and returns its offset.
@@ -222,25 +239,42 @@ impl RecordWriter {
         offset
     }
 
-    /// Buffers a record, syncs if an increment is complete, and returns the record's offset.
+    /// Buffers a record, writes an increment if one is complete, and returns the record's offset.
     pub fn write_record(&mut self, payload: &[u8]) -> Result<u64> {
         let offset = self.buffer_record(false, payload);
-        if self.buffer.len() >= SYNC_INCREMENT_BYTES {
-            self.sync()?;
+        if self.buffer.len() >= WRITE_INCREMENT_BYTES {
+            self.write_prefix(self.buffer.len() / BLOCK_BYTES * BLOCK_BYTES, write_increment)?;
         }
         Ok(offset)
     }
 
-    /// Makes the buffered records durable. After a failure they stay buffered and every call fails.
+    /// Makes the records durable. Zeros may follow them in the file.
     pub fn sync(&mut self) -> Result<()> {
+        self.write_prefix(self.buffer.len(), |file, offset, data| {
+            file.append_at(offset, data).and_then(|()| file.sync())
+        })
+    }
+
+    /// Makes the records durable, and ends the file with the last one.
+    pub fn finish(&mut self) -> Result<()> {
+        self.write_prefix(self.buffer.len(), |file, offset, data| {
+            file.write_at(offset, data).and_then(|()| file.sync())
+        })
+    }
+
+    /// Passes the first `length` buffered bytes to `write`. After a failure they stay buffered and every call fails.
+    fn write_prefix(
+        &mut self,
+        length: usize,
+        write: impl FnOnce(&dyn File, u64, &[u8]) -> std::io::Result<()>,
+    ) -> Result<()> {
         if std::mem::replace(&mut self.is_poisoned, true) {
             return Err(StorageError::Poisoned { name: self.file.name.clone() });
         }
-        self.file.file.write_at(self.synced_length, &self.buffer)?;
-        self.file.file.sync()?;
+        write(&*self.file.file, self.written_length, &self.buffer[..length])?;
         self.is_poisoned = false;
-        self.synced_length = self.get_length();
-        self.buffer.clear();
+        self.written_length += length as u64;
+        self.buffer.drain(..length);
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use folkring_storage::{FileSystem, HistoryJob, Log, LogPosition, Result};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::history::RetentionPolicy;
+use super::pacing::{StepPacer, stagger_threshold};
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
 use super::sweep::{ReferenceScan, Sweep, compute_fill_horizon};
@@ -19,10 +20,12 @@ use crate::{Context, DiskLane, Instant};
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
 /// In `shard_tick`s: the interval of free-space checks, and the delay after a job found the disk full.
 const SLOW_TICK_COUNT: u32 = 10;
+/// Each step of a sweep seeks in every run, so its steps are this many times as long as others.
+const SWEEP_STEP_MULTIPLE: usize = 16;
 
 pub enum MaintenanceOutcome {
-    HistoryStep(Box<(HistoryJob, RetentionPolicy)>, Result<bool>),
-    ScanStep(Box<ReferenceScan>, Result<bool>),
+    /// Whether the task is complete.
+    HistoryStep(Box<PacedTask>, Result<bool>),
     CheckpointWritten(Result<Box<CheckpointFile>>),
     CheckpointCommitted(Result<u64>),
     LogMaintained(Result<()>),
@@ -30,8 +33,22 @@ pub enum MaintenanceOutcome {
 }
 
 #[derive(Debug)]
+enum HistoryTask {
+    /// A flush or a compaction.
+    Write(Box<HistoryJob>, RetentionPolicy),
+    Sweep(ReferenceScan),
+}
+
+#[derive(Debug)]
+pub struct PacedTask {
+    task: HistoryTask,
+    pacer: StepPacer,
+}
+
+#[derive(Debug)]
 struct PendingCheckpoint {
     scan: CheckpointScan,
+    pacer: StepPacer,
     /// `None` while a job uses it.
     file: Option<Box<CheckpointFile>>,
     has_manifest: bool,
@@ -46,6 +63,10 @@ pub struct Maintenance {
     pub file_system: Arc<dyn FileSystem>,
     log: Log,
     checkpoint: Option<PendingCheckpoint>,
+    /// The tasks that are between two steps.
+    history_tasks: Vec<PacedTask>,
+    /// Removed one per tick, because freeing a file can occupy the disk with discard requests.
+    obsolete_names: Vec<String>,
     sweep: Sweep,
     durable_log_position: LogPosition,
     checkpoint_bytes: u64,
@@ -71,6 +92,8 @@ impl Maintenance {
             file_system,
             log,
             checkpoint: None,
+            history_tasks: Vec::new(),
+            obsolete_names: Vec::new(),
             sweep: Sweep::default(),
             durable_log_position: durable.log_position,
             checkpoint_bytes: 0,
@@ -107,6 +130,12 @@ impl Maintenance {
             });
         }
         self.advance_checkpoint(context, state);
+        self.advance_history_tasks(context, state);
+        if is_tick && let Some(name) = self.obsolete_names.pop() {
+            let file_system = self.file_system.clone();
+            let job = move || JobOutcome::Finished(file_system.remove_file(&name).map_err(Into::into));
+            self.generation.run_job(context, DiskLane::Background, job);
+        }
         if !context.is_due(self.retry_at) {
             return;
         }
@@ -116,7 +145,9 @@ impl Maintenance {
             self.run_job(context, move || MaintenanceOutcome::LogMaintained(log.run_maintenance()));
         }
 
-        let needs_flush = state.history.get_memtable_bytes() >= context.settings.shard_memtable_bytes;
+        let memtable_bytes = context.settings.shard_memtable_bytes as u64;
+        let needs_flush = state.history.get_memtable_bytes() as u64
+            >= stagger_threshold(context, memtable_bytes, memtable_bytes / 4);
         if !state.history.is_flushing() && (is_tick || needs_flush) {
             if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
                 self.begin_checkpoint(context, state);
@@ -142,16 +173,16 @@ impl Maintenance {
         let checkpoint_bytes =
             self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
         let threshold = context.settings.shard_checkpoint_log_bytes.max(2 * checkpoint_bytes);
-        // Replicas receive the same log, so each adds its own share of up to a half.
-        let stagger = xxhash_rust::xxh3::xxh3_64(&context.node_id.0.to_le_bytes()) % 64;
         let can_free_space = self.is_disk_full && log_bytes > context.settings.shard_segment_bytes;
-        log_bytes >= threshold + threshold * stagger / 128 || state.has_dropped_slots || can_free_space
+        log_bytes >= stagger_threshold(context, threshold, threshold / 2)
+            || state.has_dropped_slots
+            || can_free_space
     }
 
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
         let Some(job) = state.history.begin_flush(state.get_flush_time()) else { return false };
-        self.run_history_step(context, Box::new((job, RetentionPolicy::default())));
+        self.begin_task(context, state, HistoryTask::Write(Box::new(job), RetentionPolicy::default()));
         true
     }
 
@@ -160,7 +191,7 @@ impl Maintenance {
             return;
         }
         if let Some(scan) = self.sweep.begin_scan(&context.settings, state) {
-            self.run_scan_step(context, scan);
+            self.begin_task(context, state, HistoryTask::Sweep(*scan));
         }
         let metadata = &state.metadata;
         // A run is rewritten once for its age, so that must wait until its closed offers can be deleted too.
@@ -179,23 +210,36 @@ impl Maintenance {
             deletable_offers: self.sweep.deletable_offers.clone(),
             receipt_horizon: Revision(0),
         };
-        self.run_history_step(context, Box::new((job, policy)));
+        self.begin_task(context, state, HistoryTask::Write(Box::new(job), policy));
     }
 
-    fn run_scan_step(&self, context: &mut Context, mut scan: Box<ReferenceScan>) {
-        let entry_count = 16 * context.settings.shard_step_count.max(1);
-        self.run_job(context, move || {
-            let result = scan.run_step(entry_count);
-            MaintenanceOutcome::ScanStep(scan, result)
-        });
+    fn begin_task(&mut self, context: &mut Context, state: &ShardState, task: HistoryTask) {
+        self.history_tasks.push(PacedTask { task, pacer: StepPacer::new(state) });
+        context.request_poll(context.now);
     }
 
-    fn run_history_step(&self, context: &mut Context, mut work: Box<(HistoryJob, RetentionPolicy)>) {
-        self.run_job(context, move || {
-            let (job, policy) = &mut *work;
-            let result = job.run_step(|entry| policy.should_retain(entry));
-            MaintenanceOutcome::HistoryStep(work, result)
-        });
+    /// Whether the replica's redundancy or its free space waits for the background work.
+    fn is_urgent(&self, state: &ShardState) -> bool {
+        self.needs_immediate_checkpoint || self.is_disk_full || !state.slots().is_recoverable()
+    }
+
+    fn advance_history_tasks(&mut self, context: &mut Context, state: &ShardState) {
+        for index in (0..self.history_tasks.len()).rev() {
+            let is_urgent = self.is_urgent(state)
+                || state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
+            let pacer = &mut self.history_tasks[index].pacer;
+            let Some(entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
+            let mut paced = Box::new(self.history_tasks.swap_remove(index));
+            self.run_job(context, move || {
+                let result = match &mut paced.task {
+                    HistoryTask::Write(job, policy) => {
+                        job.run_step(entry_count, |entry| policy.should_retain(entry))
+                    }
+                    HistoryTask::Sweep(scan) => scan.run_step(SWEEP_STEP_MULTIPLE * entry_count),
+                };
+                MaintenanceOutcome::HistoryStep(paced, result)
+            });
+        }
     }
 
     fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
@@ -203,12 +247,19 @@ impl Maintenance {
         let scan = CheckpointScan::new(state, self.log.get_end_position());
         let has_manifest = !self.begin_flush(context, state);
         let file = Some(Box::new(CheckpointFile::new(&self.file_system)));
-        self.checkpoint =
-            Some(PendingCheckpoint { scan, file, has_manifest, is_obsolete: false, started_at: context.now });
+        self.checkpoint = Some(PendingCheckpoint {
+            scan,
+            pacer: StepPacer::new(state),
+            file,
+            has_manifest,
+            is_obsolete: false,
+            started_at: context.now,
+        });
         context.request_poll(context.now);
     }
 
     fn advance_checkpoint(&mut self, context: &mut Context, state: &ShardState) {
+        let is_urgent = self.checkpoint.is_some() && self.is_urgent(state);
         let Some(checkpoint) = &mut self.checkpoint else { return };
         let slots = state.slots();
         let has_new_slots = checkpoint.scan.summary.metadata.slots.copy_count != slots.copy_count;
@@ -220,7 +271,13 @@ impl Maintenance {
             return;
         }
         if !checkpoint.scan.is_complete() {
-            let record = checkpoint.scan.encode_next_record(state, context.settings.shard_step_count);
+            let Some(offer_count) = checkpoint.pacer.try_begin_step(context, state, is_urgent) else {
+                checkpoint.file = Some(file);
+                return;
+            };
+            // This step runs on the role's thread, so it never grows.
+            let record =
+                checkpoint.scan.encode_next_record(state, offer_count.min(context.settings.shard_step_count));
             return self.run_job(context, move || {
                 MaintenanceOutcome::CheckpointWritten(file.write_record(&record).map(|()| file))
             });
@@ -228,7 +285,6 @@ impl Maintenance {
         let revision = checkpoint.scan.revision();
         let has_expired = state.offers.oldest_revision() >= revision
             || context.is_due(checkpoint.started_at + context.settings.revision_retention());
-        let is_urgent = self.needs_immediate_checkpoint || self.is_disk_full || !slots.is_recoverable();
         if !checkpoint.has_manifest || !has_expired && !is_urgent {
             checkpoint.file = Some(file);
             return;
@@ -270,31 +326,9 @@ impl Maintenance {
         outcome: MaintenanceOutcome,
     ) -> Result<()> {
         match outcome {
-            MaintenanceOutcome::ScanStep(scan, Ok(false)) => self.run_scan_step(context, scan),
-            MaintenanceOutcome::ScanStep(scan, result) => {
-                self.sweep.finish_scan(*scan, result.is_ok());
-                result?;
-                context.count_event("shard_history_sweeps");
-            }
-            MaintenanceOutcome::HistoryStep(work, Ok(false)) => self.run_history_step(context, work),
-            MaintenanceOutcome::HistoryStep(work, result) => {
-                let (job, policy) = *work;
-                let is_flush = job.is_flush();
-                context.count_event(if is_flush {
-                    "shard_history_flushes"
-                } else {
-                    "shard_history_compactions"
-                });
-                state.history.finish_job(job);
-                state.metadata.horizons.receipt_revision =
-                    state.metadata.horizons.receipt_revision.max(policy.receipt_horizon);
-                if let Some(checkpoint) =
-                    self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)
-                {
-                    checkpoint.scan.summary.manifest = state.history.get_manifest();
-                    checkpoint.has_manifest = true;
-                    checkpoint.is_obsolete |= result.is_err();
-                }
+            MaintenanceOutcome::HistoryStep(paced, Ok(false)) => self.history_tasks.push(*paced),
+            MaintenanceOutcome::HistoryStep(paced, result) => {
+                self.finish_task(context, state, paced.task, result.is_ok());
                 result?;
             }
             MaintenanceOutcome::CheckpointWritten(file) => {
@@ -318,6 +352,33 @@ impl Maintenance {
         Ok(())
     }
 
+    fn finish_task(
+        &mut self,
+        context: &mut Context,
+        state: &mut ShardState,
+        task: HistoryTask,
+        is_complete: bool,
+    ) {
+        let (job, policy) = match task {
+            HistoryTask::Write(job, policy) => (job, policy),
+            HistoryTask::Sweep(scan) => {
+                context.add_to_counter("shard_history_sweeps", is_complete.into());
+                return self.sweep.finish_scan(scan, is_complete);
+            }
+        };
+        let is_flush = job.is_flush();
+        context.count_event(if is_flush { "shard_history_flushes" } else { "shard_history_compactions" });
+        state.history.finish_job(*job);
+        let horizons = &mut state.metadata.horizons;
+        horizons.receipt_revision = horizons.receipt_revision.max(policy.receipt_horizon);
+        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)
+        {
+            checkpoint.scan.summary.manifest = state.history.get_manifest();
+            checkpoint.has_manifest = true;
+            checkpoint.is_obsolete |= !is_complete;
+        }
+    }
+
     fn complete_checkpoint(
         &mut self,
         context: &mut Context,
@@ -329,10 +390,6 @@ impl Maintenance {
         state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
         self.durable_log_position = summary.log_position;
         self.log.truncate_before(summary.log_position);
-        let (names, file_system) =
-            (state.history.take_obsolete_files(&summary.manifest), self.file_system.clone());
-        self.generation.run_job(context, DiskLane::Background, move || {
-            JobOutcome::Finished(names.iter().try_for_each(|name| Ok(file_system.remove_file(name)?)))
-        });
+        self.obsolete_names.extend(state.history.take_obsolete_files(&summary.manifest));
     }
 }

@@ -17,6 +17,7 @@ mod integrity;
 mod loader;
 mod log_writer;
 mod maintenance;
+mod pacing;
 mod peers;
 mod query;
 mod reader;

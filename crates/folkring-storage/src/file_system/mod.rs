@@ -1,5 +1,6 @@
 //! The boundary between storage code and a disk: one flat directory with POSIX durability rules.
 
+mod direct;
 mod memory;
 mod real;
 mod volatile;
@@ -9,6 +10,9 @@ use std::{fmt::Debug, io, sync::Arc};
 pub use memory::{MemoryDiskSnapshot, MemoryFileSystem};
 pub use real::RealFileSystem;
 pub use volatile::VolatileFileSystem;
+
+/// The unit of uncached I/O, and a multiple of the sector size of common disks.
+pub(crate) const BLOCK_BYTES: usize = 4096;
 
 /// A node's directory. File names contain no path separator.
 ///
@@ -34,6 +38,15 @@ pub trait File: Debug + Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `data`, extending the file if necessary.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Like [`File::read_at`], for data that is read once or that [`File::append_at`] is extending.
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
+    /// Like [`File::write_at`], for a sequential writer whose data need not be cached. `offset` is at most the
+    /// file's length. The rest of the last 4 KiB block may be overwritten or extended with zeros.
+    fn append_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_at(offset, data)
+    }
     fn get_length(&self) -> io::Result<u64>;
     fn sync(&self) -> io::Result<()>;
 }

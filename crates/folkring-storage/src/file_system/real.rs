@@ -7,7 +7,9 @@ use std::{
     sync::Arc,
 };
 
-use super::{File, FileSystem};
+use rustix::fs::OFlags;
+
+use super::{File, FileSystem, direct::DirectFile};
 
 #[derive(Debug)]
 pub struct RealFileSystem {
@@ -29,8 +31,8 @@ impl RealFileSystem {
 
     fn open_path(&self, name: &str, create_new: bool) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
-        match fs::File::options().read(true).write(true).create_new(create_new).mode(0o600).open(&path) {
-            Ok(file) => Ok(Arc::new(RealFile(file))),
+        match RealFile::open(&path, create_new) {
+            Ok(file) => Ok(Arc::new(file)),
             Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", path.display()))),
         }
     }
@@ -80,22 +82,49 @@ impl FileSystem for RealFileSystem {
 }
 
 #[derive(Debug)]
-struct RealFile(fs::File);
+struct RealFile {
+    cached: fs::File,
+    direct: DirectFile,
+}
+
+impl RealFile {
+    fn open(path: &Path, create_new: bool) -> io::Result<Self> {
+        let mut options = fs::File::options();
+        let cached = options.read(true).write(true).create_new(create_new).mode(0o600).open(path)?;
+        let direct = match options.create_new(false).custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
+            // open(2) reports EINVAL for a file system without `O_DIRECT`.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => cached.try_clone(),
+            result => result,
+        };
+        Ok(Self { cached, direct: DirectFile::new(direct?) })
+    }
+}
 
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.cached.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.direct.invalidate_tail();
+        self.cached.write_all_at(data, offset)
+    }
+
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.direct.read_at(offset, buffer)
+    }
+
+    fn append_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.direct.append_at(offset, data)
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.cached.metadata()?.len())
     }
 
+    /// `O_DIRECT` alone is not durable. `fdatasync` acts on the file, whichever descriptor wrote it: it stores
+    /// the length and block allocations, and flushes the disk's cache.
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.cached.sync_data()
     }
 }

@@ -105,18 +105,31 @@ impl SyncDelay {
 }
 
 #[derive(Debug)]
+struct UnsyncedWrite {
+    offset: u64,
+    data: Vec<u8>,
+    is_append: bool,
+}
+
+#[derive(Debug)]
 struct VolatileFile {
     inner: Arc<dyn File>,
-    unsynced_writes: Mutex<Vec<(u64, Vec<u8>)>>,
+    unsynced_writes: Mutex<Vec<UnsyncedWrite>>,
     sync_delay: Arc<SyncDelay>,
 }
 
-fn compute_length(synced_length: u64, writes: &[(u64, Vec<u8>)]) -> u64 {
-    writes.iter().map(|(offset, data)| offset + data.len() as u64).fold(synced_length, u64::max)
+fn compute_length(synced_length: u64, writes: &[UnsyncedWrite]) -> u64 {
+    writes.iter().map(|write| write.offset + write.data.len() as u64).fold(synced_length, u64::max)
 }
 
-impl File for VolatileFile {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+impl VolatileFile {
+    /// Reads the synced data with `read_synced`, and overlays the unsynced writes.
+    fn read_merged(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        read_synced: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let writes = self.unsynced_writes.lock();
         let synced_length = self.inner.get_length()?;
         let end = offset + buffer.len() as u64;
@@ -124,9 +137,9 @@ impl File for VolatileFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let (synced, unsynced) = buffer.split_at_mut((synced_length.clamp(offset, end) - offset) as usize);
-        self.inner.read_at(offset, synced)?;
+        read_synced(synced)?;
         unsynced.fill(0);
-        for (write_offset, data) in writes.iter() {
+        for UnsyncedWrite { offset: write_offset, data, .. } in writes.iter() {
             let overlap_start = offset.max(*write_offset);
             let length = end.min(write_offset + data.len() as u64).saturating_sub(overlap_start) as usize;
             if length > 0 {
@@ -136,9 +149,24 @@ impl File for VolatileFile {
         }
         Ok(())
     }
+}
+
+impl File for VolatileFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_merged(offset, buffer, |synced| self.inner.read_at(offset, synced))
+    }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.unsynced_writes.lock().push((offset, data.to_vec()));
+        self.unsynced_writes.lock().push(UnsyncedWrite { offset, data: data.to_vec(), is_append: false });
+        Ok(())
+    }
+
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_merged(offset, buffer, |synced| self.inner.read_uncached_at(offset, synced))
+    }
+
+    fn append_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.unsynced_writes.lock().push(UnsyncedWrite { offset, data: data.to_vec(), is_append: true });
         Ok(())
     }
 
@@ -149,8 +177,8 @@ impl File for VolatileFile {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_delay.wait_until_elapsed();
-        for (offset, data) in self.unsynced_writes.lock().drain(..) {
-            self.inner.write_at(offset, &data)?;
+        for UnsyncedWrite { offset, data, is_append } in self.unsynced_writes.lock().drain(..) {
+            if is_append { self.inner.append_at(offset, &data) } else { self.inner.write_at(offset, &data) }?;
         }
         self.inner.sync()
     }

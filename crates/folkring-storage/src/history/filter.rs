@@ -26,13 +26,17 @@ fn compute_probe(hash: u64, block_count: usize) -> (usize, [u32; 8]) {
 
 impl Filter {
     pub fn may_contain(&self, hash: u64, time_ms: u64) -> bool {
-        if !(self.minimum_time_ms..self.end_time_ms).contains(&time_ms) {
+        if !self.get_time_range().contains(&time_ms) {
             return false;
         }
         let (block_index, mask) = compute_probe(hash, self.blocks.len());
         self.blocks.get(block_index).is_none_or(|Block(words)| {
             words.iter().zip(mask).fold(0, |missing_bits, (word, bit)| missing_bits | (bit & !word)) == 0
         })
+    }
+
+    pub fn get_time_range(&self) -> std::ops::Range<u64> {
+        self.minimum_time_ms..self.end_time_ms
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -37,11 +37,15 @@ impl HistoryJob {
         self.input.runs.is_empty()
     }
 
-    /// Processes up to [`HistoryOptions::step_entry_count`] entries, and returns whether the job is
+    /// Processes up to `entry_count` entries, and returns whether the job is
     /// complete. A compaction drops the entries that fail `should_retain`; a flush retains all.
-    pub fn run_step(&mut self, should_retain: impl FnMut(HistoryEntry<'_>) -> bool) -> Result<bool> {
+    pub fn run_step(
+        &mut self,
+        entry_count: usize,
+        should_retain: impl FnMut(HistoryEntry<'_>) -> bool,
+    ) -> Result<bool> {
         let state = std::mem::replace(&mut self.state, JobState::Failed);
-        let result = self.advance_state(state, should_retain);
+        let result = self.advance_state(state, entry_count, should_retain);
         if matches!(result, Err(_) | Ok(JobState::Succeeded(None))) {
             // If the removal fails, the next `HistoryStore::open` repeats it.
             let _ = self.file_system.remove_file(&format_run_name(self.descriptor.number));
@@ -50,19 +54,19 @@ impl HistoryJob {
         Ok(matches!(self.state, JobState::Succeeded(_)))
     }
 
-    pub fn run_all_steps(&mut self, mut should_retain: impl FnMut(HistoryEntry<'_>) -> bool) -> Result<()> {
-        while !self.run_step(&mut should_retain)? {}
-        Ok(())
+    pub fn run_all_steps(&mut self, should_retain: impl FnMut(HistoryEntry<'_>) -> bool) -> Result<()> {
+        self.run_step(usize::MAX, should_retain).map(drop)
     }
 
     fn advance_state(
         &self,
         state: JobState,
+        entry_count: usize,
         mut should_retain: impl FnMut(HistoryEntry<'_>) -> bool,
     ) -> Result<JobState> {
         let mut running = match state {
             JobState::Created => Box::new((
-                MergeCursor::new(&self.input, HistoryKey::MIN..=HistoryKey::MAX)?,
+                MergeCursor::new(&self.input, HistoryKey::MIN..=HistoryKey::MAX)?.without_cache(),
                 RunWriter::create(&*self.file_system, &self.descriptor, self.options.block_bytes)?,
             )),
             JobState::Running(running) => running,
@@ -72,7 +76,7 @@ impl HistoryJob {
             }
         };
         let (cursor, writer) = &mut *running;
-        for _ in 0..self.options.step_entry_count.max(1) {
+        for _ in 0..entry_count {
             let Some(entry) = cursor.read_entry()? else {
                 return running.1.finish(&*self.file_system).map(JobState::Succeeded);
             };

@@ -1,6 +1,11 @@
 //! Merges runs and memtables into one sequence in key order, in which the newest entry of a key wins.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
@@ -66,8 +71,8 @@ impl Source {
 pub(super) struct MergeCursor {
     /// Newest first.
     sources: Vec<Source>,
-    /// The current key and the index of each source that has entries left, in descending order.
-    queue: Vec<(HistoryKey, usize)>,
+    /// The current key and the index of each source that has entries left.
+    queue: BinaryHeap<Reverse<(HistoryKey, usize)>>,
     previous_key: Option<HistoryKey>,
     last_key: HistoryKey,
 }
@@ -83,39 +88,43 @@ impl MergeCursor {
             block: Bytes::new(),
             header: EntryHeader::default(),
         }));
-        let mut queue = Vec::new();
+        let mut queue = BinaryHeap::new();
         for (source_index, source) in sources.iter_mut().enumerate() {
             while let Some(key) = source.read_next_key()? {
                 if key >= first_key {
-                    queue.push((key, source_index));
+                    queue.push(Reverse((key, source_index)));
                     break;
                 }
             }
         }
-        queue.sort_unstable_by(|left, right| right.cmp(left));
         Ok(Self { sources, queue, previous_key: None, last_key })
+    }
+
+    /// For a cursor that reads whole runs once.
+    pub fn without_cache(mut self) -> Self {
+        for source in &mut self.sources {
+            if let Source::Run { reader, .. } = source {
+                reader.bypass_cache();
+            }
+        }
+        self
     }
 
     #[inline]
     pub fn read_entry(&mut self) -> Result<Option<HistoryEntry<'_>>> {
         loop {
-            let Some(&(key, source_index)) = self.queue.last() else { return Ok(None) };
+            let Some(mut first) = self.queue.peek_mut() else { return Ok(None) };
+            let Reverse((key, source_index)) = *first;
             if key > self.last_key {
                 return Ok(None);
             }
             if self.previous_key.replace(key) != Some(key) {
                 return Ok(Some(self.sources[source_index].get_current_entry()));
             }
-            let Some(next_key) = self.sources[source_index].read_next_key()? else {
-                self.queue.pop();
-                continue;
-            };
-            let mut queue_index = self.queue.len() - 1;
-            while queue_index > 0 && self.queue[queue_index - 1] < (next_key, source_index) {
-                self.queue[queue_index] = self.queue[queue_index - 1];
-                queue_index -= 1;
+            match self.sources[source_index].read_next_key()? {
+                Some(next_key) => *first = Reverse((next_key, source_index)),
+                None => drop(PeekMut::pop(first)),
             }
-            self.queue[queue_index] = (next_key, source_index);
         }
     }
 }

@@ -22,17 +22,16 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use entry::EntryHeader;
 pub use entry::{HistoryEntry, HistoryKey, Indexing};
 pub use job::HistoryJob;
 use job::JobState;
 use memtable::Memtable;
 use run::{Run, RunDescriptor, format_run_name, is_run_name};
-pub use view::{HistoryExport, HistoryView};
+pub use view::HistoryView;
 
-use crate::{FileSystem, Result, StorageError};
+use crate::{FileSystem, Result};
 
-const MAXIMUM_MERGE_RUN_COUNT: usize = 24;
+const MAXIMUM_MERGE_RUN_COUNT: usize = 48;
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryOptions {
@@ -45,7 +44,6 @@ pub struct HistoryOptions {
     pub maximum_run_bytes: u64,
     /// Memory for the Bloom filters of recent timestamps. A lookup of an older key reads the disk.
     pub filter_cache_bytes: usize,
-    pub step_entry_count: usize,
 }
 
 impl HistoryOptions {
@@ -54,17 +52,16 @@ impl HistoryOptions {
         Self {
             memtable_bytes,
             block_bytes: (memtable_bytes / 8).min(16 << 10),
-            merge_run_count: 8,
+            merge_run_count: (memtable_bytes >> 18).clamp(8, 32),
             maximum_run_bytes: 64 * memtable_bytes as u64,
             filter_cache_bytes: memtable_bytes / 4,
-            step_entry_count: memtable_bytes / 128,
         }
     }
 }
 
 impl Default for HistoryOptions {
     fn default() -> Self {
-        Self::with_memtable_bytes(4 << 20)
+        Self::with_memtable_bytes(8 << 20)
     }
 }
 
@@ -92,6 +89,11 @@ pub struct HistoryStore {
     frozen: Vec<Memtable>,
     /// Oldest first.
     runs: Vec<Run>,
+    /// For each run, the end of the past timestamps of it and all older runs.
+    past_end_times_ms: Vec<u64>,
+    /// The indexes of the runs that have a key with a future timestamp or none.
+    future_run_indexes: Vec<usize>,
+    insert_count: u64,
     next_run_number: u64,
     obsolete_run_numbers: Vec<u64>,
     is_flushing: bool,
@@ -117,28 +119,45 @@ impl HistoryStore {
                 file_system.remove_file(&name)?;
             }
         }
-        Ok(Self {
+        let mut store = Self {
             file_system: file_system.clone(),
             options,
             active: Memtable::default(),
             frozen: Vec::new(),
             runs,
+            past_end_times_ms: Vec::new(),
+            future_run_indexes: Vec::new(),
+            insert_count: 0,
             next_run_number: manifest.next_run_number,
             obsolete_run_numbers: Vec::new(),
             is_flushing: false,
             compacting_range: None,
-        })
+        };
+        store.index_runs();
+        Ok(store)
+    }
+
+    /// Lets the lookup of a new key skip the old runs, of which there can be thousands.
+    fn index_runs(&mut self) {
+        let (mut end_time_ms, runs) = (0, &self.runs);
+        let add_run = |run: &Run| {
+            end_time_ms = end_time_ms.max(run.past_filter.get_time_range().end);
+            end_time_ms
+        };
+        self.past_end_times_ms = runs.iter().map(add_run).collect();
+        self.future_run_indexes =
+            (0..runs.len()).filter(|&index| !runs[index].future_filter.get_time_range().is_empty()).collect();
     }
 
     /// Adds an entry. It replaces an earlier one with the same `key` and `indexing`.
     pub fn insert(&mut self, key: HistoryKey, indexing: Indexing, value: &[u8]) {
+        self.insert_count += 1;
         self.active.insert(HistoryEntry { key, indexing, value });
     }
 
-    /// Inserts the entries of one [`HistoryExport`]. Invalid `data` inserts nothing.
-    pub fn ingest_entries(&mut self, data: &[u8]) -> Result<()> {
-        decode_history_export(data)?.into_iter().for_each(|entry| self.active.insert(entry));
-        Ok(())
+    /// The number of inserts since the store was opened.
+    pub fn insert_count(&self) -> u64 {
+        self.insert_count
     }
 
     pub fn look_up_key(&self, key: HistoryKey, indexing: Indexing) -> Lookup<'_> {
@@ -152,8 +171,14 @@ impl HistoryStore {
             return Lookup::Found(value);
         }
         let time_ms = indexing.get_time();
-        let candidates =
-            self.runs.iter().filter(|run| time_ms.is_none_or(|time_ms| run.may_contain(hash, time_ms)));
+        let first_index = time_ms.map_or(0, |time_ms| {
+            self.past_end_times_ms.partition_point(|&end_time_ms| end_time_ms <= time_ms)
+        });
+        let older_indexes = self.future_run_indexes.iter().copied().take_while(|&index| index < first_index);
+        let candidates = older_indexes
+            .chain(first_index..self.runs.len())
+            .map(|index| &self.runs[index])
+            .filter(|run| time_ms.is_none_or(|time_ms| run.may_contain(hash, time_ms)));
         let runs: Vec<_> = candidates.map(|run| run.file.clone()).collect();
         if runs.is_empty() {
             Lookup::Absent
@@ -279,6 +304,7 @@ impl HistoryStore {
             }
             self.obsolete_run_numbers.extend(self.runs.splice(range, run).map(|run| run.descriptor.number));
         }
+        self.index_runs();
         let mut cached_bytes = 0;
         for run in self.runs.iter_mut().rev() {
             cached_bytes += run.past_filter.get_memory_bytes();
@@ -326,18 +352,4 @@ fn build_view<'a>(runs: &[Run], memtables: impl Iterator<Item = &'a Memtable>) -
         runs: runs.iter().map(|run| run.file.clone()).collect(),
         chunks: memtables.flat_map(|memtable| &memtable.chunks).cloned().collect(),
     }
-}
-
-/// Decodes the `data` of a [`HistoryExport`].
-pub fn decode_history_export(data: &[u8]) -> Result<Vec<HistoryEntry<'_>>> {
-    let mut entries = Vec::new();
-    let mut header = EntryHeader::default();
-    while !header.is_last_in(data) {
-        let offset = header.value_range.end.into();
-        let next_header = header.decode_next(data);
-        header = next_header
-            .ok_or_else(|| StorageError::new_corrupt("(history export)", offset, "the entry is invalid"))?;
-        entries.push(header.to_entry(data));
-    }
-    Ok(entries)
 }

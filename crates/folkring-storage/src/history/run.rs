@@ -67,7 +67,7 @@ pub(super) struct Run {
     pub descriptor: RunDescriptor,
     pub file: Arc<RunFile>,
     pub past_filter: Filter,
-    future_filter: Filter,
+    pub future_filter: Filter,
     /// Whether a rewrite was requested after the current compaction of this run began.
     pub is_marked_during_compaction: bool,
 }
@@ -180,7 +180,7 @@ impl RunWriter {
         footer.extend_from_slice(&self.block_index.data);
         self.descriptor.footer_offset = self.writer.buffer_record(true, &footer);
         self.descriptor.file_length = self.writer.get_length();
-        self.writer.sync()?;
+        self.writer.finish()?;
         file_system.sync_directory()?;
         let run = Run::decode_footer(self.writer.file(), &self.descriptor, &footer);
         Ok(Some(Run { past_filter, ..run.expect("an encoded footer is valid") }))

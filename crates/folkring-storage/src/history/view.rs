@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    entry::{BlockEncoder, HistoryEntry, HistoryKey},
+    entry::{HistoryEntry, HistoryKey},
     memtable::Chunk,
     merge::MergeCursor,
     run::RunFile,
@@ -20,15 +20,6 @@ pub struct HistoryView {
     pub(super) runs: Vec<Arc<RunFile>>,
     /// Oldest first, and newer than all runs.
     pub(super) chunks: Vec<Arc<Chunk>>,
-}
-
-/// One part of an exported key range.
-#[derive(Debug)]
-pub struct HistoryExport {
-    /// The input of [`super::HistoryStore::ingest_entries`]. It has no checksum of its own.
-    pub data: Vec<u8>,
-    /// The first key of the next part, if there is one.
-    pub next_key: Option<HistoryKey>,
 }
 
 impl HistoryView {
@@ -55,28 +46,5 @@ impl HistoryView {
             }
         }
         Ok(None)
-    }
-
-    /// Scans about `byte_limit` bytes from the start of `range`, and encodes the entries that satisfy
-    /// `should_export`. A part can be empty without being the last.
-    pub fn export_range(
-        &self,
-        range: RangeInclusive<HistoryKey>,
-        byte_limit: usize,
-        mut should_export: impl FnMut(HistoryEntry<'_>) -> bool,
-    ) -> Result<HistoryExport> {
-        let mut encoder = BlockEncoder::default();
-        let mut scanned_bytes = 0;
-        let next_key = self.scan_range(range, |entry| {
-            if scanned_bytes > byte_limit {
-                return ControlFlow::Break(entry.key);
-            }
-            scanned_bytes += size_of::<HistoryKey>() + entry.value.len();
-            if should_export(entry) {
-                encoder.encode_entry(entry);
-            }
-            ControlFlow::Continue(())
-        })?;
-        Ok(HistoryExport { data: encoder.data, next_key })
     }
 }

@@ -29,7 +29,11 @@ pub(super) fn select_ranges(
 impl LogIterator {
     pub(super) fn new(segments: &VecDeque<Segment>, position: LogPosition) -> Self {
         let readers = select_ranges(segments, position).map(|(segment, range)| {
-            (segment.number, RecordReader::new(segment.file.clone(), range.start, range.end))
+            let mut reader = RecordReader::new(segment.file.clone(), range.start, range.end);
+            if segments.back().is_some_and(|active| active.number == segment.number) {
+                reader.bypass_cache();
+            }
+            (segment.number, reader)
         });
         Self { readers: readers.collect() }
     }

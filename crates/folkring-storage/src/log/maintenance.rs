@@ -1,4 +1,6 @@
 //! Prepares, recycles and removes segment files, so that no directory operation delays a log sync.
+//!
+//! The next segment is filled with zeros in proportion to the use of the active one, rather than in one burst.
 
 use std::sync::Arc;
 
@@ -7,11 +9,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Log, MAGIC, Segment, SegmentSet, format_segment_name};
 use crate::{
     File, FileSystem, Result,
-    record::{FILE_HEADER_BYTES, RecordFile, SYNC_INCREMENT_BYTES, encode_file_header},
+    record::{FILE_HEADER_BYTES, RecordFile, WRITE_INCREMENT_BYTES, encode_file_header, write_increment},
 };
 
-/// Truncation releases many segments at once. This many are kept for reuse.
-const MAXIMUM_FREE_FILE_COUNT: usize = 4;
+/// Truncation releases many segments at once. This many are kept for reuse, or as many as the log still has.
+const MINIMUM_FREE_FILE_LIMIT: usize = 4;
+/// More than [`MINIMUM_FREE_FILE_LIMIT`] free files may take at most the disk's free space divided by this.
+const FREE_SPACE_DIVISOR: u64 = 32;
 
 #[derive(Debug)]
 pub(super) struct SegmentAllocator {
@@ -20,12 +24,33 @@ pub(super) struct SegmentAllocator {
     next_number: u64,
     /// The temporary name and the handle of each former segment that can be overwritten.
     free_files: Vec<(String, Arc<dyn File>)>,
+    /// A new file that is being filled with zeros.
+    new_file: Option<Arc<dyn File>>,
 }
 
 impl SegmentAllocator {
     pub fn new(file_system: &Arc<dyn FileSystem>, log_name: &str, next_number: u64) -> Self {
         let (file_system, log_name) = (file_system.clone(), log_name.to_owned());
-        Self { file_system, log_name, next_number, free_files: Vec::new() }
+        Self { file_system, log_name, next_number, free_files: Vec::new(), new_file: None }
+    }
+
+    fn format_new_name(&self) -> String {
+        format!("{}.tmp", format_segment_name(&self.log_name, 0))
+    }
+
+    /// Returns the new file, extended with zeros to `length`.
+    fn take_new_file(&mut self, length: u64) -> Result<Arc<dyn File>> {
+        let file = match self.new_file.take() {
+            Some(file) => file,
+            None => self.file_system.create_file(&self.format_new_name())?,
+        };
+        // Preallocation is an optimization and must not exhaust a nearly full disk.
+        let length = length.min(self.file_system.get_free_bytes()? / 4);
+        let zeros = vec![0; WRITE_INCREMENT_BYTES.min(length as usize)];
+        for offset in (file.get_length()?..length).step_by(WRITE_INCREMENT_BYTES) {
+            write_increment(&*file, offset, &zeros[..zeros.len().min((length - offset) as usize)])?;
+        }
+        Ok(file)
     }
 
     /// Returns a durable segment without records. Its final name implies that its header is synced.
@@ -34,17 +59,11 @@ impl SegmentAllocator {
         self.next_number += 1;
         let (temporary_name, file) = match self.free_files.pop() {
             Some(free_file) => free_file,
-            None => {
-                let temporary_name = format!("{}.tmp", format_segment_name(&self.log_name, 0));
-                let file = self.file_system.create_file(&temporary_name)?;
-                // Preallocation is an optimization and must not exhaust a nearly full disk.
-                fill_with_zeros(&*file, length.min(self.file_system.get_free_bytes()? / 4))?;
-                (temporary_name, file)
-            }
+            None => (self.format_new_name(), self.take_new_file(length)?),
         };
         let name = format_segment_name(&self.log_name, number);
         let salt = xxh3_64_with_seed(name.as_bytes(), salt_source);
-        file.write_at(0, &encode_file_header(MAGIC, salt))?;
+        file.append_at(0, &encode_file_header(MAGIC, salt))?;
         file.sync()?;
         self.file_system.rename_file(&temporary_name, &name)?;
         self.file_system.sync_directory()?;
@@ -54,10 +73,16 @@ impl SegmentAllocator {
     }
 
     /// Durably removes the oldest segment, so that a crash never leaves a gap between segments.
-    fn release_segment(&mut self, segment: &Segment, maximum_segment_bytes: u64) -> Result<()> {
+    fn release_segment(
+        &mut self,
+        segment: &Segment,
+        maximum_segment_bytes: u64,
+        live_count: usize,
+    ) -> Result<()> {
         let name = &segment.file.name;
+        let affordable_count = self.file_system.get_free_bytes()? / FREE_SPACE_DIVISOR / segment.file_length;
         let is_reusable = Arc::strong_count(&segment.file) == 1
-            && self.free_files.len() < MAXIMUM_FREE_FILE_COUNT
+            && self.free_files.len() < live_count.min(affordable_count as usize).max(MINIMUM_FREE_FILE_LIMIT)
             && (maximum_segment_bytes..maximum_segment_bytes * 2).contains(&segment.file_length);
         let temporary_name = format!("{name}.tmp");
         // The rename fails if an earlier attempt renamed the file and then failed to sync.
@@ -73,21 +98,15 @@ impl SegmentAllocator {
     }
 }
 
-fn fill_with_zeros(file: &dyn File, length: u64) -> Result<()> {
-    let zeros = vec![0; SYNC_INCREMENT_BYTES.min(length as usize)];
-    for offset in (0..length).step_by(SYNC_INCREMENT_BYTES) {
-        if offset > 0 {
-            file.sync()?;
-        }
-        file.write_at(offset, &zeros[..zeros.len().min((length - offset) as usize)])?;
-    }
-    Ok(())
-}
-
 impl SegmentSet {
-    fn needs_spare(&mut self) -> bool {
-        let active = self.get_active_segment();
-        active.end_offset > active.file_length / 4 && self.spare.is_none()
+    /// Returns the length of the next spare, and how much of it should be filled with zeros in the next step. Filling
+    /// runs while the active segment is between a quarter and three quarters full.
+    fn plan_spare(&mut self, maximum_segment_bytes: u64) -> Option<(u64, u64)> {
+        let &mut Segment { end_offset, file_length, .. } = self.get_active_segment();
+        let length = (file_length * 2).min(maximum_segment_bytes);
+        let due_bytes = end_offset.saturating_sub(file_length / 4) * (2 * length).div_ceil(file_length);
+        let step_end = due_bytes.next_multiple_of(WRITE_INCREMENT_BYTES as u64).min(length);
+        (self.spare.is_none() && step_end > self.zeroed_bytes).then_some((length, step_end))
     }
 }
 
@@ -95,7 +114,8 @@ impl Log {
     /// Returns whether [`Log::run_maintenance`] has work. It does no I/O.
     pub fn needs_maintenance(&self) -> bool {
         let mut segments = self.shared.segments.lock();
-        segments.needs_spare() || !segments.obsolete.is_empty()
+        segments.plan_spare(self.shared.options.maximum_segment_bytes).is_some()
+            || !segments.obsolete.is_empty()
     }
 
     /// Removes truncated segments and prepares the next one. Without these calls the log remains
@@ -104,18 +124,25 @@ impl Log {
         let segments = &self.shared.segments;
         let maximum_segment_bytes = self.shared.options.maximum_segment_bytes;
         let mut allocator = self.shared.allocator.lock();
+        let live_count = segments.lock().live.len();
         loop {
             let Some(segment) = segments.lock().obsolete.pop_front() else { break };
-            if let Err(error) = allocator.release_segment(&segment, maximum_segment_bytes) {
+            if let Err(error) = allocator.release_segment(&segment, maximum_segment_bytes, live_count) {
                 segments.lock().obsolete.push_front(segment);
                 return Err(error);
             }
         }
         let mut locked_segments = segments.lock();
-        if locked_segments.needs_spare() {
-            let length = (locked_segments.get_active_segment().file_length * 2).min(maximum_segment_bytes);
-            let salt_source = locked_segments.salt_source;
-            drop(locked_segments);
+        let Some((length, step_end)) = locked_segments.plan_spare(maximum_segment_bytes) else {
+            return Ok(());
+        };
+        let salt_source = locked_segments.salt_source;
+        locked_segments.zeroed_bytes = 0;
+        drop(locked_segments);
+        if step_end < length && allocator.free_files.is_empty() {
+            allocator.new_file = Some(allocator.take_new_file(step_end)?);
+            segments.lock().zeroed_bytes = step_end;
+        } else {
             let spare = allocator.create_segment(length, salt_source)?;
             segments.lock().spare = Some(spare);
         }

@@ -96,6 +96,8 @@ struct SegmentSet {
     /// Truncated but still on disk, in ascending order.
     obsolete: VecDeque<Segment>,
     spare: Option<Segment>,
+    /// How much of the next spare has been filled with zeros.
+    zeroed_bytes: u64,
     /// A hash of earlier checksums. It salts new segments, so that a client cannot construct a payload
     /// that would be a valid record after its segment is recycled.
     salt_source: u64,

@@ -5,7 +5,9 @@ use folkring_storage::{
     erase_storage, write_atomic_file,
 };
 
-use crate::create_disk;
+use rand::RngExt;
+
+use crate::{create_disk, generate_payload};
 
 fn read_contents(file_system: &dyn FileSystem, name: &str) -> Vec<u8> {
     let file = file_system.open_file(name).unwrap();
@@ -40,6 +42,35 @@ fn implementations_have_equal_behavior() {
         file_system.remove_file("first").unwrap();
         assert!(file_system.get_free_bytes().unwrap() > 0);
     }
+}
+
+#[test]
+fn unaligned_appends_are_readable_with_and_without_the_cache() {
+    let (directory, (_, _, mut random)) = (tempfile::tempdir().unwrap(), create_disk(0));
+    let file_system = RealFileSystem::open(directory.path()).unwrap();
+    let (mut file, mut expected) = (file_system.create_file("file").unwrap(), Vec::new());
+    for index in 0..100 {
+        let data = match index {
+            50 => (0..1_200_000).map(|offset| (offset % 251) as u8).collect(),
+            _ => generate_payload(&mut random, 6000),
+        };
+        if index % 7 == 0 {
+            file = file_system.open_file("file").unwrap();
+        }
+        if index % 5 == 4 {
+            *expected.last_mut().unwrap() = 1;
+            file.write_at(expected.len() as u64 - 1, &[1]).unwrap();
+        }
+        file.append_at(expected.len() as u64, &data).unwrap();
+        expected.extend(data);
+        let start = random.random_range(0..=expected.len());
+        let mut contents = vec![0; expected.len() - start];
+        file.read_uncached_at(start as u64, &mut contents).unwrap();
+        assert!(contents == expected[start..], "append {index}");
+        assert!(read_contents(&file_system, "file").starts_with(&expected), "append {index}");
+    }
+    let error = file.read_uncached_at(file.get_length().unwrap() - 1, &mut [0; 2]).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::UnexpectedEof);
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn matches_a_map_through_concurrent_jobs_failures_and_restarts() {
             }
             if !jobs.is_empty() {
                 let mut job = jobs.swap_remove(random.random_range(0..jobs.len()));
-                match job.run_step(|_| true) {
+                match job.run_step(32, |_| true) {
                     Ok(false) => jobs.push(job),
                     Ok(true) if job.is_flush() && random.random() => {
                         store.finish_job(job);
@@ -159,48 +159,6 @@ fn rewrites_an_expired_run_once() {
     job.run_all_steps(|_| false).unwrap();
     store.finish_job(job);
     assert_eq!(store.get_disk_bytes(), 0);
-}
-
-#[test]
-fn ingests_an_export_in_parts() {
-    let (_, file_system, mut random) = create_disk(0);
-    let (mut source, mut model) =
-        (open_store(&file_system, &HistoryManifest::default()).unwrap(), Model::new());
-    insert_entries(&mut source, &mut model, &mut random, 700);
-    flush_store(&mut source, 10).unwrap();
-    insert_entries(&mut source, &mut model, &mut random, 700);
-    let mut destination = open_store(&create_disk(1).1, &HistoryManifest::default()).unwrap();
-    let mut next_key = Some(HistoryKey::MIN);
-    while let Some(key) = next_key {
-        let part = source
-            .create_view()
-            .export_range(key..=HistoryKey::MAX, 500, |entry| entry.key.slot == 1)
-            .unwrap();
-        destination.ingest_entries(&part.data).unwrap();
-        next_key = part.next_key;
-    }
-    model.retain(|key, _| key.slot == 1);
-    assert_eq!(scan_entries(&destination.create_view(), ALL_KEYS).unwrap(), select_entries(&model, ALL_KEYS));
-}
-
-#[test]
-fn invalid_export_inserts_nothing() {
-    let (_, file_system, mut random) = create_disk(0);
-    let mut store = open_store(&file_system, &HistoryManifest::default()).unwrap();
-    insert_entries(&mut store, &mut Model::new(), &mut random, 10);
-    let valid_data = store.create_view().export_range(ALL_KEYS, usize::MAX, |_| true).unwrap().data;
-    let mut rejected_count = 0;
-    for _ in 0..5000 {
-        let mut data = valid_data[..random.random_range(1..=valid_data.len())].to_vec();
-        let index = random.random_range(0..data.len());
-        data[index] = random.random();
-        let memtable_bytes = store.get_memtable_bytes();
-        if store.ingest_entries(&data).is_err() {
-            assert_eq!(store.get_memtable_bytes(), memtable_bytes);
-            rejected_count += 1;
-        }
-    }
-    assert!(rejected_count > 1000);
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! Spreads a background task over time.
+//!
+//! A flush or checkpoint at full speed takes the disk, and on a small machine the core, from the log. Its steps
+//! therefore follow the replica's write rate, with a slow minimum rate so that the task ends without load too.
+
+use super::state::ShardState;
+use crate::{Context, Instant};
+
+const MIN_STEPS_PER_TICK: u32 = 4;
+/// Items that a task processes for each history entry that the replica inserts meanwhile.
+const ITEMS_PER_INSERT: usize = 2;
+/// Bounds a step after a long pause, in multiples of `shard_step_count`.
+const MAX_STEP_MULTIPLE: usize = 64;
+
+#[derive(Debug)]
+pub struct StepPacer {
+    next_step_at: Instant,
+    /// The history's insert count at the previous step.
+    insert_count: u64,
+}
+
+impl StepPacer {
+    pub fn new(state: &ShardState) -> Self {
+        Self { next_step_at: Instant::default(), insert_count: state.history.insert_count() }
+    }
+
+    /// Returns the number of items to process now, or requests a poll for the next step.
+    pub fn try_begin_step(
+        &mut self,
+        context: &mut Context,
+        state: &ShardState,
+        is_urgent: bool,
+    ) -> Option<usize> {
+        let step_count = context.settings.shard_step_count.max(1);
+        let due_count = ITEMS_PER_INSERT * (state.history.insert_count() - self.insert_count) as usize;
+        if !is_urgent && due_count < step_count && !context.is_due(self.next_step_at) {
+            return None;
+        }
+        self.next_step_at = context.now + context.settings.shard_tick() / MIN_STEPS_PER_TICK;
+        self.insert_count = state.history.insert_count();
+        Some(due_count.clamp(step_count, MAX_STEP_MULTIPLE * step_count))
+    }
+}
+
+/// Adds this node's own share of `max_increase` to `threshold`. Replicas receive the same log, and shards
+/// similar amounts, so equal thresholds would start their background tasks together.
+pub fn stagger_threshold(context: &Context, threshold: u64, max_increase: u64) -> u64 {
+    threshold + max_increase / 64 * (xxhash_rust::xxh3::xxh3_64(&context.node_id.0.to_le_bytes()) % 64)
+}
