@@ -16,14 +16,17 @@ The choice is a sweep, at most eight times per retention period: one scan collec
 compactions that follow share them. It holds 8 bytes of memory per reference until they finish. Its cost on a large
 history was not measured. Without `fill_retention_ms`, no sweep runs.
 
-Replicas compact at different times, which needed three more rules:
+## Which offers are old
 
-- Validations and reads hide an offer by log time, whether or not its record still exists.
-- The certifier repeats the validation of a cancel that is older than `request_timeout_ms` of log time, and deletion
-  waits that much longer. A delayed candidate therefore cannot refer to a deleted offer.
-- A cancel's `OFFER_NOT_FOUND` is logged, because an earlier attempt that still saw the offer could otherwise commit
-  after the rejection.
+Replicas compact at different times, so validations and reads hide an offer by log time, whether or not its record
+still exists.
 
-The horizon comes from each node's settings, not from a log entry, which would be a new record type. If the values
-differ or are raised, one replica can validate a cancel whose offer another has deleted. That replica answers the
-retry with `ID_EXPIRED`. A logged, monotonic horizon would close this gap.
+**First design: each node derived the horizon from its own `fill_retention_ms`.** It avoided a new record type, and
+needed two more rules: a cancel had a deadline of `request_timeout_ms`, and a cancel's `OFFER_NOT_FOUND` was logged.
+It was wrong when the values differed or were raised, as in every rolling change of the setting. One replica could
+then validate a cancel whose offer another had deleted, and the latter answered the retry with `ID_EXPIRED`.
+
+**Now: the leader logs a monotonic horizon**, as it does for ids, and no other role reads the setting. A cancel's
+candidate carries a lower bound of its offer's closing time, and the certifier repeats the validation if the horizon
+has passed that bound. Every cancel that refers to an offer therefore precedes the entry that hides the offer, which
+makes both extra rules unnecessary. The cost is 6 bytes per cancel between proxy and leader.

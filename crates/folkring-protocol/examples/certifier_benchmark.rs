@@ -41,7 +41,7 @@ impl Generator {
                 Some(StateOperation::Edit(StateEdit::default())),
             ),
             29..32 => (CandidateKind::OwnerFill, Some(StateOperation::OwnerFill { quantity: 5 })),
-            _ => (CandidateKind::Cancel, Some(StateOperation::Cancel)),
+            _ => (CandidateKind::Cancel { min_close_time: 0 }, Some(StateOperation::Cancel)),
         };
         let [high, low, body_hash] = [u64::MAX; 3].map(|limit| self.draw_below(limit));
         let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
@@ -81,6 +81,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let conditions = Conditions {
         log_time: 0,
         id_horizon: 0,
+        fill_horizon: 0,
         slot_owners: &slot_owners,
         shard_refusals: &[None; SHARD_COUNT],
     };

@@ -53,6 +53,8 @@ pub enum Control {
     IdHorizon(UnixMillis),
     /// Every replica reports its state hash at this position.
     CompareHashes,
+    /// Fills, receipts and closed offers older than this time may be deleted, and no cancel refers to such an offer.
+    FillHorizon(UnixMillis),
 }
 
 impl CommittedBatch {

@@ -46,7 +46,11 @@ pub enum CandidateKind<'a> {
         replaces_wants: bool,
     },
     OwnerFill,
-    Cancel,
+    /// The offer was open until at least `min_close_time`. Once the fill horizon exceeds that time, the cancel is
+    /// validated again, because replicas may delete the closed offer to which its result would refer.
+    Cancel {
+        min_close_time: UnixMillis,
+    },
     CloseOffers,
     Loop {
         #[serde(serialize_with = "serialize_bytes")]
@@ -56,11 +60,6 @@ pub enum CandidateKind<'a> {
     Reject {
         rejection: Box<Rejection>,
         is_permanent: bool,
-    },
-    /// A cancel that must be validated again once the log time exceeds `deadline`, because replicas may then
-    /// delete the closed offer to which its result would refer.
-    CancelWithDeadline {
-        deadline: UnixMillis,
     },
 }
 

@@ -1,8 +1,8 @@
 //! Builds a candidate from a validated request, and the client's result from the certifier's patch.
 
 use folkring_book::{
-    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferTerms, Operation, Proposal, Rejection, Revision,
-    StateOperation, UnixMillis, Wants, WriteRequest,
+    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, OfferTerms, Operation, Proposal,
+    Rejection, Revision, StateOperation, UnixMillis, Wants, WriteRequest,
 };
 
 use super::request::{Observation, RequestState, Task};
@@ -159,7 +159,7 @@ impl CandidateEncoder {
                 append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
             }
             operation => {
-                let (kind, offer) = build_offer_write(settings, request, operation, &mut self.body);
+                let (kind, offer) = build_offer_write(request, operation, &mut self.body);
                 append_candidate(&mut self.candidates, id, kind, offer);
             }
         }
@@ -168,7 +168,6 @@ impl CandidateEncoder {
 
 /// Builds the candidate of a post, edit, fill or cancel.
 fn build_offer_write<'a>(
-    settings: &Settings,
     request: &RequestState,
     operation: &Operation,
     body: &'a mut Vec<u8>,
@@ -203,11 +202,13 @@ fn build_offer_write<'a>(
         Operation::Fill { offer_id, quantity, .. } => {
             (CandidateKind::OwnerFill, offer_id, StateOperation::OwnerFill { quantity })
         }
-        Operation::Cancel { offer_id, .. } if settings.fill_retention_ms > 0 => {
-            let deadline = request.observations[1].log_time.saturating_add(settings.request_timeout_ms);
-            (CandidateKind::CancelWithDeadline { deadline }, offer_id, StateOperation::Cancel)
+        Operation::Cancel { offer_id, .. } => {
+            let min_close_time = match request.observations[1].answer {
+                Answer::Offer { state, closed_at, .. } if state.status != OfferStatus::Open => closed_at,
+                _ => request.observations[1].log_time,
+            };
+            (CandidateKind::Cancel { min_close_time }, offer_id, StateOperation::Cancel)
         }
-        Operation::Cancel { offer_id, .. } => (CandidateKind::Cancel, offer_id, StateOperation::Cancel),
         Operation::CancelAll { .. } | Operation::Propose(_) => {
             unreachable!("{operation:?} has several offers")
         }

@@ -13,7 +13,6 @@ use smallvec::SmallVec;
 
 use super::cancel_all::is_id_reserved;
 use super::request::{Observation, RequestState, Response, Task};
-use crate::Settings;
 use crate::gateway::PreparedWrite;
 use crate::validation::{Answer, StoredResult};
 
@@ -44,11 +43,7 @@ fn respond_with(result: WriteResult) -> Decision {
 }
 
 /// `commit_revision` is the newest that the proxy knows.
-pub(super) fn decide_next_step(
-    settings: &Settings,
-    request: &RequestState,
-    commit_revision: Revision,
-) -> Decision {
+pub(super) fn decide_next_step(request: &RequestState, commit_revision: Revision) -> Decision {
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
         return Decision::ReadRevision;
     }
@@ -58,16 +53,9 @@ pub(super) fn decide_next_step(
     match &request.task {
         Task::Write(write) => {
             let (id, offers) = request.observations.split_first().expect("a write has an id check");
-            WriteDecider {
-                settings,
-                write,
-                id,
-                offers,
-                commit_revision,
-                read_revision: request.read_revision,
-            }
-            .check_write()
-            .map_or_else(|decision| *decision, |()| Decision::Certify)
+            WriteDecider { write, id, offers, commit_revision, read_revision: request.read_revision }
+                .check_write()
+                .map_or_else(|decision| *decision, |()| Decision::Certify)
         }
         Task::LookUpResult(_) => match &request.observations[0].answer {
             Answer::IdFound(stored) => respond_with(restore_result(stored)),
@@ -87,7 +75,6 @@ fn restore_result(stored: &StoredResult) -> WriteResult {
 }
 
 struct WriteDecider<'a> {
-    settings: &'a Settings,
     write: &'a PreparedWrite,
     id: &'a Observation,
     offers: &'a [Observation],
@@ -188,10 +175,7 @@ impl WriteDecider<'_> {
         let rejection = Rejection { leg_index: leg_index.map(|index| index as u8), ..rejection };
         // A later post can still receive an offer id that is beyond the commit revision.
         let is_future = self.check_replica_has(observation, offer_id.post_revision())?.is_some();
-        // Another attempt of a cancel may have seen the closed offer just before its retention ended.
-        let may_commit =
-            is_future || self.settings.fill_retention_ms > 0 && self.write.request.operation.is_cancel();
-        self.reject_since(rejection, (!may_commit).then_some(observation.revision))
+        self.reject_since(rejection, (!is_future).then_some(observation.revision))
     }
 
     /// `cause_revision` is the revision since which the cause holds forever, or `None` if it can disappear.

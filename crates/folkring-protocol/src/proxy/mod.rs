@@ -119,7 +119,7 @@ impl Proxy {
     }
 
     fn handle_validated(&mut self, context: &mut Context, request: Request) {
-        match decide_next_step(&context.settings, &request, self.commit_revision) {
+        match decide_next_step(&request, self.commit_revision) {
             Decision::Certify => self.submitter.add_candidate(context, request, None),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));

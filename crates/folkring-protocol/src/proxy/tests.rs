@@ -32,8 +32,7 @@ fn build_request(id_revision: u64, version: u64, offer_revision: u64) -> Request
 
 #[test]
 fn stale_rejection_needs_an_id_check_as_new_as_the_conflicting_write() {
-    let decide =
-        |id_revision| decide_next_step(&Settings::default(), &build_request(id_revision, 8, 9), Revision(9));
+    let decide = |id_revision| decide_next_step(&build_request(id_revision, 8, 9), Revision(9));
     assert!(matches!(decide(7), Decision::CertifyRejection { is_permanent: true, .. }));
     assert!(matches!(decide(8), Decision::Respond(Response::Write(WriteResult::Rejected(_)))));
 }
@@ -42,19 +41,16 @@ fn stale_rejection_needs_an_id_check_as_new_as_the_conflicting_write() {
 fn lagging_replica_never_causes_a_rejection() {
     let mut request = build_request(9, 3, 4);
     assert!(matches!(
-        decide_next_step(&Settings::default(), &request, Revision(9)),
+        decide_next_step(&request, Revision(9)),
         Decision::Revalidate { min_revision: Revision(5) }
     ));
-    assert!(matches!(decide_next_step(&Settings::default(), &request, Revision(4)), Decision::ReadRevision));
+    assert!(matches!(decide_next_step(&request, Revision(4)), Decision::ReadRevision));
     request.read_revision = Some(Revision(4));
     assert!(matches!(
-        decide_next_step(&Settings::default(), &request, Revision(4)),
+        decide_next_step(&request, Revision(4)),
         Decision::Refuse(Refusal::FutureVersion { .. })
     ));
-    assert!(matches!(
-        decide_next_step(&Settings::default(), &build_request(9, 5, 5), Revision(9)),
-        Decision::Certify
-    ));
+    assert!(matches!(decide_next_step(&build_request(9, 5, 5), Revision(9)), Decision::Certify));
 }
 
 #[test]

@@ -64,6 +64,7 @@ pub(super) struct AppliedState {
     /// Version 0 until the first leader logs the initial map.
     pub map: Arc<ClusterMap>,
     pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
     pub membership: Arc<Membership>,
     pub membership_index: u64,
     /// The map version that started the newest slot move.
@@ -114,6 +115,7 @@ impl AppliedState {
         match &header.control {
             Some(Control::Map(map)) => self.apply_map(map),
             Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
+            Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
             Some(Control::CompareHashes) | None => {}
         }
         CommittedBatch {

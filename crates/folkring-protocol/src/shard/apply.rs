@@ -53,6 +53,7 @@ impl ShardState {
             Some(Control::IdHorizon(horizon)) => {
                 self.metadata.horizons.id_time = self.metadata.horizons.id_time.max(*horizon)
             }
+            Some(Control::FillHorizon(horizon)) => self.metadata.horizons.fill_time = *horizon,
             Some(Control::CompareHashes) | None => {}
         }
         Ok(transaction_count)

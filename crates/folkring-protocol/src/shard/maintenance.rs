@@ -14,7 +14,7 @@ use super::history::RetentionPolicy;
 use super::pacing::{StepPacer, stagger_threshold};
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
-use super::sweep::{ReferenceScan, Sweep, compute_fill_horizon};
+use super::sweep::{ReferenceScan, Sweep};
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
@@ -190,12 +190,12 @@ impl Maintenance {
         if state.history.is_compacting() {
             return;
         }
-        if let Some(scan) = self.sweep.begin_scan(&context.settings, state) {
+        if let Some(scan) = self.sweep.begin_scan(state) {
             self.begin_task(context, state, HistoryTask::Sweep(*scan));
         }
         let metadata = &state.metadata;
         // A run is rewritten once for its age, so that must wait until its closed offers can be deleted too.
-        let rewrite_horizon = match context.settings.fill_retention_ms {
+        let rewrite_horizon = match metadata.horizons.fill_time {
             0 => metadata.horizons.id_time,
             _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
         };
@@ -206,7 +206,7 @@ impl Maintenance {
         let policy = RetentionPolicy {
             slots: metadata.slots.required.clone(),
             id_horizon: metadata.horizons.id_time,
-            fill_horizon: compute_fill_horizon(&context.settings, metadata.log_time),
+            fill_horizon: metadata.horizons.fill_time,
             deletable_offers: self.sweep.deletable_offers.clone(),
             receipt_horizon: Revision(0),
         };

@@ -11,7 +11,6 @@ use super::history::{
     decode_receipt, parse_receipt_key, read_closed_offer,
 };
 use super::state::ShardState;
-use super::sweep::compute_fill_horizon;
 use crate::DiskLane;
 use crate::Settings;
 use crate::map::SlotSet;
@@ -48,7 +47,7 @@ impl ShardState {
         let can_read = |slot| self.slots().can_read_at(slot, required_revision);
         match query {
             ShardQuery::Offers(offer_ids) if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) => {
-                self.plan_offer_lookup(settings, revision, offer_ids)
+                self.plan_offer_lookup(revision, offer_ids)
             }
             ShardQuery::Scan(scan) if scan.cursor.slot < scan.end_slot && can_read(scan.cursor.slot) => {
                 let mut slots = (scan.cursor.slot.0..scan.end_slot.0).map(Slot);
@@ -82,13 +81,8 @@ impl ShardState {
         QueryPlan::Read(lane, Box::new(move || read_reply(&history)))
     }
 
-    fn plan_offer_lookup(
-        &self,
-        settings: &Settings,
-        revision: Revision,
-        mut offer_ids: Vec<OfferId>,
-    ) -> QueryPlan {
-        let horizon = compute_fill_horizon(settings, self.metadata.log_time);
+    fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
+        let horizon = self.metadata.horizons.fill_time;
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
         let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
         for (index, offer_id) in offer_ids.into_iter().enumerate() {

@@ -20,6 +20,8 @@ use crate::codec::decode_value;
 pub struct Horizons {
     /// UUIDv7 ids before this time may have been deleted.
     pub id_time: UnixMillis,
+    /// Fills, receipts and closed offers before this time may be deleted. Only the log advances it.
+    pub fill_time: UnixMillis,
     /// Receipts up to this revision may have been deleted.
     pub receipt_revision: Revision,
     /// For each earlier epoch, the revision after which a restore abandoned its transactions.

@@ -1,9 +1,9 @@
-//! Finds the closed offers that `fill_retention_ms` allows a compaction to delete.
+//! Finds the closed offers that the fill horizon allows a compaction to delete.
 //!
 //! The stored result of a cancel refers to the closed offer, and can be in any later run. A sweep therefore
 //! first scans the whole history for such references, and then lets compactions delete the other old offers.
-//! No reference to those can commit after the scan: validations do not see an offer before
-//! [`compute_fill_horizon`], and a cancel commits within `request_timeout_ms` of log time after its validation.
+//! No reference to those can commit after the scan, because the certifier accepts no cancel of an offer that closed
+//! before the logged fill horizon.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -13,18 +13,9 @@ use folkring_storage::{HistoryKey, HistoryView, Result};
 
 use super::history::{Table, find_cancelled_offer, is_id_retained, parse_key};
 use super::state::ShardState;
-use crate::Settings;
 use crate::map::SlotSet;
 
 const SWEEPS_PER_RETENTION_PERIOD: u64 = 8;
-
-/// The log time before which fills, receipts and closed offers have expired, or 0 if they never expire.
-pub fn compute_fill_horizon(settings: &Settings, log_time: UnixMillis) -> UnixMillis {
-    match settings.fill_retention_ms {
-        0 => 0,
-        retention_ms => log_time.saturating_sub(retention_ms),
-    }
-}
 
 #[derive(Debug)]
 pub struct DeletableOffers {
@@ -86,11 +77,9 @@ pub struct Sweep {
 
 impl Sweep {
     /// Returns a scan if one is due. Pass it to [`Self::finish_scan`] when it is complete or has failed.
-    pub fn begin_scan(&mut self, settings: &Settings, state: &ShardState) -> Option<Box<ReferenceScan>> {
+    pub fn begin_scan(&mut self, state: &ShardState) -> Option<Box<ReferenceScan>> {
         let (log_time, id_horizon) = (state.metadata.log_time, state.metadata.horizons.id_time);
-        let horizon = compute_fill_horizon(settings, log_time)
-            .saturating_sub(settings.request_timeout_ms)
-            .min(id_horizon);
+        let horizon = state.metadata.horizons.fill_time.min(id_horizon);
         let is_due = !self.is_scanning
             && self.deletable_offers.is_none()
             && horizon > self.last_horizon + (log_time - horizon) / SWEEPS_PER_RETENTION_PERIOD

@@ -4,19 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use folkring_book::store::{OfferRecord, StoredOffer};
-use folkring_book::{OfferId, RequestKey};
+use folkring_book::{OfferId, RequestKey, UnixMillis};
 use folkring_storage::{Indexing, Lookup};
 use smallvec::SmallVec;
 
 use super::history::{
-    build_closed_offer_key, build_result_key, decode_closed_offer, decode_result, get_id_time,
+    EntryStamp, build_closed_offer_key, build_result_key, decode_closed_offer, decode_result, get_id_time,
     select_result_indexing,
 };
 use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
-use super::sweep::compute_fill_horizon;
-use crate::codec::{append_value, decode_values};
+use crate::codec::{append_value, decode_value, decode_values};
 use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
 use crate::{Context, DiskLane, Instant, Message, NodeId, Settings};
 
@@ -91,12 +90,12 @@ fn submit_loads(context: &mut Context, replica: &mut Replica) {
     }
 }
 
-fn build_offer_answer(check: Check, record: &OfferRecord) -> Answer {
+fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis) -> Answer {
     if let Check::Leg { want_index, .. } = check {
         return Answer::Leg { state: record.to_state(), terms: record.to_leg_terms(want_index) };
     }
     let StoredOffer { state, identity, wants, .. } = record.to_stored_offer();
-    Answer::Offer { state, identity, wants }
+    Answer::Offer { state, identity, wants, closed_at }
 }
 
 impl ShardState {
@@ -126,9 +125,7 @@ impl ShardState {
         }
         match check {
             Check::Id(key) => self.answer_id_check(settings, key),
-            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => {
-                self.answer_offer_check(settings, check, offer_id)
-            }
+            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => self.answer_offer_check(check, offer_id),
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
                 Answer::OpenOffers(records.map(|record| (record.offer_id(), record.to_state())).collect())
@@ -136,28 +133,29 @@ impl ShardState {
         }
     }
 
-    fn answer_offer_check(&mut self, settings: &Settings, check: Check, offer_id: OfferId) -> Answer {
-        let horizon = compute_fill_horizon(settings, self.metadata.log_time);
+    fn answer_offer_check(&mut self, check: Check, offer_id: OfferId) -> Answer {
+        let horizon = self.metadata.horizons.fill_time;
         // A cancel must not see an offer that closed before `horizon`, and only the history has that time.
         if let Some(record) = self.offers.get_offer(offer_id)
             && (horizon == 0 || record.is_open() || matches!(check, Check::Leg { .. }))
         {
-            return build_offer_answer(check, record);
+            return build_offer_answer(check, record, 0);
         }
         if offer_id.post_revision() > self.revision() {
             return Answer::OfferMissing;
         }
         let key = build_closed_offer_key(offer_id);
-        let offer = match self.history.look_up_key(key, Indexing::Point) {
-            Lookup::Found(value) => decode_closed_offer(value, horizon),
-            Lookup::Absent => None,
+        let value = match self.history.look_up_key(key, Indexing::Point) {
+            Lookup::Found(value) => value,
+            Lookup::Absent => return Answer::OfferMissing,
             Lookup::NeedsRead(candidate_runs) => match self.loader.request_value(key, candidate_runs) {
-                Some(LoadedValue::ClosedOffer(value)) => decode_closed_offer(value, horizon),
-                Some(_) => None,
+                Some(LoadedValue::ClosedOffer(value)) => value,
+                Some(_) => return Answer::OfferMissing,
                 None => return Answer::Loading,
             },
         };
-        offer.map_or(Answer::OfferMissing, |offer| build_offer_answer(check, &OfferRecord::new(offer)))
+        let Some(offer) = decode_closed_offer(value, horizon) else { return Answer::OfferMissing };
+        build_offer_answer(check, &OfferRecord::new(offer), decode_value::<EntryStamp>(value).log_time)
     }
 
     fn answer_id_check(&mut self, settings: &Settings, key: RequestKey) -> Answer {

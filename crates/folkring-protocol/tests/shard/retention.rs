@@ -51,6 +51,12 @@ fn advance_id_horizon(cluster: &mut Cluster) {
     cluster.run_for(3 * RETENTION_MS);
 }
 
+fn advance_both_horizons(cluster: &mut Cluster) {
+    cluster.run_for(2_000);
+    cluster.commit_batch(0, Some(Control::FillHorizon(cluster.generator.log_time - 1_000)));
+    advance_id_horizon(cluster);
+}
+
 #[test]
 fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
     let mut cluster = Cluster::with_history(3, create_settings());
@@ -67,8 +73,8 @@ fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
 
 #[test]
 fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
-    let mut cluster = Cluster::with_history(4, Settings { fill_retention_ms: 1_000, ..create_settings() });
-    advance_id_horizon(&mut cluster);
+    let mut cluster = Cluster::with_history(4, create_settings());
+    advance_both_horizons(&mut cluster);
     let revision = cluster.get_revision();
     assert!(
         cluster
@@ -105,8 +111,7 @@ fn list_visible_closed_offers(
 
 #[test]
 fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() {
-    let settings = Settings { fill_retention_ms: 1_000, request_timeout_ms: 1_000, ..create_settings() };
-    let mut cluster = Cluster::with_history(8, settings);
+    let mut cluster = Cluster::with_history(8, create_settings());
     cluster.commit_transactions(400);
     let (mut closed_ids, mut referenced_ids) = (BTreeSet::new(), BTreeSet::new());
     for (key, stored) in cluster.get_model().results {
@@ -119,17 +124,18 @@ fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() 
         }
     }
     assert!(!referenced_ids.is_empty() && referenced_ids.len() < closed_ids.len());
-    advance_id_horizon(&mut cluster);
+    advance_both_horizons(&mut cluster);
     // More log causes checkpoints, which flush the older entries and make the compactions durable.
     for _ in 0..2 {
         cluster.commit_transactions(1_500);
-        advance_id_horizon(&mut cluster);
+        advance_both_horizons(&mut cluster);
     }
     for rank in 0..3 {
         assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), BTreeSet::new());
     }
-    // Without a retention, a replica returns every record that is still on its disk.
-    cluster.settings = create_settings().into();
+    // No leader lowers the horizon. Here it makes a replica return every record that is still on its disk.
+    cluster.commit_batch(0, Some(Control::FillHorizon(0)));
+    cluster.assert_all_current();
     cluster.restart_all();
     for rank in 0..3 {
         assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), referenced_ids);

@@ -138,7 +138,7 @@ impl Cluster {
         for StoredOffer { offer_id, state, identity, wants } in model.list_offers_at(self.get_revision()) {
             open_offers
                 .extend((state.is_open() && identity.member_id == member_id).then_some((offer_id, state)));
-            cases.push((Check::Offer(offer_id), Answer::Offer { state, identity, wants }));
+            cases.push((Check::Offer(offer_id), Answer::Offer { state, identity, wants, closed_at: 0 }));
             let offer_id = folkring_book::OfferId(offer_id.0 ^ 1);
             cases.push((Check::Leg { offer_id, want_index: 0 }, Answer::OfferMissing));
         }

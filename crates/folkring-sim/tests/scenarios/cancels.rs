@@ -1,5 +1,7 @@
 //! A cancel-all in several transactions, and cancels of offers whose retention ends.
 
+use std::collections::BTreeSet;
+
 use folkring_book::{MemberId, OfferStatus, Operation, RejectionReason, WriteRequest, WriteResult};
 use folkring_protocol::{Message, Role};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
@@ -95,6 +97,30 @@ fn interrupted_cancel_all_keeps_its_id_and_a_retry_completes_it() {
 }
 
 #[test]
+fn retry_completes_a_cancel_all_after_a_cluster_power_loss_at_any_step() {
+    let (member_id, mut partial_counts) = (MemberId(5_000), BTreeSet::new());
+    for event_count in (0..).step_by(16) {
+        let mut config = SimulationConfig::new(0, 3, 1);
+        shrink_cancel_all_chunks(&mut config);
+        let mut fixture = Fixture::new(config);
+        let ([cancel_all, _], gateway) = (prepare_conflict(&mut fixture, member_id), fixture.gateways[0]);
+        let request_index = fixture.submit_write(&cancel_all, Some(gateway));
+        fixture.run_events(event_count);
+        let is_acknowledged = fixture.clients.get_result(request_index).is_some();
+        fixture.cycle_cluster_power();
+        fixture.wait_until_healthy();
+        partial_counts.insert(count_cancelled_offers(&fixture, member_id));
+        let original = expect_commit(fixture.execute_write(&cancel_all, None));
+        assert_eq!(count_cancelled_offers(&fixture, member_id), OFFER_COUNT);
+        assert_eq!(expect_commit(fixture.execute_write(&cancel_all, None)), original);
+        fixture.recover_and_verify();
+        if is_acknowledged {
+            return assert_eq!(partial_counts, BTreeSet::from([0, 2, 4, 6, OFFER_COUNT]));
+        }
+    }
+}
+
+#[test]
 fn cancel_of_a_filled_offer_repeats_its_result_after_the_retention() {
     run_retention_scenario(|fixture| {
         let (fill, cancel) = (fixture.build_fill(fixture.offers[0].quantity), fixture.build_cancel());
@@ -133,7 +159,24 @@ fn delayed_cancel_does_not_commit_after_the_retention() {
 }
 
 #[test]
-fn cancel_meets_its_deadline_in_an_idle_cluster() {
+fn raised_retention_does_not_restore_an_offer_that_replicas_may_have_deleted() {
+    run_retention_scenario(|fixture| {
+        let (fill, cancel) = (fixture.build_fill(fixture.offers[0].quantity), fixture.build_cancel());
+        fixture.commit_operation(fill);
+        post_offers_for(fixture, 8);
+        fixture.cluster.config.settings.fill_retention_ms = 0;
+        for gateway in fixture.gateways.clone() {
+            fixture.cycle_power(fixture.cluster.list_machine_nodes(fixture.get_machine(gateway)));
+            fixture.wait_until_healthy();
+            let request = fixture.workload.create_request(cancel.clone());
+            let result = fixture.execute_write(&request, Some(gateway));
+            assert_eq!(expect_rejection(result), RejectionReason::OfferNotFound);
+        }
+    });
+}
+
+#[test]
+fn retention_does_not_delay_a_cancel_in_an_idle_cluster() {
     run_configured_scenario(
         |config| config.settings.fill_retention_ms = 3_600_000,
         |fixture| {

@@ -143,6 +143,13 @@ impl Fixture {
         self.cluster.network.intercept_messages(fate, predicate);
     }
 
+    pub fn run_events(&mut self, event_count: u64) {
+        let last_event_count = self.cluster.event_count + event_count;
+        while self.cluster.event_count < last_event_count {
+            self.run_next_event(Microseconds::MAX);
+        }
+    }
+
     pub fn cycle_power(&mut self, node_ids: impl IntoIterator<Item = NodeId>) {
         for node_id in node_ids {
             self.cluster.crash_node(node_id, CrashKind::PowerLoss);

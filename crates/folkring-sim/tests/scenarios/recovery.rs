@@ -12,10 +12,7 @@ fn crash_at_every_step(select_nodes: impl Fn(&Fixture) -> Vec<NodeId>) {
         let mut fixture = Fixture::new(SimulationConfig::new(0, 3, 6));
         fixture.clients.retry_policy.attempt_timeout_us = 300 * MILLISECOND;
         let request_index = fixture.submit_proposal(None);
-        let last_event_count = fixture.cluster.event_count + step_count;
-        while fixture.cluster.event_count < last_event_count {
-            fixture.run_next_event(Microseconds::MAX);
-        }
+        fixture.run_events(step_count);
         let is_acknowledged = fixture.clients.get_result(request_index).is_some();
         fixture.cycle_power(select_nodes(&fixture));
         fixture.wait_until_healthy();

@@ -24,6 +24,7 @@ const PREFETCH_CANDIDATE_COUNT: usize = 48;
 pub struct Conditions<'a> {
     pub log_time: UnixMillis,
     pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
     pub slot_owners: &'a [ShardId],
     /// By shard: why it accepts no new transaction. A full disk still accepts those that close offers.
     pub shard_refusals: &'a [Option<Refusal>],
@@ -160,7 +161,7 @@ impl Certifier {
     ) -> Result<(), Failure> {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
-        if matches!(header.kind, CandidateKind::CancelWithDeadline { deadline } if conditions.log_time > deadline)
+        if matches!(header.kind, CandidateKind::Cancel { min_close_time } if min_close_time < conditions.fill_horizon)
         {
             return Err(Failure::Revalidate(self.revision));
         }
@@ -348,9 +349,7 @@ fn build_detail<'a>(
             StateOperation::OwnerFill { quantity } => Detail::OwnerFill { quantity },
             operation => panic!("an OwnerFill candidate has the operation {operation:?}"),
         },
-        CandidateKind::Cancel | CandidateKind::CancelWithDeadline { .. } => {
-            Detail::Cancel { offer_id: offers[0].candidate.offer_id }
-        }
+        CandidateKind::Cancel { .. } => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
         CandidateKind::CloseOffers => Detail::CloseOffers,
         CandidateKind::Loop { body } => Detail::Loop { body },
         CandidateKind::Reject { ref rejection, is_permanent } => {

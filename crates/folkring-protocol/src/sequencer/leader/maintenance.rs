@@ -15,8 +15,8 @@ use crate::sequencer::entry::EntryHeader;
 use crate::{ClusterMap, Context, DiskLane, Message, NodeId, Pacer};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
-/// The id horizon advances in steps of this fraction of `id_retention_ms`.
-const ID_HORIZON_STEP_COUNT: u64 = 64;
+/// A horizon advances in steps of this fraction of its retention.
+const HORIZON_STEP_COUNT: u64 = 64;
 
 /// The result of a controller run that observed the log at `term` and `index`.
 pub(in crate::sequencer) struct Plan {
@@ -27,8 +27,9 @@ pub(in crate::sequencer) struct Plan {
 
 #[derive(Default)]
 pub(super) struct Maintenance {
-    /// The last proposed horizon.
+    /// The last proposed horizons.
     pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
     commands: VecDeque<(NodeId, u64, AdminCommand)>,
     /// The entry with the last map or membership. The next one is derived only after it has committed, so each
     /// change is a compare-and-set on its predecessor.
@@ -82,13 +83,16 @@ impl Leader {
         if self.maintenance.resume_index_pacer.try_acquire(context, settings.health_interval()) {
             header.resume_indexes = Some(Arc::new(self.durability.compute_resume_indexes(state)));
         }
-        let id_horizon = self.log_time.saturating_sub(settings.id_retention_ms) / 1_000 * 1_000;
-        if id_horizon
-            > state.id_horizon.max(self.maintenance.id_horizon)
-                + settings.id_retention_ms / ID_HORIZON_STEP_COUNT
+        let id_horizon = state.id_horizon.max(self.maintenance.id_horizon);
+        let fill_horizon = state.fill_horizon.max(self.maintenance.fill_horizon);
+        if let Some(horizon) = advance_horizon(id_horizon, self.log_time, settings.id_retention_ms) {
+            self.maintenance.id_horizon = horizon;
+            header.control = Some(Control::IdHorizon(horizon));
+        } else if settings.fill_retention_ms > 0
+            && let Some(horizon) = advance_horizon(fill_horizon, self.log_time, settings.fill_retention_ms)
         {
-            self.maintenance.id_horizon = id_horizon;
-            header.control = Some(Control::IdHorizon(id_horizon));
+            self.maintenance.fill_horizon = horizon;
+            header.control = Some(Control::FillHorizon(horizon));
         } else if self.maintenance.hash_pacer.try_acquire(context, settings.hash_comparison_interval()) {
             header.control = Some(Control::CompareHashes);
         }
@@ -155,6 +159,12 @@ impl Leader {
             self.maintenance.change_index = self.propose_entry(context, consensus, build_map_header(map));
         }
     }
+}
+
+/// Returns the successor of `horizon`, if one is due at `log_time`.
+fn advance_horizon(horizon: UnixMillis, log_time: UnixMillis, retention_ms: u64) -> Option<UnixMillis> {
+    let next_horizon = log_time.saturating_sub(retention_ms) / 1_000 * 1_000;
+    (next_horizon > horizon + retention_ms / HORIZON_STEP_COUNT).then_some(next_horizon)
 }
 
 fn build_map_header(mut map: ClusterMap) -> EntryHeader {

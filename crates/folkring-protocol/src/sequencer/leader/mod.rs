@@ -116,6 +116,7 @@ impl Leader {
         let conditions = Conditions {
             log_time: self.log_time,
             id_horizon: state.id_horizon.max(self.maintenance.id_horizon),
+            fill_horizon: state.fill_horizon.max(self.maintenance.fill_horizon),
             slot_owners: &state.map.slot_owners,
             shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
         };

@@ -38,5 +38,9 @@ pub fn encode_post(id: u64, slot: u16, validated_at: Revision) -> Vec<u8> {
 
 pub fn encode_cancel(id: u64, version: u64, validated_at: Revision) -> Vec<u8> {
     let offer = build_offer(version, validated_at, StateOperation::Cancel);
-    encode_candidate(build_request(id, 0, validated_at), CandidateKind::Cancel, &[offer])
+    encode_candidate(
+        build_request(id, 0, validated_at),
+        CandidateKind::Cancel { min_close_time: 0 },
+        &[offer],
+    )
 }

@@ -34,6 +34,7 @@ impl Fixture {
         let conditions = Conditions {
             log_time: 9_000,
             id_horizon: 5_000,
+            fill_horizon: 0,
             slot_owners: &[ShardId(0); SLOT_COUNT],
             shard_refusals: &[self.refusal],
         };
@@ -143,7 +144,8 @@ fn validation_from_before_the_term_is_repeated() {
     let mut fixture = Fixture::new(1_024);
     assert_eq!(fixture.certify_candidate(&encode_post(1, 0, Revision(99))), build_revalidate(100));
     let offer = build_offer(1, Revision(99), StateOperation::Cancel);
-    let candidate = encode_candidate(build_request(1, 0, START), CandidateKind::Cancel, &[offer]);
+    let candidate =
+        encode_candidate(build_request(1, 0, START), CandidateKind::Cancel { min_close_time: 0 }, &[offer]);
     assert_eq!(fixture.certify_candidate(&candidate), build_revalidate(100));
 }
 
@@ -219,8 +221,11 @@ fn expiry_closes_each_due_offer_once_and_otherwise_takes_no_revision() {
 fn id_older_than_the_horizon_is_not_executed() {
     let mut request = build_request(1, 0, START);
     request.as_mut().unwrap().0.key.time_s = Some(4);
-    let candidate =
-        encode_candidate(request, CandidateKind::Cancel, &[build_offer(1, START, StateOperation::Cancel)]);
+    let candidate = encode_candidate(
+        request,
+        CandidateKind::Cancel { min_close_time: 0 },
+        &[build_offer(1, START, StateOperation::Cancel)],
+    );
     assert_eq!(Fixture::new(1_024).certify_candidate(&candidate), build_revalidate(100));
 }
 
