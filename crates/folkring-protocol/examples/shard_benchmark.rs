@@ -97,8 +97,14 @@ impl Driver {
         for batch in batches {
             self.node.set_time(Instant(self.node.context.now.0 + BATCH_INTERVAL_MS * 1000), batch.log_time);
             let (subscription_id, end, batches) = (self.subscription.1, batch.position, vec![batch.clone()]);
-            let message =
-                PublisherMessage::Batches { subscription_id, batches, sent_index: end.index, end, depth: 1 };
+            let message = PublisherMessage::Batches {
+                subscription_id,
+                batches,
+                sent_index: end.index,
+                end,
+                map_version: 1,
+                depth: 1,
+            };
             self.send_message(Message::FromPublisher(message));
         }
         assert_eq!(self.node.get_status().role.revision, batches.last().unwrap().position.revision);

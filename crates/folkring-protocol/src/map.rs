@@ -147,6 +147,10 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    pub fn is_machine_removed(&self, machine_id: MachineId) -> bool {
+        self.retired_machines.contains_key(&machine_id) && !self.machines.contains_key(&machine_id)
+    }
+
     pub fn get_slot_owner(&self, slot: Slot) -> ShardId {
         self.slot_owners[slot.index()]
     }

@@ -67,6 +67,9 @@ define_settings! {
     /// After this time a read is repeated on another replica.
     read_attempt_timeout_ms: u64 = 400 => read_attempt_timeout(from_millis);
     max_pending_reads: usize = 8_192;
+    /// A gateway that has not been current with the log for this long refuses requests, because it may lack
+    /// a token revocation.
+    revocation_timeout_ms: u64 = 10_000 => revocation_timeout(from_millis);
 
     // Proxy.
     /// Minimum time between two validation rounds.
@@ -101,7 +104,7 @@ define_settings! {
     /// Beyond this much uncommitted or unsynced log, new writes are refused.
     max_uncommitted_bytes: usize = 64 << 20;
     sequencer_segment_bytes: usize = 8 << 20;
-    /// Log that one disk read returns to a subscriber or a follower.
+    /// Log that one disk read returns to a subscriber or a follower. Consecutive reads double, up to 1 MiB.
     fetch_bytes: usize = 1 << 20;
     /// Log that is kept for a lagging replica. A replica that needs more copies a peer's checkpoint.
     replica_log_bytes: u64 = 1 << 30;

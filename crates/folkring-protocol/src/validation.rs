@@ -70,7 +70,7 @@ pub enum Answer {
         state: OfferState,
         identity: OfferIdentity,
         wants: Wants,
-        /// A log time. It is 0 for an open offer, and can be 0 while no fill horizon is logged.
+        /// A log time. It is 0 for an open offer, and while no fill horizon is logged.
         closed_at: UnixMillis,
     },
     /// Fewer than `limit` entries means that the member has no other open offer.

@@ -142,8 +142,8 @@ impl FaultInjector {
         }
     }
 
-    /// Breaks one machine of a healthy cluster until [`Cluster::clear_faults`].
-    pub fn inject_lasting_fault(&mut self, cluster: &mut Cluster) {
+    /// Breaks one machine of a healthy cluster until [`Cluster::clear_faults`], and returns it.
+    pub fn inject_lasting_fault(&mut self, cluster: &mut Cluster) -> MachineId {
         use FaultKind::{Crash, DiskStall, FullDisk, Partition, Pause};
         let machine_id = select_machine(cluster);
         let kind = *[Crash, Pause, DiskStall, FullDisk, Partition, Partition]
@@ -156,13 +156,14 @@ impl FaultInjector {
             let links = peers.flat_map(|&other| [(machine_id, other), (other, machine_id)]);
             cluster.network.blocked_links.extend(links.filter(|_| cluster.random.random_bool(probability)));
             trace!(cluster, "fault: block {:?}", cluster.network.blocked_links);
-            return;
+            return machine_id;
         }
         for node_id in cluster.list_machine_nodes(machine_id) {
             if cluster.random.random_bool(probability) {
                 self.inject_node_fault(cluster, kind, node_id, Microseconds::MAX);
             }
         }
+        machine_id
     }
 
     fn inject_node_fault(

@@ -11,6 +11,7 @@ mod committed_log;
 mod config;
 mod faults;
 mod history;
+mod operator;
 mod queue;
 mod runner;
 mod simulation;

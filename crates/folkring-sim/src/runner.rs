@@ -110,12 +110,18 @@ fn run_with_faults(
 fn require_progress_without_one_machine(simulation: &mut Simulation) {
     simulation.recover_cluster();
     simulation.wait_until_healthy();
-    FaultInjector::default().inject_lasting_fault(&mut simulation.cluster);
+    let broken_machine = FaultInjector::default().inject_lasting_fault(&mut simulation.cluster);
     simulation.cluster.count_event("simulated_lasting_faults");
     simulation.clients.retry_policy.attempt_timeout_us = SECOND;
     simulation.run_workload(30, 50 * MILLISECOND);
-    simulation.post_offers(simulation.cluster.map.shards.len());
-    simulation.wait_for_scan(ScanTable::Offers);
+    match simulation.try_post_offers(simulation.cluster.map.shards.len()) {
+        Ok(_) => simulation.wait_for_scan(ScanTable::Offers),
+        // Earlier corruption can be found only now. The operator must then repair the machine, as the caller does.
+        Err(_) if simulation.cluster.has_two_faulty_sequencers(broken_machine) => {
+            simulation.cluster.count_event("simulated_double_faults");
+        }
+        Err(message) => panic!("{message}"),
+    }
 }
 
 /// Runs `seeds` on `thread_count` threads. A failing seed does not stop the others.

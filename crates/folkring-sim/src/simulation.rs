@@ -2,8 +2,7 @@
 
 use folkring_book::{Effect, MemberId, Offer, Operation, Refusal, UnknownCause, WriteRequest, WriteResult};
 use folkring_protocol::{
-    NodeId, Role, ShardId,
-    admin::AdminCommand,
+    NodeId, ShardId,
     gateway::{ReadError, ReadRequest, ReadResponse},
     query::{Scan, ScanTable},
 };
@@ -101,15 +100,23 @@ impl Simulation {
 
     /// Executes `operation` under a new id, with retries, and requires that it commits.
     pub fn commit_operation(&mut self, operation: Operation) -> Effect {
+        self.try_commit_operation(operation).unwrap_or_else(|message| panic!("{message}"))
+    }
+
+    fn try_commit_operation(&mut self, operation: Operation) -> Result<Effect, String> {
         let request = self.workload.create_request(operation);
         match self.execute_write(&request, None) {
-            WriteResult::Committed(commit) => commit.effect,
-            result => panic!("a valid write returned {result:?}: {}", self.cluster.describe_nodes()),
+            WriteResult::Committed(commit) => Ok(commit.effect),
+            result => Err(format!("a valid write returned {result:?}: {}", self.cluster.describe_nodes())),
         }
     }
 
     /// Posts one offer on each of the first `offer_count` shards that own slots, repeating them if necessary.
     pub fn post_offers(&mut self, offer_count: usize) -> Vec<Offer> {
+        self.try_post_offers(offer_count).unwrap_or_else(|message| panic!("{message}"))
+    }
+
+    pub(crate) fn try_post_offers(&mut self, offer_count: usize) -> Result<Vec<Offer>, String> {
         let map = self.cluster.map.clone();
         let shard_ids =
             (0..map.shards.len() as u16).map(ShardId).filter(|shard_id| map.slot_owners.contains(shard_id));
@@ -117,10 +124,10 @@ impl Simulation {
         let post_offer = |shard_id| {
             let member_id = member_ids.find(|member_id| map.get_slot_owner(member_id.slot()) == shard_id);
             let terms = Workload::create_terms(member_id.expect("the shard owns a slot"), 100);
-            let Effect::Offer(offer) = self.commit_operation(Operation::Post(terms)) else {
+            let Effect::Offer(offer) = self.try_commit_operation(Operation::Post(terms))? else {
                 panic!("a post returned no offer")
             };
-            offer
+            Ok(offer)
         };
         shard_ids.cycle().take(offer_count).map(post_offer).collect()
     }
@@ -142,7 +149,7 @@ impl Simulation {
     pub(crate) fn recover_cluster(&mut self) {
         self.cluster.clear_faults();
         (self.clients.response_loss_probability, self.clients.request_delay_probability) = (0.0, 0.0);
-        self.accept_disks_if_required();
+        self.recover_sequencers();
         self.wait_until_healthy();
         self.wait_until("slot moves are complete", |simulation| simulation.cluster.map.slot_moves.is_empty());
         self.clients.retry_policy = Default::default();
@@ -177,34 +184,6 @@ impl Simulation {
                 read_ids.push(clients.submit_read(cluster, request.clone(), None));
             }
             read_ids.iter().any(|&read_id| matches!(clients.get_read_result(read_id), Some(Ok(_))))
-        });
-    }
-
-    /// Three sequencers, of which one lost its log and another restarted, wait for their operator.
-    fn accept_disks_if_required(&mut self) {
-        let mut command_time = self.cluster.now + 3 * SECOND;
-        self.wait_until("all sequencers are healthy", |simulation| {
-            let cluster = &mut simulation.cluster;
-            let statuses: Vec<_> = cluster
-                .map
-                .list_nodes(Role::Sequencer)
-                .map(|node_id| cluster.get_status(node_id).unwrap_or_default())
-                .collect();
-            if cluster.now >= command_time
-                && statuses.iter().any(|status| status.detail.contains("has lost its log"))
-            {
-                assert!(
-                    cluster.hosts.values().any(|host| host.has_lost_synced_data),
-                    "a sequencer lost its log without a fault that destroys data"
-                );
-                command_time = cluster.now + 3 * SECOND;
-                simulation.clients.submit_read(
-                    cluster,
-                    ReadRequest::Admin(AdminCommand::AcceptSurvivingDisks),
-                    None,
-                );
-            }
-            statuses.iter().all(|status| status.is_healthy)
         });
     }
 

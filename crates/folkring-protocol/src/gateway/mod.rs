@@ -26,7 +26,7 @@ use crate::codec::decode_values;
 use crate::proxy::{Response, Task};
 use crate::status::RoleStatus;
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
-use crate::{Context, Message, NodeId, Pacer, RoleMachine};
+use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
 
 /// Per-request counts, which each poll copies to the node's counters.
 #[derive(Default)]
@@ -41,6 +41,8 @@ struct Statistics {
 
 pub struct Gateway {
     subscriber: Subscriber,
+    /// Until this time, the revocations in the cluster map are recent enough to serve requests.
+    revocations_valid_until: Instant,
     filter: StaleFilter,
     admission: Admission,
     queue_timeout_pacer: Pacer,
@@ -54,6 +56,7 @@ impl Gateway {
     pub fn new(context: &Context) -> Self {
         Self {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
             admission: Admission::new(context),
             queue_timeout_pacer: Pacer::default(),
@@ -65,6 +68,10 @@ impl Gateway {
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        if context.now >= self.revocations_valid_until {
+            let result = WriteResult::Refused(Refusal::Unavailable);
+            return self.outputs.push(GatewayOutput::Write { ticket, result });
+        }
         if self.reject_if_stale(ticket, &write) {
             return;
         }
@@ -76,6 +83,9 @@ impl Gateway {
     }
 
     pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
+        if context.now >= self.revocations_valid_until && !matches!(request, ReadRequest::ClusterStatus) {
+            return self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Unavailable) });
+        }
         if let Some((read_id, task)) = self.reads.start_read(context, ticket, request) {
             self.proxy_link.submit_task(context, Caller::Read { read_id }, &task);
         }
@@ -164,6 +174,9 @@ impl Gateway {
             }
         }
         self.subscriber.poll(context);
+        if self.is_ready(context) {
+            self.revocations_valid_until = context.now + context.settings.revocation_timeout();
+        }
     }
 
     fn admit_queued_writes(&mut self, context: &mut Context) {

@@ -93,6 +93,11 @@ fn filter_passes_a_retry_after_it_has_forgotten_the_id() {
     }
 }
 
+/// A gateway that serves requests without a log stream.
+fn build_gateway(context: &Context) -> Gateway {
+    Gateway { revocations_valid_until: Instant::NEVER, ..Gateway::new(context) }
+}
+
 fn poll_submits(gateway: &mut Gateway, context: &mut Context, now_ms: u64) -> Vec<(NodeId, Submission)> {
     context.now = Instant(now_ms * 1000);
     gateway.poll(context);
@@ -108,7 +113,7 @@ fn poll_submits(gateway: &mut Gateway, context: &mut Context, now_ms: u64) -> Ve
 #[test]
 fn refusal_of_a_resend_is_reported_as_unknown() {
     let context = &mut build_context(Role::Gateway, Settings::default());
-    let gateway = &mut Gateway::new(context);
+    let gateway = &mut build_gateway(context);
     gateway.submit_write(context, 7, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
     let first = poll_submits(gateway, context, 0).remove(0);
     let second = poll_submits(gateway, context, 300).remove(0);
@@ -130,7 +135,7 @@ fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
         ..Settings::default()
     };
     let context = &mut build_context(Role::Gateway, settings);
-    let gateway = &mut Gateway::new(context);
+    let gateway = &mut build_gateway(context);
     for ticket in 0..100 {
         gateway.submit_write(
             context,

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use folkring_book::Refusal;
 
+use super::LOST_LOG_CONDITION;
 use super::consensus::Consensus;
 use super::leader::Leader;
 use crate::status::{ClusterStatus, NodeHealth};
-use crate::{Context, Instant, NodeId};
+use crate::{Context, Instant, Message, NodeId, Pacer};
 
 #[derive(Default)]
 pub(super) struct HealthTable(BTreeMap<NodeId, (NodeHealth, Instant)>);
@@ -21,6 +22,28 @@ impl HealthTable {
     pub fn get_report(&self, context: &Context, node_id: NodeId) -> Option<&NodeHealth> {
         let (health, reported_at) = self.0.get(&node_id)?;
         (context.now < *reported_at + context.settings.health_timeout()).then_some(health)
+    }
+}
+
+/// Sends the map to the silent nodes in turn. A node whose map names only removed nodes cannot request a newer one.
+#[derive(Default)]
+pub(super) struct MapSender {
+    pacer: Pacer,
+    last_recipient: NodeId,
+}
+
+impl MapSender {
+    pub fn poll(&mut self, context: &mut Context, health: &HealthTable) {
+        if !self.pacer.poll_periodic(context, context.settings.health_interval()) {
+            return;
+        }
+        let is_silent =
+            |&node_id: &NodeId| node_id != context.node_id && health.get_report(context, node_id).is_none();
+        let silent_nodes = context.map().nodes.keys().copied().filter(is_silent);
+        if let Some(recipient) = silent_nodes.min_by_key(|&node_id| node_id <= self.last_recipient) {
+            self.last_recipient = recipient;
+            context.send_message(recipient, Message::Map(context.map().clone()));
+        }
     }
 }
 
@@ -62,6 +85,10 @@ pub(super) fn build_cluster_status(
 }
 
 pub(super) fn describe_missing_leader(consensus: &Consensus) -> String {
+    if consensus.applied().membership.voters.is_empty() {
+        let node_id = consensus.raft_id().node_id();
+        return format!("sequencer node {node_id} {LOST_LOG_CONDITION} or is new, and waits for a leader");
+    }
     let impaired_voters = consensus.describe_impaired_voters();
     if impaired_voters.is_empty() {
         return "no sequencer is known to lead".to_owned();

@@ -22,6 +22,7 @@ use folkring_storage::Result;
 use self::consensus::Consensus;
 pub use self::consensus::SequencerMessage;
 use self::entry::{EntryHeader, LogEntry};
+use self::health::MapSender;
 use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
 use self::membership::RaftId;
@@ -55,6 +56,7 @@ pub struct Sequencer {
     /// A follower fills the buffer too, so that subscribers resume from memory after a failover.
     publisher: Publisher,
     heartbeat_pacer: Pacer,
+    map_sender: MapSender,
     reachability: LeaderReachability,
     /// The last term in which this sequencer proposed the first map of a new cluster.
     initial_map_term: u64,
@@ -70,6 +72,7 @@ impl Sequencer {
             deferred_messages: Vec::new(),
             publisher: Publisher::default(),
             heartbeat_pacer: Pacer::default(),
+            map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
             initial_map_term: 0,
         })
@@ -227,6 +230,7 @@ impl RoleMachine for Sequencer {
             }
             self.publisher.poll(context);
             leader.poll(context, &mut self.consensus);
+            self.map_sender.poll(context, &leader.health);
         }
         context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());
         self.consensus.log_mut().start_write(context);

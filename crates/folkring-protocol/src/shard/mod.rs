@@ -5,6 +5,7 @@
 //! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
 
 mod apply;
+mod backlog;
 pub mod backup;
 mod checkpoint;
 mod copy;
@@ -34,13 +35,14 @@ mod validator;
 use folkring_book::store::InvariantError;
 use serde::{Deserialize, Serialize};
 
+use self::backlog::Backlog;
 use self::copy::{CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
 use self::import::SlotImporter;
 use self::integrity::Integrity;
 use self::reader::Reader;
-use self::rebuild::{Rebuild, RebuildStage};
+use self::rebuild::Rebuild;
 use self::replica::{Completion, Generation, JobOutcome, Replica};
 use self::validator::Validator;
 use crate::batch::{CommittedBatch, Control};
@@ -78,7 +80,9 @@ pub struct Shard {
     /// The sequencers no longer have the next batch.
     is_log_truncated: bool,
     peer_search: SourceSearch,
+    /// During a rebuild, `subscriber` continues from the position of the copy and fills `backlog`.
     rebuild: Option<Rebuild>,
+    backlog: Backlog,
     last_generation: Generation,
     has_inactive_generations: bool,
     /// The last durable report with its recipient, and when to repeat it.
@@ -108,6 +112,7 @@ impl Shard {
             is_log_truncated: false,
             peer_search: SourceSearch::default(),
             rebuild: None,
+            backlog: Backlog::default(),
             last_generation,
             has_inactive_generations: last_generation > Generation(0),
             last_report: None,
@@ -123,6 +128,7 @@ impl Shard {
     }
 
     fn restart_subscription(&mut self) {
+        self.backlog = Backlog::default();
         if !self.has_caught_up {
             self.subscriber.mark_behind();
         }
@@ -156,7 +162,7 @@ impl Shard {
                 context.request_poll(context.now);
                 break;
             }
-            match self.subscriber.take_event() {
+            match self.backlog.take_event(&mut self.subscriber) {
                 Some(StreamEvent::Batch(batch)) => transaction_count += self.apply_batch(context, batch)?,
                 Some(StreamEvent::Truncated) => self.is_log_truncated = true,
                 Some(StreamEvent::Started(_)) => unreachable!("the subscriber always has a position"),
@@ -179,9 +185,6 @@ impl Shard {
     fn apply_batch(&mut self, context: &mut Context, batch: CommittedBatch) -> Result<usize, InvariantError> {
         // A sequencer that still has the log has returned.
         self.is_log_truncated = false;
-        if let Some(rebuild) = self.rebuild.take() {
-            rebuild.discard(context, &self.directory);
-        }
         let is_map = matches!(batch.control, Some(Control::Map(_)));
         let previous_slots = is_map.then(|| self.replica.state.slots().required.clone());
         let transaction_count = self.replica.state.apply_batch(&batch)?;
@@ -294,9 +297,9 @@ impl RoleMachine for Shard {
         if self.needs_rebuild() {
             self.advance_rebuild(context);
         }
-        let is_activating =
-            self.rebuild.as_ref().is_some_and(|rebuild| rebuild.stage == RebuildStage::Activating);
-        if self.integrity.is_quarantined() || is_activating {
+        if self.rebuild.is_some() {
+            self.backlog.receive_slices(&mut self.subscriber);
+        } else if self.integrity.is_quarantined() {
             // The subscription only remains as the route for health reports.
             while self.subscriber.take_event().is_some() {}
         } else if let Err(error) = self.follow_log(context) {

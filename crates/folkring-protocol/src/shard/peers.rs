@@ -45,6 +45,9 @@ impl Shard {
                 {
                     self.last_generation.0 += 1;
                     let (generation, shard_id) = (self.last_generation, state.shard_id);
+                    let slice = (shard_id, source.metadata.slots.required.clone());
+                    self.subscriber.restart_at(Some(source.metadata.position), Some(slice));
+                    self.backlog = Default::default();
                     self.rebuild =
                         Some(Rebuild::begin(context, &self.directory, generation, shard_id, (from, source)));
                 }
@@ -92,14 +95,18 @@ impl Shard {
         };
         rebuild.poll(context, &self.directory);
         match rebuild.stage {
-            RebuildStage::Failed => rebuild.discard(context, &self.directory),
+            RebuildStage::Failed => {
+                rebuild.discard(context, &self.directory);
+                self.has_caught_up = false;
+                self.restart_subscription();
+            }
             RebuildStage::Active => {
                 context.count_event("shard_rebuilds");
                 self.replica = *rebuild.replica.expect("an active generation exists");
                 (self.integrity, self.importer) = Default::default();
                 (self.is_log_truncated, self.has_inactive_generations) = (false, true);
                 self.has_caught_up = false;
-                self.restart_subscription();
+                self.subscriber.mark_behind();
             }
             _ => return self.rebuild = Some(rebuild),
         }

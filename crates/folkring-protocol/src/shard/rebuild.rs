@@ -16,7 +16,6 @@ use crate::{Context, DiskLane, NodeId, ShardId};
 pub enum RebuildStage {
     Copying,
     Checkpointing,
-    /// The old generation may already be inactive, so it must not make further progress.
     Activating,
     Active,
     Failed,

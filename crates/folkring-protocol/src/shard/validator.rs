@@ -155,7 +155,8 @@ impl ShardState {
             },
         };
         let Some(offer) = decode_closed_offer(value, horizon) else { return Answer::OfferMissing };
-        build_offer_answer(check, &OfferRecord::new(offer), decode_value::<EntryStamp>(value).log_time)
+        let closed_at = if horizon == 0 { 0 } else { decode_value::<EntryStamp>(value).log_time };
+        build_offer_answer(check, &OfferRecord::new(offer), closed_at)
     }
 
     fn answer_id_check(&mut self, settings: &Settings, key: RequestKey) -> Answer {

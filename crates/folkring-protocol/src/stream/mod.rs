@@ -43,7 +43,14 @@ pub enum SubscriberMessage {
 pub enum PublisherMessage {
     /// Without batches this is a heartbeat. `sent_index` is the last index sent under this subscription, and
     /// `end` is the publisher's last position. `depth` counts the relays since the leader.
-    Batches { subscription_id: u64, batches: Vec<CommittedBatch>, sent_index: u64, end: Position, depth: u8 },
+    Batches {
+        subscription_id: u64,
+        batches: Vec<CommittedBatch>,
+        sent_index: u64,
+        end: Position,
+        depth: u8,
+        map_version: u64,
+    },
     /// The publisher no longer holds the next batch, and has dropped the subscription.
     TooOld { subscription_id: u64 },
 }

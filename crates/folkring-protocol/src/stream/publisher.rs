@@ -239,6 +239,7 @@ impl Subscription {
             sent_index: *sent_index,
             depth,
             end,
+            map_version: context.map().version,
         })
     }
 }

@@ -132,7 +132,10 @@ impl Subscriber {
     pub fn get_upstream(&self, context: &Context) -> Option<NodeId> {
         let timeout = context.settings.stream_timeout();
         let is_responsive = |link: &&Link| link.last_heard.is_some_and(|time| context.now < time + timeout);
-        let catch_up_upstream = self.catch_up_upstream.filter(|&(_, time)| context.now < time + timeout * 4);
+        // No source is contacted while a fetch runs or its batches wait for the consumer.
+        let is_catching_up = self.fetch.is_some() || !self.events.is_empty();
+        let catch_up_upstream =
+            self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
         let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
         link_source.or(catch_up_upstream.map(|(source, _)| source))
     }
@@ -174,7 +177,7 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
-        let PublisherMessage::Batches { batches, sent_index, end, .. } = message else {
+        let PublisherMessage::Batches { batches, sent_index, end, map_version, .. } = message else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
@@ -189,6 +192,10 @@ impl Subscriber {
         link.last_heard = Some(context.now);
         self.catch_up_upstream = None;
         if self.position.is_none() {
+            // The skipped log may hold a newer map, which the source sends in reply to the next health report.
+            if context.map().version < map_version {
+                return;
+            }
             let start = batches.first().map_or(end, |first| first.previous);
             self.position = Some(start);
             self.events.push_back(StreamEvent::Started(start));

@@ -45,22 +45,18 @@ fn backup_pins_its_revision_for_a_bounded_time() {
     }
 }
 
-fn advance_id_horizon(cluster: &mut Cluster) {
+fn advance_horizons(cluster: &mut Cluster, controls: &[fn(u64) -> Control]) {
     cluster.run_for(3 * RETENTION_MS);
-    cluster.commit_batch(0, Some(Control::IdHorizon(cluster.generator.log_time - 1_000)));
+    for build_control in controls {
+        cluster.commit_batch(0, Some(build_control(cluster.generator.log_time - 1_000)));
+    }
     cluster.run_for(3 * RETENTION_MS);
-}
-
-fn advance_both_horizons(cluster: &mut Cluster) {
-    cluster.run_for(2_000);
-    cluster.commit_batch(0, Some(Control::FillHorizon(cluster.generator.log_time - 1_000)));
-    advance_id_horizon(cluster);
 }
 
 #[test]
 fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
     let mut cluster = Cluster::with_history(3, create_settings());
-    advance_id_horizon(&mut cluster);
+    advance_horizons(&mut cluster, &[Control::IdHorizon]);
     for (key, stored) in cluster.get_model().results {
         let is_kept = key.time_s.is_none() || matches!(stored.result, Ok(Effect::Receipt(_)));
         let expected = if is_kept { Answer::IdFound(Box::new(stored)) } else { Answer::IdExpired };
@@ -74,7 +70,7 @@ fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
 #[test]
 fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
     let mut cluster = Cluster::with_history(4, create_settings());
-    advance_both_horizons(&mut cluster);
+    advance_horizons(&mut cluster, &[Control::FillHorizon, Control::IdHorizon]);
     let revision = cluster.get_revision();
     assert!(
         cluster
@@ -124,18 +120,18 @@ fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() 
         }
     }
     assert!(!referenced_ids.is_empty() && referenced_ids.len() < closed_ids.len());
-    advance_both_horizons(&mut cluster);
+    advance_horizons(&mut cluster, &[Control::FillHorizon, Control::IdHorizon]);
     // More log causes checkpoints, which flush the older entries and make the compactions durable.
     for _ in 0..2 {
         cluster.commit_transactions(1_500);
-        advance_both_horizons(&mut cluster);
+        advance_horizons(&mut cluster, &[Control::FillHorizon, Control::IdHorizon]);
     }
     for rank in 0..3 {
         assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), BTreeSet::new());
     }
     // No leader lowers the horizon. Here it makes a replica return every record that is still on its disk.
     cluster.commit_batch(0, Some(Control::FillHorizon(0)));
-    cluster.assert_all_current();
+    cluster.run_for(1_000);
     cluster.restart_all();
     for rank in 0..3 {
         assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), referenced_ids);

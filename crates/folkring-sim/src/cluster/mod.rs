@@ -194,6 +194,12 @@ impl Cluster {
         totals
     }
 
+    /// A counter of the node's running process, or 0 without one.
+    pub(crate) fn get_process_counter(&self, node_id: NodeId, name: &str) -> u64 {
+        let process = self.hosts.get(&node_id).and_then(|host| host.process.as_ref());
+        process.and_then(|process| process.node.context.counters().get(name).copied()).unwrap_or(0)
+    }
+
     pub(crate) fn count_event(&mut self, name: &'static str) {
         *self.ended_counters.entry(name).or_default() += 1;
     }

@@ -172,6 +172,8 @@ fn raised_retention_does_not_restore_an_offer_that_replicas_may_have_deleted() {
             let result = fixture.execute_write(&request, Some(gateway));
             assert_eq!(expect_rejection(result), RejectionReason::OfferNotFound);
         }
+        // The history is verified against the retention under which the offer expired.
+        enable_fill_retention(&mut fixture.cluster.config);
     });
 }
 

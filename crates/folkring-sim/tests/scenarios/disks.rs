@@ -1,7 +1,7 @@
 //! Nodes that return with an empty, old, corrupt or failing disk.
 
 use folkring_book::WriteResult;
-use folkring_protocol::{Message, admin::AdminCommand, gateway::ReadRequest};
+use folkring_protocol::Message;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 use folkring_storage::{FileSystem, MemoryDiskSnapshot};
 
@@ -43,9 +43,7 @@ fn sequencer_with_an_old_disk_does_not_form_a_majority() {
 fn operator_can_accept_the_surviving_disks() {
     for is_replaced in [false, true] {
         run_scenario(|fixture| {
-            let (sequencers, gateway) = (fixture.list_sequencers(), Some(fixture.gateways[0]));
-            // The gateway remembers the leader and contacts it first.
-            fixture.execute_read(ReadRequest::ClusterStatus, gateway).unwrap();
+            let sequencers = fixture.list_sequencers();
             fixture.cluster.crash_node(sequencers[0], CrashKind::PowerLoss);
             if is_replaced {
                 fixture.cluster.get_damaged_disk(sequencers[0]).wipe_disk();
@@ -56,7 +54,9 @@ fn operator_can_accept_the_surviving_disks() {
                 fixture.execute_proposal(Some(fixture.gateways[0])),
                 WriteResult::Committed(_)
             ));
-            fixture.execute_read(ReadRequest::Admin(AdminCommand::AcceptSurvivingDisks), gateway).unwrap();
+            let status = fixture.cluster.get_status(sequencers[2]).unwrap();
+            assert!(status.detail.contains("accept-surviving-disks"), "{status:?}");
+            fixture.cluster.accept_surviving_disks();
             fixture.assert_loop_cleared_once();
         });
     }

@@ -1,7 +1,10 @@
-//! Machines that are added, drained, removed or lost under load, with a crash during each change.
+//! Changes of machines and slot owners under load, with a crash during each change.
 
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, admin::AdminCommand, gateway::ReadRequest};
-use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
+use folkring_book::{MemberId, Operation, SLOT_COUNT};
+use folkring_protocol::{
+    ClusterMap, MachineId, NodeId, Role, ShardId, admin::AdminCommand, gateway::ReadRequest,
+};
+use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, Workload, create_machine_address};
 
 use crate::fixture::{Fixture, expect_commit};
 
@@ -11,8 +14,17 @@ fn run_change(
     start_change: impl Fn(&mut Fixture),
     is_complete: impl Fn(&ClusterMap) -> bool,
 ) {
+    run_configured_change(|config| config.machine_count = machine_count, start_change, is_complete);
+}
+
+fn run_configured_change(
+    configure: impl Fn(&mut SimulationConfig),
+    start_change: impl Fn(&mut Fixture),
+    is_complete: impl Fn(&ClusterMap) -> bool,
+) {
     for seed in 0..12 {
-        let mut config = SimulationConfig::new(seed, machine_count, 2);
+        let mut config = SimulationConfig::new(seed, 3, 2);
+        configure(&mut config);
         config.shrink_retention();
         config.settings.health_interval_ms = 200;
         config.settings.replacement_delay_ms = 1_000;
@@ -61,7 +73,9 @@ fn run_load_until(fixture: &mut Fixture, is_done: impl Fn(&ClusterMap) -> bool) 
 }
 
 fn run_command(fixture: &mut Fixture, command: AdminCommand) {
-    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    // The gateway of an added machine refuses requests until it has the log.
+    let gateway = fixture.gateways.last().copied();
+    fixture.execute_read(ReadRequest::Admin(command), gateway).unwrap();
 }
 
 fn add_machines(fixture: &mut Fixture, final_count: usize) {
@@ -140,4 +154,72 @@ fn zone_is_replaced_after_a_long_outage_but_not_after_a_short_one() {
     assert!(zone.iter().all(|&machine_id| has_only_gateway(&fixture.cluster.map, machine_id)));
     assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
     fixture.recover_and_verify();
+}
+
+#[test]
+fn drain_that_is_cancelled_leaves_no_joining_node() {
+    let machine_id = MachineId(0);
+    let start_change = |fixture: &mut Fixture| {
+        run_command(fixture, AdminCommand::DrainMachine { machine_id });
+        run_load_until(fixture, |map| !map.joining_nodes.is_empty());
+        run_command(fixture, AdminCommand::ResumeMachine { machine_id });
+    };
+    run_change(4, start_change, |map| map.list_nodes(Role::Sequencer).count() == 3);
+}
+
+fn has_uneven_shards(map: &ClusterMap) -> bool {
+    map.slot_owners.iter().filter(|&&owner| owner == ShardId(0)).count() != SLOT_COUNT / 2
+}
+
+#[test]
+fn slots_move_away_from_a_hot_shard() {
+    let configure = |config: &mut SimulationConfig| {
+        (config.settings.rebalance_interval_ms, config.settings.hot_shard_writes_per_s) = (1_000, 50);
+    };
+    let start_change = |fixture: &mut Fixture| {
+        let map = fixture.cluster.map.clone();
+        let member_ids = (10_000..12_000).map(MemberId);
+        let mut member_ids =
+            member_ids.filter(|member_id| map.get_slot_owner(member_id.slot()) == ShardId(0));
+        while fixture.cluster.map.slot_moves.is_empty() {
+            fixture.commit_operation(Operation::Post(Workload::create_terms(member_ids.next().unwrap(), 1)));
+        }
+    };
+    run_configured_change(configure, start_change, has_uneven_shards);
+}
+
+#[test]
+fn slots_move_away_from_a_full_disk() {
+    let configure = |config: &mut SimulationConfig| {
+        (config.machine_count, config.topology.storage_group_count) = (6, Some(2));
+        config.settings.rebalance_interval_ms = 1_000;
+    };
+    let start_change = |fixture: &mut Fixture| {
+        let (replica, free_bytes) =
+            (fixture.get_replicas()[0], fixture.cluster.config.settings.disk_reserve_bytes / 2);
+        let disk = fixture.cluster.get_faulty_disk(replica);
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+        run_load_until(fixture, |map| !map.slot_moves.is_empty());
+        fixture.cluster.clear_faults();
+    };
+    run_configured_change(configure, start_change, has_uneven_shards);
+}
+
+#[test]
+fn restart_of_each_machine_in_turn_survives_a_crash_of_another() {
+    for seed in 0..12 {
+        let mut fixture = Fixture::new(SimulationConfig::new(seed, 4, 2));
+        for machine_index in 0..4 {
+            stop_machine(&mut fixture, MachineId(machine_index));
+            assert!(fixture.measure_write_latency() <= SECOND);
+            fixture.cluster.clear_faults();
+            fixture.run_workload(10, seed * MILLISECOND);
+            if u64::from(machine_index) == seed % 4 {
+                fixture.cycle_power(fixture.cluster.list_machine_nodes(MachineId((machine_index + 1) % 4)));
+            }
+            fixture.wait_until_healthy();
+        }
+        fixture.assert_loop_cleared_once();
+        fixture.recover_and_verify();
+    }
 }

@@ -10,6 +10,7 @@ use folkring_protocol::{
 use folkring_sim::{
     CrashKind, Envelope, MessageFate, Microseconds, RequestIndex, Simulation, SimulationConfig, Workload,
 };
+use folkring_storage::FileSystem;
 
 pub struct Fixture {
     simulation: Simulation,
@@ -50,6 +51,13 @@ pub fn expect_rejection(result: WriteResult) -> RejectionReason {
         WriteResult::Rejected(rejection) => rejection.reason(),
         result => panic!("expected REJECTED, got {result:?}"),
     }
+}
+
+pub fn read_file(disk: &impl FileSystem, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    let mut contents = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut contents).unwrap();
+    contents
 }
 
 pub fn carries_log(message: &Message) -> bool {

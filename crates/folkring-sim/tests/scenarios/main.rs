@@ -3,12 +3,16 @@
 
 mod budget;
 mod cancels;
+mod catch_up;
 mod consensus;
+mod corruption;
 mod disks;
 mod elasticity;
 mod feeds;
 mod fixed_seeds;
 mod fixture;
+mod fuzzing;
+mod old_maps;
 mod placement;
 mod recovery;
 mod retries;

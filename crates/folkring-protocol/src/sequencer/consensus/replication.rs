@@ -52,7 +52,7 @@ impl Consensus {
             }
             let Some(reader) = log.create_reader(next_index - 1) else { continue };
             peer.is_loading_entries = true;
-            let max_bytes = context.settings.fetch_bytes;
+            let max_bytes = self.raft.mut_store().log.select_read_bytes(context, follower.node_id());
             context.run_disk_job(DiskLane::Read, move || {
                 let output = reader.read_entries(|batch| batch.position.index >= next_index, max_bytes);
                 output.map(|(entries, _)| Completion::Loaded { follower, entries })

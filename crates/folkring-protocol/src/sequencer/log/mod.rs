@@ -4,15 +4,18 @@
 //! replace it are appended, and readers tell the two apart by their terms.
 
 mod read;
+mod repair;
 mod replay;
 mod retention;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Log, LogPosition, Result};
 use serde::{Deserialize, Serialize};
 
+use self::read::ReadAhead;
+use self::repair::Repair;
 pub(super) use self::retention::RetentionCompletion;
 use self::retention::{RetainedSlices, Retention};
 use super::Completion;
@@ -20,7 +23,7 @@ use super::entry::{AppliedState, LogEntry};
 use super::membership::RaftId;
 use crate::batch::CommittedBatch;
 use crate::codec::append_value;
-use crate::{Context, DiskLane, Instant};
+use crate::{Context, DiskLane, Instant, NodeId};
 
 /// A segment spans at least this many index points, so a read skips little and truncation is precise.
 const INDEX_POINTS_PER_SEGMENT: usize = 64;
@@ -115,6 +118,8 @@ pub(super) struct EntryLog {
     completed_write_count: u64,
     durable_commit_index: u64,
     pending_fetch_count: usize,
+    read_aheads: BTreeMap<NodeId, ReadAhead>,
+    repair: Repair,
     retention: Retention,
 }
 
@@ -219,9 +224,7 @@ impl EntryLog {
         self.unapplied_bytes -= entry.count_bytes();
         self.unindexed_bytes += entry.count_bytes();
         if self.unindexed_bytes >= context.settings.sequencer_segment_bytes / INDEX_POINTS_PER_SEGMENT {
-            self.unindexed_bytes = 0;
-            let state = self.applied.clone();
-            self.index_points.push_back(IndexPoint { state, position: *position, applied_at: context.now });
+            self.add_index_point(context, *position);
         }
         let is_evictable =
             |first: &mut CachedEntry| first.position.is_some() && first.entry.index < batch.position.index;
@@ -231,6 +234,16 @@ impl EntryLog {
             self.cache_bytes -= first.entry.count_bytes();
         }
         (batch, names_incarnation)
+    }
+
+    /// `position` is that of the last applied entry.
+    fn add_index_point(&mut self, context: &Context, position: Option<LogPosition>) {
+        self.unindexed_bytes = 0;
+        self.index_points.push_back(IndexPoint {
+            state: self.applied.clone(),
+            position,
+            applied_at: context.now,
+        });
     }
 
     pub fn completed_write_count(&self) -> u64 {

@@ -1,6 +1,9 @@
 //! Reads applied entries from disk, for a lagging follower or a subscriber that no relay can serve.
 
-use folkring_storage::{LogIterator, Result};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use folkring_storage::{LogIterator, LogRecord, Result};
 
 use super::{EntryLog, IndexPoint, Record, TermIndex};
 use crate::batch::CommittedBatch;
@@ -9,23 +12,42 @@ use crate::map::SlotSet;
 use crate::sequencer::Completion;
 use crate::sequencer::entry::{AppliedState, LogEntry};
 use crate::stream::{FetchReply, FetchRequest, slice_batch};
-use crate::{Context, DiskLane, Message, NodeId};
+use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 /// Further requests are dropped, and their senders try another sequencer after a timeout.
 const MAX_PENDING_FETCH_COUNT: usize = 64;
+const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
+
+/// The size and time of the last read for one node.
+pub(super) struct ReadAhead {
+    byte_count: usize,
+    read_at: Instant,
+}
 
 /// Yields the applied entries after an index point, each with its batch. It runs in a disk job.
 pub(in crate::sequencer) struct EntryReader {
     records: LogIterator,
     terms: TermIndex,
     last_index: u64,
+    corrupt_index: Arc<AtomicU64>,
     pub state: AppliedState,
 }
 
 impl EntryReader {
+    /// A corrupt record ends the entries, and is left to `repair`.
+    fn read_record(&mut self) -> Result<Option<LogRecord>> {
+        match self.records.next().transpose() {
+            Err(error) if error.is_corruption() => {
+                self.corrupt_index.fetch_max(self.state.index() + 1, Ordering::Relaxed);
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
     pub fn read_entry(&mut self) -> Result<Option<(LogEntry, CommittedBatch)>> {
         while self.state.index() < self.last_index
-            && let Some(record) = self.records.next().transpose()?
+            && let Some(record) = self.read_record()?
         {
             if let Record::Entry { entry, .. } = decode_value(&record.payload)
                 && entry.index == self.state.index() + 1
@@ -72,6 +94,17 @@ fn slice_batches<'a>(batches: impl IntoIterator<Item = &'a CommittedBatch>, slot
 }
 
 impl EntryLog {
+    /// Returns the size of the next read for `node_id`. A node requests one read at a time, so the size doubles
+    /// while its requests continue. With a fixed small size, the log could grow faster than the node reads it.
+    pub fn select_read_bytes(&mut self, context: &Context, node_id: NodeId) -> usize {
+        let settings = &context.settings;
+        self.read_aheads.retain(|_, last| context.now < last.read_at + settings.health_timeout());
+        let last_bytes = self.read_aheads.get(&node_id).map_or(0, |last| last.byte_count);
+        let byte_count = last_bytes.saturating_mul(2).min(MAX_READ_AHEAD_BYTES).max(settings.fetch_bytes);
+        self.read_aheads.insert(node_id, ReadAhead { byte_count, read_at: context.now });
+        byte_count
+    }
+
     /// Returns a reader that starts at or before the entry after `index`, if that entry is on disk.
     pub fn create_reader(&self, index: u64) -> Option<EntryReader> {
         self.create_reader_at(self.find_index_point(|state| state.index() <= index)?)
@@ -87,6 +120,7 @@ impl EntryLog {
             records: self.log.read_from(point.position?),
             terms: self.terms.clone(),
             last_index: self.applied.index(),
+            corrupt_index: self.repair.corrupt_index.clone(),
             state: point.state.clone(),
         })
     }
@@ -113,7 +147,7 @@ impl EntryLog {
             return context.count_event("sequencer_fetches_dropped");
         }
         self.pending_fetch_count += 1;
-        let max_bytes = context.settings.fetch_bytes;
+        let max_bytes = self.select_read_bytes(context, from);
         context.run_disk_job(DiskLane::Read, move || {
             read_reply(reader, &request, max_bytes).map(|reply| Completion::Fetched { to: from, tag, reply })
         });

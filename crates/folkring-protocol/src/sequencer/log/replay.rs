@@ -74,6 +74,8 @@ impl EntryLog {
             completed_write_count: 0,
             durable_commit_index: 0,
             pending_fetch_count: 0,
+            read_aheads: Default::default(),
+            repair: Default::default(),
             retention: Default::default(),
         };
         entry_log.reset_entries(checkpoint.snapshot, Some(checkpoint.position), context.now);

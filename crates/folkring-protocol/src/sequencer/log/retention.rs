@@ -37,7 +37,7 @@ pub(in crate::sequencer) enum RetentionCompletion {
     Maintained {
         free_bytes: u64,
     },
-    /// `None` if the checkpoint was too large for a message or for the disk.
+    /// `None` if the checkpoint was too large for a message or for the disk, or needs a corrupt entry.
     Checkpointed(Option<Box<Checkpoint>>),
 }
 
@@ -65,7 +65,10 @@ impl EntryLog {
             return;
         }
         let is_due = self.retention.pacer.poll_periodic(context, context.settings.health_interval());
-        if is_due && let Some(point) = self.select_truncation_point(context) {
+        if is_due
+            && let Some(point) =
+                self.select_repair_point(context).or_else(|| self.select_truncation_point(context))
+        {
             self.start_checkpoint(context, point);
         } else if is_due || (self.retention.frozen_bytes.is_none() && self.log.needs_maintenance()) {
             self.start_maintenance(context);
@@ -126,7 +129,10 @@ impl EntryLog {
         };
         let (vote, slices, file_system) = (self.vote, self.slices.clone(), self.file_system.clone());
         self.start_job(context, move || {
-            let slices = Arc::new(extend_slices(&slices, &resume_indexes, reader, end_index)?);
+            let Some(slices) = extend_slices(&slices, &resume_indexes, reader, end_index)?.map(Arc::new)
+            else {
+                return Ok(RetentionCompletion::Checkpointed(None));
+            };
             let checkpoint = Checkpoint { vote, snapshot: Snapshot { state: point.state, slices }, position };
             let contents = encode_value(&checkpoint);
             if contents.len() > MAX_CHECKPOINT_BYTES {
@@ -167,13 +173,13 @@ impl EntryLog {
     }
 }
 
-/// Returns the slices from each shard's resume index to `end_index`.
+/// Returns the slices from each shard's resume index to `end_index`, or `None` if an entry is corrupt.
 fn extend_slices(
     previous: &RetainedSlices,
     resume_indexes: &BTreeMap<ShardId, u64>,
     mut reader: EntryReader,
     end_index: u64,
-) -> Result<RetainedSlices> {
+) -> Result<Option<RetainedSlices>> {
     let mut retained = previous.clone();
     retained.retain(|shard_id, slices| {
         slices
@@ -185,7 +191,7 @@ fn extend_slices(
     };
     let mut slot_sets = list_slot_sets(&reader.state.map);
     while reader.state.index() < end_index {
-        let (_, mut batch) = reader.read_entry()?.expect("entries up to durable_commit_index are on disk");
+        let Some((_, mut batch)) = reader.read_entry()? else { return Ok(None) };
         batch.control.take_if(|control| *control == Control::CompareHashes);
         for ((&shard_id, &resume_index), slots) in resume_indexes.iter().zip(&slot_sets) {
             if batch.position.index > resume_index {
@@ -199,5 +205,5 @@ fn extend_slices(
             slot_sets = list_slot_sets(map);
         }
     }
-    Ok(retained)
+    Ok(Some(retained))
 }

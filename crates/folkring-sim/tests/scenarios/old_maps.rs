@@ -1,0 +1,76 @@
+//! Gateways whose cluster map is outdated. The front end checks tokens against that map's revocations.
+
+use folkring_book::{Refusal, WriteResult};
+use folkring_protocol::{
+    Message, NodeId,
+    admin::AdminCommand,
+    gateway::{ReadError, ReadRequest},
+};
+use folkring_sim::{MessageFate, SECOND};
+
+use crate::fixture::{Fixture, carries_log, expect_commit, run_scenario};
+
+fn revoke_token(fixture: &mut Fixture) {
+    let command = AdminCommand::RevokeToken { token_id: "1".into(), expires_at: u64::MAX };
+    let gateway = fixture.gateways[1];
+    fixture.execute_read(ReadRequest::Admin(command), Some(gateway)).unwrap();
+    fixture.run_for(SECOND);
+}
+
+fn restart_with_first_map(fixture: &mut Fixture, gateway: NodeId) {
+    let machine_id = fixture.get_machine(gateway);
+    fixture.cycle_power([gateway]);
+    fixture.cluster.reset_machine_map(machine_id);
+}
+
+fn assert_refuses_until_recovery(fixture: &mut Fixture, gateway: NodeId) {
+    assert_eq!(fixture.execute_proposal(Some(gateway)), WriteResult::Refused(Refusal::Unavailable));
+    let read = fixture.build_read(Some(fixture.offers[0].version));
+    assert_eq!(fixture.execute_read(read, Some(gateway)), Err(ReadError::Unavailable));
+    fixture.execute_read(ReadRequest::ClusterStatus, Some(gateway)).unwrap();
+    fixture.cluster.clear_faults();
+    fixture.wait_until_healthy();
+    expect_commit(fixture.execute_proposal(Some(gateway)));
+}
+
+#[test]
+fn gateway_that_is_cut_off_from_revocations_refuses_requests() {
+    run_scenario(|fixture| {
+        let gateway = fixture.gateways[0];
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            envelope.to == gateway
+                && (carries_log(&envelope.message) || matches!(envelope.message, Message::Map(_)))
+        });
+        revoke_token(fixture);
+        fixture.run_for(11 * SECOND);
+        assert_refuses_until_recovery(fixture, gateway);
+    });
+}
+
+#[test]
+fn gateway_that_restarts_with_an_old_map_serves_nothing_until_it_has_the_revocations() {
+    run_scenario(|fixture| {
+        let gateway = fixture.gateways[0];
+        revoke_token(fixture);
+        fixture.intercept_messages(MessageFate::Drop, |envelope| matches!(envelope.message, Message::Map(_)));
+        restart_with_first_map(fixture, gateway);
+        fixture.run_for(SECOND);
+        assert_refuses_until_recovery(fixture, gateway);
+    });
+}
+
+#[test]
+fn leader_sends_the_map_to_a_node_that_reaches_no_peer() {
+    run_scenario(|fixture| {
+        let gateway = fixture.gateways[0];
+        revoke_token(fixture);
+        fixture.cluster.network.set_filter(move |envelope| match envelope.message {
+            Message::Map(_) if envelope.to == gateway => MessageFate::DeliverAndHold,
+            _ if envelope.from == gateway => MessageFate::Drop,
+            _ => MessageFate::Deliver,
+        });
+        restart_with_first_map(fixture, gateway);
+        fixture.run_for(3 * SECOND);
+        assert!(!fixture.cluster.network.take_held_messages().is_empty());
+    });
+}
