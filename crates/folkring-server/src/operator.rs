@@ -59,11 +59,15 @@ impl Operator {
         Self::new(&directory.get_bundle(), directory.read_map()?)
     }
 
-    /// Authenticates with the first machine certificate in `bundle`.
+    /// Authenticates with a machine certificate in `bundle`. The choice is random, because nodes refuse that of
+    /// a machine that was removed after `map`.
     pub fn new(bundle: &Bundle, map: Arc<ClusterMap>) -> Result<Self> {
         let read_credentials = || {
             let machine_id = (map.machines.keys())
-                .find(|&&machine_id| bundle.machine_certificate_file(machine_id).exists())
+                .filter(|&&machine_id| bundle.machine_certificate_file(machine_id).exists())
+                .min_by_key(|machine_id| {
+                    (map.retired_machines.contains_key(machine_id), rand::random::<u32>())
+                })
                 .with_context(|| format!("no machine certificate in {}", bundle.path.display()))?;
             bundle.read_credentials(*machine_id)
         };

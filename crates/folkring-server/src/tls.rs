@@ -1,8 +1,8 @@
 //! The cluster's certificates and TLS configurations.
 //!
-//! Each cluster has its own certificate authority, so a valid certificate proves membership. A machine's
-//! certificate has two names: its host, which clients verify, and `machine-N.folkring.internal`, which
-//! other nodes verify. Links between hosts require a certificate from both sides.
+//! Each cluster has its own certificate authority, so a valid certificate proves membership, unless the cluster
+//! map shows that its machine was removed. A certificate has two names: its host, which clients verify, and
+//! `machine-N.folkring.internal`, which other nodes verify. Links between hosts require one from both sides.
 
 use std::io;
 use std::sync::Arc;
@@ -82,6 +82,12 @@ fn format_machine_name(machine_id: u32) -> String {
     format!("machine-{machine_id}.folkring.internal")
 }
 
+/// Reads the first name of a verified certificate.
+fn read_machine_id(certificate: &CertificateDer) -> Option<u32> {
+    let name = webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().next()?;
+    name.strip_prefix("machine-")?.strip_suffix(".folkring.internal")?.parse().ok()
+}
+
 /// One machine's certificate and the authorities that it trusts.
 #[derive(Clone)]
 pub struct MachineCredentials {
@@ -142,10 +148,14 @@ impl MachineCredentials {
         self.link_connector.connect(name, stream).await
     }
 
+    /// Also returns the machine id in the peer's certificate.
     pub(crate) async fn accept_link<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
-    ) -> io::Result<tokio_rustls::server::TlsStream<S>> {
-        self.link_acceptor.accept(stream).await
+    ) -> io::Result<(tokio_rustls::server::TlsStream<S>, u32)> {
+        let stream = self.link_acceptor.accept(stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let machine_id = certificate.and_then(read_machine_id);
+        Ok((stream, machine_id.ok_or_else(|| io::Error::other("the peer's certificate names no machine"))?))
     }
 }

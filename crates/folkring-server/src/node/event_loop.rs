@@ -85,6 +85,7 @@ impl EventLoop {
     /// Is ready if the next turn is due at once.
     fn run_turn(&mut self, task: &mut Context) -> Poll<Result<()>> {
         self.faults.poll_faults(task, self.node.context.map(), &mut self.transport);
+        self.transport.update_map(self.node.context.map());
         let has_more_input = self.deliver_input(task);
         let node_deadline = self.poll_node(task);
         self.execute_actions()?;

@@ -46,6 +46,8 @@ struct Hello {
 pub struct Established {
     pub stream: Stream,
     pub peer_incarnation: u64,
+    /// From the peer's certificate. `None` inside a host.
+    pub machine_id: Option<u32>,
 }
 
 pub enum HandshakeEvent {
@@ -72,7 +74,9 @@ impl Handshaker {
             self.check_hello(&hello)?;
             let node_id = hello.sender.node_id;
             ensure!(node_id == key.peer, "{address:?} belongs to {node_id:?}, expected {:?}", key.peer);
-            Ok(Established { stream, peer_incarnation: hello.sender.incarnation })
+            let machine_id =
+                if let Address::Remote { machine_id, .. } = address { Some(machine_id) } else { None };
+            Ok(Established { stream, peer_incarnation: hello.sender.incarnation, machine_id })
         });
         let _ = self.events.send(HandshakeEvent::Dialed(key, result.await)).await;
     }
@@ -96,14 +100,14 @@ impl Handshaker {
 
     async fn answer_peer(self: Arc<Self>, accepted: Accepted) {
         let result = limit_handshake(async {
-            let mut stream = accepted.authenticate_peer().await?;
+            let (mut stream, machine_id) = accepted.authenticate_peer().await?;
             let hello = read_hello(&mut stream).await?;
             let key = LinkKey { peer: hello.sender.node_id, channel: hello.channel };
             // The answer precedes the check, so that both sides can log the reason for a refusal.
             self.write_hello(&mut stream, key).await?;
             self.check_hello(&hello)?;
             let peer_incarnation = hello.sender.incarnation;
-            Ok(HandshakeEvent::Accepted(key, Established { stream, peer_incarnation }))
+            Ok(HandshakeEvent::Accepted(key, Established { stream, peer_incarnation, machine_id }))
         });
         match result.await {
             Ok(event) => drop(self.events.send(event).await),

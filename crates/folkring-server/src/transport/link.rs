@@ -33,6 +33,7 @@ struct Connection {
     stream: Stream,
     input: Vec<u8>,
     peer_incarnation: u64,
+    machine_id: Option<u32>,
     is_dialed: bool,
     established_at: Instant,
 }
@@ -82,6 +83,11 @@ impl Link {
         !self.connections.is_empty()
     }
 
+    /// The machines whose certificates authenticated the connections.
+    pub fn list_machine_ids(&self) -> impl Iterator<Item = u32> {
+        self.connections.iter().filter_map(|connection| connection.machine_id)
+    }
+
     pub fn has_unflushed_output(&self) -> bool {
         self.has_unflushed_output
     }
@@ -102,9 +108,16 @@ impl Link {
         task: &Context,
         now: Instant,
     ) {
-        let Established { stream, peer_incarnation } = established;
+        let Established { stream, peer_incarnation, machine_id } = established;
         let input = Vec::new();
-        self.connections.push(Connection { stream, input, peer_incarnation, is_dialed, established_at: now });
+        self.connections.push(Connection {
+            stream,
+            input,
+            peer_incarnation,
+            machine_id,
+            is_dialed,
+            established_at: now,
+        });
         let readiness = Arc::new(Readiness { is_ready: true.into(), task_waker: task.waker().clone() });
         self.readiness = Some((readiness.clone(), readiness.into()));
         self.last_used_at = now;

@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
-use folkring_protocol::{Channel, NodeId};
+use anyhow::{anyhow, ensure};
+use folkring_protocol::{Channel, ClusterMap, MachineId, NodeId};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -70,6 +70,8 @@ pub struct Transport {
     traffic: Traffic,
     links: FxHashMap<LinkKey, Link>,
     failed_peers: FailedPeers,
+    /// Names the removed machines, whose certificates are refused.
+    map: Arc<ClusterMap>,
     handshaker: Arc<Handshaker>,
     handshake_events: mpsc::Receiver<HandshakeEvent>,
     /// Listeners and dials, which end when the transport is dropped.
@@ -120,6 +122,7 @@ impl Transport {
             traffic: Traffic::default(),
             links: FxHashMap::default(),
             failed_peers: FailedPeers::default(),
+            map: Arc::default(),
             handshaker,
             handshake_events,
             impairments: Impairments::default(),
@@ -206,6 +209,18 @@ impl Transport {
         if self.failed_peers.0.is_empty() { deadline } else { Some(self.now) }
     }
 
+    /// Closes the connections of the machines that `map` has removed, and refuses their new ones.
+    pub fn update_map(&mut self, map: &Arc<ClusterMap>) {
+        if map.version <= self.map.version {
+            return;
+        }
+        self.map = map.clone();
+        for (&key, link) in &mut self.links {
+            let result = check_machine_ids(map, link.list_machine_ids());
+            result.unwrap_or_else(|error| self.failed_peers.fail_link(key, link, error, self.now));
+        }
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }
@@ -223,7 +238,7 @@ impl Transport {
         };
         let link = self.links.entry(key).or_insert_with(|| Link::new(self.now));
         link.is_dialing &= !is_dialed;
-        match result {
+        match result.and_then(|peer| check_machine_ids(&self.map, peer.machine_id).map(|()| peer)) {
             Ok(established) => {
                 if link.is_superseded_by(&established, is_dialed, self.now) {
                     self.failed_peers.fail_link(key, link, anyhow!("the peer reconnected"), self.now);
@@ -242,4 +257,14 @@ impl Transport {
             is_persistent || link.has_unflushed_output() || self.now - link.last_used_at < IDLE_LINK_TIMEOUT
         });
     }
+}
+
+fn check_machine_ids(map: &ClusterMap, machine_ids: impl IntoIterator<Item = u32>) -> anyhow::Result<()> {
+    for machine_id in machine_ids.into_iter().map(MachineId) {
+        ensure!(
+            !map.is_machine_removed(machine_id),
+            "the peer has the certificate of removed machine_id {machine_id}"
+        );
+    }
+    Ok(())
 }

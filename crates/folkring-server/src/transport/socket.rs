@@ -69,11 +69,13 @@ impl Listener {
 }
 
 impl Accepted {
-    pub async fn authenticate_peer(self) -> io::Result<Stream> {
+    /// Also returns the machine id of a remote peer.
+    pub async fn authenticate_peer(self) -> io::Result<(Stream, Option<u32>)> {
         match self {
-            Self::Local(stream) => LocalStream::authenticate_peer(stream),
+            Self::Local(stream) => Ok((LocalStream::authenticate_peer(stream)?, None)),
             Self::Remote(stream, credentials) => {
-                Ok(Box::pin(credentials.accept_link(configure_tcp(stream)?).await?))
+                let (stream, machine_id) = credentials.accept_link(configure_tcp(stream)?).await?;
+                Ok((Box::pin(stream), Some(machine_id)))
             }
         }
     }

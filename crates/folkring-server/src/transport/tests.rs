@@ -183,6 +183,24 @@ async fn refuses_a_certificate_of_another_authority_or_machine() {
 }
 
 #[tokio::test]
+async fn closes_and_refuses_the_connections_of_a_removed_machine() {
+    let retired_machines = [(MachineId(0), folkring_protocol::map::Retirement::Remove)].into();
+    let map = Arc::new(ClusterMap { version: 2, retired_machines, ..ClusterMap::default() });
+    for dialer_index in 0..2 {
+        let mut pair = start_tls_pair();
+        pair[dialer_index].send_message("before");
+        run_until(&mut pair, |pair| pair[1 - dialer_index].received == ["before"]).await;
+        pair[1].received.clear();
+        pair[1].transport.update_map(&map);
+        for link_down_count in 1..=3 {
+            run_until(&mut pair, |pair| pair[0].link_down_count >= link_down_count).await;
+            pair[0].send_message("after");
+        }
+        assert!(pair[1].received.is_empty());
+    }
+}
+
+#[tokio::test]
 async fn closes_a_plaintext_connection_and_keeps_serving() {
     let mut pair = start_tls_pair();
     let Address::Remote { port, .. } = pair[1].address else { unreachable!() };

@@ -61,6 +61,12 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         },
     };
     let map_version = submit_command(&command, globals)?;
+    if let (AdminCommand::RemoveMachine { .. }, Ok(directory)) =
+        (&command, globals.require_cluster_directory())
+    {
+        // Later commands must not authenticate with that machine's certificate.
+        Operator::open(&directory)?.refresh_map()?;
+    }
     globals.print_result(&json!({ "map_version": map_version }), || {
         format!("Accepted in map version {map_version}. `folkring cluster status` shows the progress.")
     })
