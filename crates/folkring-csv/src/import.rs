@@ -3,7 +3,7 @@
 //! An offer's request id is a hash of its `offer_ref` and terms. The cluster remembers such ids forever, so
 //! repeating an import, or resuming an interrupted one, posts each offer once.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io::Read;
 
 use folkring_api::encode_write;
@@ -67,10 +67,8 @@ impl OfferFile {
             ImportReport { ignored_columns: self.ignored_columns.clone(), ..ImportReport::default() };
         let mut results = VecDeque::new();
         for batch in self.read_batches() {
-            for terms in batch? {
-                results.push_back(
-                    client.submit(encode_write(&compute_request_id(&terms), &Operation::Post(terms))).await,
-                );
+            for (request_id, terms) in assign_request_ids(batch?) {
+                results.push_back(client.submit(encode_write(&request_id, &Operation::Post(terms))).await);
                 if results.len() > RESULT_QUEUE_LENGTH
                     && let Some(result) = results.pop_front()
                 {
@@ -99,8 +97,20 @@ impl ImportReport {
     }
 }
 
+/// Offers that differ only in the column `offer_id` have one hash and are in one batch. Each gets its own id.
+fn assign_request_ids(batch: Vec<OfferTerms>) -> impl Iterator<Item = (RequestId, OfferTerms)> {
+    let mut occurrence_counts = HashMap::with_capacity(batch.len());
+    batch.into_iter().map(move |terms| {
+        let hash = hash_terms(&terms);
+        let count = occurrence_counts.entry((terms.member_id, hash)).or_insert(0_u64);
+        *count += 1;
+        let suffix = if *count == 1 { String::new() } else { format!("-{count}") };
+        (format!("csv-{hash:020x}{suffix}").as_str().into(), terms)
+    })
+}
+
 /// Does not depend on the order of the rows. A change to this function would make earlier imports repeat.
-fn compute_request_id(terms: &OfferTerms) -> RequestId {
+fn hash_terms(terms: &OfferTerms) -> u128 {
     let mut wants: Vec<_> =
         terms.wants.iter().map(|want| (want.good.0, want.limit_give, want.limit_receive)).collect();
     wants.sort_unstable();
@@ -114,12 +124,12 @@ fn compute_request_id(terms: &OfferTerms) -> RequestId {
         wants,
     );
     let bytes = postcard::to_extend(&fields, Vec::with_capacity(128)).expect("writing to a Vec cannot fail");
-    format!("csv-{:020x}", xxh3_128(&bytes) >> 48).as_str().into()
+    xxh3_128(&bytes) >> 48
 }
 
 /// Combines the rows of each offer, or reports one that conflicts with the offer's first row.
 fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<OfferTerms>> {
-    let mut first_indexes = std::collections::HashMap::with_capacity(rows.len());
+    let mut first_indexes = HashMap::with_capacity(rows.len());
     let mut offers: Vec<Row> = Vec::with_capacity(rows.len());
     rows.sort_by_key(|row| row.number);
     for row in rows {
@@ -184,7 +194,8 @@ mod tests {
                 .collect();
             let terms =
                 OfferTerms { client_reference: "a".into(), quantity: 5, wants, ..OfferTerms::default() };
-            assert_eq!(compute_request_id(&terms).to_string(), "csv-52e1862147f0cbc88c58");
+            let ids: Vec<_> = assign_request_ids(vec![terms; 2]).map(|(id, _)| id.to_string()).collect();
+            assert_eq!(ids, ["csv-52e1862147f0cbc88c58", "csv-52e1862147f0cbc88c58-2"]);
         }
     }
 }

@@ -32,7 +32,7 @@ const TIME_FORMATS: [&str; 4] = ["%I:%M:%S %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%
 /// The error completes the sentence "the value ...".
 pub fn parse_time(text: &str) -> Result<u64, &'static str> {
     const NOT_A_TIME: &str =
-        "is not a date with a four-digit year from 1970; write 2030-01-31 or 2030-01-31T18:00:00Z";
+        "is not a date after 1970-01-01 and before 9999-12-31; write 2030-01-31 or 2030-01-31T18:00:00Z";
     if text.len() < "20300131".len() {
         return Err(NOT_A_TIME);
     }
@@ -63,7 +63,9 @@ fn add_time_of_day(date: Date, suffix: &str) -> Option<u64> {
             .iter()
             .find_map(|format| BrokenDownTime::parse(format, zone).ok()?.offset())?,
     };
-    offset.to_timestamp(date.to_datetime(time)).ok()?.as_millisecond().try_into().ok()
+    let unix_ms = offset.to_timestamp(date.to_datetime(time)).ok()?.as_millisecond();
+    // The API rejects time 0, which would stop an import halfway.
+    (unix_ms > 0).then_some(unix_ms as u64)
 }
 
 /// Formats Unix milliseconds as RFC 3339. A time beyond the year 9999 is written as the latest one possible.
@@ -106,7 +108,15 @@ mod tests {
     fn rejects_ambiguous_and_invalid_dates() {
         assert!(parse_time("01/02/2030").unwrap_err().contains("ambiguous"));
         assert_eq!(parse_time("02/02/2030"), parse_time("2030-02-02"));
-        for text in ["31/01/30", "2030-02-30", "47514", "tomorrow", "2030-01-31 18:30 CET", "1896048000"] {
+        for text in [
+            "31/01/30",
+            "2030-02-30",
+            "47514",
+            "tomorrow",
+            "2030-01-31 18:30 CET",
+            "1896048000",
+            "1970-01-01",
+        ] {
             assert!(parse_time(text).is_err(), "{text}");
         }
     }

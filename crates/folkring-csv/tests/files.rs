@@ -106,29 +106,20 @@ fn export_contains_no_formula_and_round_trips() {
             client_reference: reference.into(),
         };
         expected.push(terms.clone());
-        let OfferTerms {
-            member_id,
-            give_good,
-            wants,
-            lot_size,
-            minimum_fill,
-            expires_at,
-            client_reference,
-            ..
-        } = terms;
-        let offer = Offer { offer_id: OfferId(index), quantity: 10, filled_quantity: 3, ..Offer::default() };
-        export
-            .add_offer(Offer {
-                member_id,
-                give_good,
-                wants,
-                lot_size,
-                minimum_fill,
-                expires_at,
-                client_reference,
-                ..offer
-            })
-            .unwrap();
+        let offer = Offer {
+            offer_id: OfferId(index),
+            quantity: 10,
+            filled_quantity: 3,
+            member_id: terms.member_id,
+            give_good: terms.give_good,
+            wants: terms.wants,
+            lot_size: terms.lot_size,
+            minimum_fill: terms.minimum_fill,
+            expires_at: terms.expires_at,
+            client_reference: terms.client_reference,
+            ..Offer::default()
+        };
+        export.add_offer(offer).unwrap();
     }
     let mut bytes = Vec::new();
     export.write_csv(&mut bytes).unwrap();
