@@ -15,7 +15,8 @@ impl WriteRequest {
             Operation::Propose(_) => "proposal_id byte length",
             _ => "request_id byte length",
         };
-        check_range(id_field, self.request_id.byte_count(), 1..=MAX_REQUEST_ID_BYTES)?;
+        let min_id_bytes = usize::from(!self.operation.is_dry_run());
+        check_range(id_field, self.request_id.byte_count(), min_id_bytes..=MAX_REQUEST_ID_BYTES)?;
         match &self.operation {
             Operation::Post(terms) => terms.check_structure(),
             Operation::Edit { edit, .. } => check_edit(edit),

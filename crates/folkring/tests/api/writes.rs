@@ -82,6 +82,8 @@ fn clears_loop_and_finds_it_by_any_id() {
     let lookup_path = "/v1/proposals/a%2Fb%20%C3%BC+%3F%25";
     let dry_run = merge_fields(proposal.clone(), json!({ "dry_run": true }));
     assert_eq!(api.post("/v1/proposals", dry_run).expect_success()["outcome"], "VALID");
+    let dry_run = merge_fields(proposal.clone(), json!({ "dry_run": true, "proposal_id": "" }));
+    assert_eq!(api.post("/v1/proposals", dry_run).expect_success()["outcome"], "VALID");
     api.post("/v1/proposals?dry_run=true", &proposal).expect_error(400, "INVALID_ARGUMENT", "dry_run=true");
     api.get(lookup_path).expect_error(404, "NOT_FOUND", "a/b ü+?%");
 
