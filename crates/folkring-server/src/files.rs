@@ -1,21 +1,21 @@
 //! Small configuration and state files. Only their owner can read them, and every error names the path.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use folkring_storage::RealFileSystem;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 /// Creates `path` and its missing parents with mode 0700, durably.
 pub fn create_private_directory(path: &Path) -> Result<()> {
-    let missing_count = path.ancestors().take_while(|path| path != &"" && !path.exists()).count();
-    (DirBuilder::new().recursive(true).mode(0o700).create(path))
-        .with_context(|| format!("cannot create the directory {}", path.display()))?;
-    path.ancestors().take(missing_count).try_for_each(sync_parent_directory)
+    RealFileSystem::open(path)
+        .map(drop)
+        .with_context(|| format!("cannot create the directory {}", path.display()))
 }
 
 /// Opens `path` for appending, and creates it with mode 0600 if it is missing.
@@ -82,7 +82,8 @@ fn replace_file(path: &Path, write_contents: impl FnOnce(&mut File) -> std::io::
     result.with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn sync_parent_directory(path: &Path) -> Result<()> {
+/// Makes the creation, renaming or removal of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> Result<()> {
     let parent = get_parent_directory(path);
     (File::open(parent).and_then(|directory| directory.sync_all()))
         .with_context(|| format!("cannot sync the directory {}", parent.display()))

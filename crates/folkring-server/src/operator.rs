@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::status::{ClusterStatus, NodeStatus};
 use folkring_protocol::{Channel, ClusterMap, Message, NodeId, Role};
@@ -52,6 +52,11 @@ pub struct Operator {
     config: ClusterConfig,
     map: Arc<ClusterMap>,
     credentials: Option<MachineCredentials>,
+}
+
+/// The sequencer whose own view names it as the leader.
+pub(crate) fn find_leader(views: &BTreeMap<NodeId, ClusterStatus>) -> Option<NodeId> {
+    views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender))
 }
 
 impl Operator {
@@ -131,6 +136,9 @@ impl Operator {
 
     /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer, and returns those that executed it.
     pub fn accept_surviving_disks(&self) -> Result<Vec<NodeId>> {
+        if let Some(leader) = find_leader(&self.fetch_sequencer_views()?) {
+            bail!("sequencer {leader} is the leader, so no disk has to be accepted");
+        }
         let request =
             Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
         let replies = self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, |_, _| false)?;

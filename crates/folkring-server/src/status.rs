@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::list_endpoints;
 use crate::directory::ClusterDirectory;
 use crate::machine::ProcessState;
-use crate::operator::Operator;
+use crate::operator::{Operator, find_leader};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ClusterStatus {
@@ -177,7 +177,7 @@ fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Seque
             }
             None => operator.refresh_map()?,
         };
-        let leader = views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender));
+        let leader = find_leader(&views);
         if leader.is_some() || !has_newer_map {
             views.retain(|&sender, _| leader.is_none_or(|leader| leader == sender));
             return Ok((leader, views));
