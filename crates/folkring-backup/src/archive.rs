@@ -1,19 +1,12 @@
-//! Checksummed objects in a directory or under an S3 prefix.
-
-use std::os::unix::fs::DirBuilderExt;
-use std::sync::Arc;
+//! The checksummed objects of one cluster's backups.
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::store::{Store, StoreError};
 
 const IDENTITY_NAME: &str = "archive.json";
 const FORMAT_VERSION: u32 = 1;
@@ -24,14 +17,9 @@ struct Identity {
     cluster_id: String,
 }
 
-/// Hides the error's causes, which its message already repeats.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct StoreError(pub object_store::Error);
-
 #[derive(Clone)]
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     location: String,
 }
 
@@ -45,30 +33,6 @@ fn decode_object<T: DeserializeOwned>(object: &[u8]) -> Result<T> {
     let (checksum, compressed) = object.split_first_chunk().context("the object is truncated")?;
     ensure!(u64::from_le_bytes(*checksum) == xxh3_64(compressed), "the checksum does not match");
     Ok(postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(compressed)?)?)
-}
-
-fn open_bucket(bucket_and_prefix: &str) -> Result<Arc<dyn ObjectStore>> {
-    let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
-    ensure!(!bucket.is_empty(), "the bucket name is missing");
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    // Without keys the library would wait for a cloud metadata service.
-    ensure!(
-        builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some(),
-        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT for a service other than Amazon S3"
-    );
-    // This fails only if a provider is already installed.
-    #[allow(deprecated, reason = "ring builds with only a C compiler")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
-}
-
-fn open_directory(path: &str, should_create: bool) -> Result<Arc<dyn ObjectStore>> {
-    ensure!(!path.contains("://"), "expected a directory or s3://BUCKET/PREFIX");
-    if should_create {
-        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    }
-    ensure!(std::path::Path::new(path).is_dir(), "no such directory");
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
 }
 
 impl Archive {
@@ -96,10 +60,7 @@ impl Archive {
     }
 
     fn new(location: &str, should_create: bool) -> Result<Self> {
-        let store = match location.strip_prefix("s3://") {
-            Some(bucket_and_prefix) => open_bucket(bucket_and_prefix),
-            None => open_directory(location, should_create),
-        };
+        let store = Store::open(location, should_create);
         Ok(Self {
             store: store.with_context(|| format!("cannot open {location}"))?,
             location: location.to_owned(),
@@ -108,11 +69,7 @@ impl Archive {
 
     async fn read_identity(&self) -> Result<Option<Identity>> {
         let identity: Identity = match self.read_json(IDENTITY_NAME).await {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(StoreError(object_store::Error::NotFound { .. }))) =>
-            {
-                return Ok(None);
-            }
+            Err(error) if error.downcast_ref().is_some_and(StoreError::is_not_found) => return Ok(None),
             result => result?,
         };
         let (location, version) = (&self.location, identity.format_version);
@@ -123,19 +80,13 @@ impl Archive {
         Ok(Some(identity))
     }
 
-    /// The object appears whole or not at all.
     pub(crate) async fn write_bytes(&self, name: &str, contents: Bytes) -> Result<()> {
-        let result = self.store.put(&name.into(), contents.into()).await;
-        result
-            .map(drop)
-            .map_err(StoreError)
-            .with_context(|| format!("cannot write {name} in {}", self.location))
+        let result = self.store.write_object(name, contents).await;
+        result.with_context(|| format!("cannot write {name} in {}", self.location))
     }
 
     async fn read_with<T>(&self, name: &str, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
-        let contents = async { self.store.get(&name.into()).await?.bytes().await }.await;
-        let result =
-            contents.map_err(|error| StoreError(error).into()).and_then(|contents| decode(&contents));
+        let result = async { decode(&self.store.read_object(name).await?) }.await;
         result.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
@@ -147,17 +98,9 @@ impl Archive {
         self.read_with(name, decode_object).await
     }
 
-    /// Returns the last path segment of each object under `prefix`, in no particular order.
     pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
-        let names = self
-            .store
-            .list(Some(&prefix.into()))
-            .map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
-        names
-            .try_collect()
-            .await
-            .map_err(StoreError)
-            .with_context(|| format!("cannot list {prefix} in {}", self.location))
+        let result = self.store.list_names(prefix).await;
+        result.with_context(|| format!("cannot list {prefix} in {}", self.location))
     }
 }
 

@@ -10,8 +10,9 @@ use folkring_client::v1::Reason;
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::backup::BackupRequest;
 
-use crate::archive::{StoreError, encode_object};
+use crate::archive::encode_object;
 use crate::catalog::LogRange;
+use crate::store::StoreError;
 use crate::{Archive, Catalog, Source, write_snapshot};
 
 /// A log object ends with the response that reaches this size.
@@ -33,7 +34,7 @@ fn is_expired(error: &anyhow::Error) -> bool {
 
 fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(folkring_client::Error::is_transient)
-        || matches!(error.downcast_ref(), Some(StoreError(object_store::Error::Generic { .. })))
+        || error.downcast_ref().is_some_and(StoreError::is_transient)
 }
 
 /// Writes the new log once per `interval`. Dropping the future at any point leaves a valid archive.

@@ -9,6 +9,7 @@ mod follow;
 mod restore;
 mod snapshot;
 mod source;
+mod store;
 
 pub use archive::Archive;
 pub use catalog::{Catalog, RestorePlan};

@@ -1,6 +1,6 @@
 //! Connects a command to the cluster that the global options name.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use folkring_client::v1::Reason;
 use folkring_client::{Client, ClientOptions};
 
@@ -20,6 +20,17 @@ pub fn run_with_client<T>(globals: &Globals, command: impl AsyncFnOnce(Client) -
             None => error,
         }
     })
+}
+
+/// Fails at once for a revision in the future, for which the client would wait until its timeout.
+pub async fn check_revision(client: &Client, revision: Option<u64>) -> Result<()> {
+    let Some(revision) = revision else { return Ok(()) };
+    let commit_revision = client.get_revision().await?;
+    ensure!(
+        revision <= commit_revision,
+        "revision {revision} is beyond the commit revision {commit_revision}"
+    );
+    Ok(())
 }
 
 /// What the user can do about a failure.

@@ -23,8 +23,8 @@ pub fn create_progress_bar(length: u64, template: &str) -> ProgressBar {
     bar
 }
 
-/// Prints one item of a stream. Returns `false` if the reader has closed the pipe.
-pub fn print_stream_item(text: &str) -> Result<bool> {
+/// Returns `false` if the reader has closed the pipe.
+pub fn print_line(text: &str) -> Result<bool> {
     match writeln!(std::io::stdout(), "{text}") {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(false),
         result => Ok(result.map(|()| true)?),

@@ -1,12 +1,13 @@
 //! The options that every command accepts, before or after its name.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::files::read_text;
 use serde::Serialize;
+
+use crate::display::print_line;
 
 const DEFAULT_DIRECTORY: &str = ".folkring";
 
@@ -83,18 +84,6 @@ impl Globals {
     /// Prints `result` as JSON under `--json`, and the text from `format_text` otherwise.
     pub fn print_result(&self, result: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<()> {
         let text = if self.json { serde_json::to_string(result)? } else { format_text() };
-        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
-            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
-    }
-
-    /// Prints `error` on standard error and, under `--json`, as an object on standard output.
-    pub fn print_error(&self, error: &anyhow::Error) {
-        let message = format!("{error:#}");
-        let _ = writeln!(std::io::stderr(), "error: {message}");
-        if self.json {
-            let _ = self.print_result(&serde_json::json!({ "error": true, "message": message }), String::new);
-        }
+        print_line(text.trim_end()).map(drop)
     }
 }

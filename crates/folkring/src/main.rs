@@ -3,8 +3,11 @@
 mod commands;
 mod connection;
 mod display;
+mod duration;
 mod globals;
+mod signals;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -29,12 +32,29 @@ struct Cli {
 struct ReportedFailure;
 
 fn main() -> ExitCode {
-    let Cli { globals, command } = Cli::parse();
+    let Cli { globals, command } = Cli::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     let Err(error) = command.run(&globals) else { return ExitCode::SUCCESS };
     if !error.is::<ReportedFailure>() {
-        globals.print_error(&error);
+        let message = format!("{error:#}");
+        let _ = writeln!(std::io::stderr(), "error: {message}");
+        if globals.json {
+            print_json_error(&message);
+        }
     }
     ExitCode::FAILURE
+}
+
+/// Prints a usage error, the help or the version. Parsing has stopped, so `Globals::json` is unavailable.
+fn exit_with_usage(error: &clap::Error) -> ! {
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    if error.use_stderr() && options.any(|option| option == "--json") {
+        print_json_error(error.to_string().trim_start_matches("error: ").trim_end());
+    }
+    error.exit()
+}
+
+fn print_json_error(message: &str) {
+    let _ = display::print_line(&serde_json::json!({ "error": true, "message": message }).to_string());
 }
 
 /// Runs `future` on a new multi-threaded runtime. Node processes build their own single-threaded one.

@@ -6,11 +6,11 @@ use anyhow::Result;
 use folkring_backup::{Archive, Catalog, FollowEvent, Source, follow_log, write_snapshot};
 use folkring_book::SLOT_COUNT;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connection::run_with_client;
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
+use crate::signals::run_until_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,12 +66,7 @@ async fn follow_until_signal(source: &Source, archive: &Archive, interval: Durat
         FollowEvent::LogWritten(revision) => eprintln!("Archived the log up to revision {revision}."),
         FollowEvent::Interrupted(error) => eprintln!("Retrying: {error:#}"),
     };
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        result = follow_log(source, archive, interval, report_event) => match result? {},
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    }
+    run_until_signal(follow_log(source, archive, interval, report_event)).await?.transpose().map(drop)
 }
 
 async fn print_ranges(archive: &Archive, globals: &Globals) -> Result<()> {

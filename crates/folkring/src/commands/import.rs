@@ -1,6 +1,7 @@
 //! `folkring import`.
 
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -13,12 +14,17 @@ use crate::globals::Globals;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// CSV file with the columns offer_ref, member_id, give_good, quantity, want_good, limit_give and
-    /// limit_receive, and optionally lot_size, minimum_fill and expires_at
+    /// limit_receive, and optionally lot_size, minimum_fill and expires_at; - is standard input
     file: PathBuf,
 }
 
 pub fn run(Arguments { file: path }: Arguments, globals: &Globals) -> Result<()> {
-    let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    let file = if path == *"-" {
+        std::io::stdin().as_fd().try_clone_to_owned().map(File::from)
+    } else {
+        File::open(&path)
+    };
+    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     let report = run_with_client(globals, async |client| {
         let bar = create_progress_bar(file.metadata()?.len(), "Validating {wide_bar} {bytes}/{total_bytes}");
         let offers = OfferFile::read(bar.wrap_read(file))

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use folkring_api::{MAX_PAGE_SIZE, Timestamp};
 use folkring_client::{Client, Operation, generate_request_id, v1};
 
-use crate::connection::run_with_client;
+use crate::connection::{check_revision, run_with_client};
 use crate::display::{format_offers, format_table, format_timestamp, print_write_result};
 use crate::globals::Globals;
 
@@ -147,6 +147,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             print_write_result(globals, &client.write(command.into_operation(request_id)).await, &id_option)
         }
         Command::Get { offer_ids, revision } => {
+            check_revision(&client, revision).await?;
             let list =
                 client.get_offers(v1::GetOffersRequest { offer_ids: offer_ids.clone(), revision }).await?;
             ensure!(

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use folkring_client::v1;
 
-use crate::connection::run_with_client;
-use crate::display::{format_receipt, print_stream_item};
+use crate::connection::{check_revision, run_with_client};
+use crate::display::{format_receipt, print_line};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -19,6 +19,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     run_with_client(globals, async |client| {
+        check_revision(&client, Some(arguments.after_revision)).await?;
         let end_revision = if arguments.follow { u64::MAX } else { client.get_revision().await? };
         let mut follower = client.follow_receipts(arguments.after_revision);
         // The one JSON object is written in pieces, because the history may exceed memory.
@@ -27,13 +28,13 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         while follower.position() < end_revision {
             for receipt in follower.next_page().await? {
                 let prefix = if is_one_object { object_start.take().unwrap_or(",") } else { "" };
-                if !print_stream_item(&format!("{prefix}{}", encode_receipt(&receipt, globals)?))? {
+                if !print_line(&format!("{prefix}{}", encode_receipt(&receipt, globals)?))? {
                     return Ok(());
                 }
             }
         }
         let position = follower.position();
-        print_stream_item(&if is_one_object {
+        print_line(&if is_one_object {
             format!("{}],\"last_revision\":\"{position}\"}}", object_start.unwrap_or_default())
         } else {
             format!("Continue with --after-revision {position}.")

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_solver::{SolverReport, StopCondition, run_solver};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connection::run_with_client;
 use crate::display::{create_progress_bar, format_reason_counts};
 use crate::globals::Globals;
+use crate::signals::run_until_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,8 +23,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let stop = if arguments.until_idle { StopCondition::Idle } else { StopCondition::Never };
     let report = run_with_client(globals, async |client| {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (sender, progress) = tokio::sync::watch::channel(SolverReport::default());
         let bar = create_progress_bar(0, "{spinner} {elapsed} {wide_msg}");
         let show_progress = async {
@@ -36,10 +34,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         let duration = arguments.duration_s.map_or(Duration::MAX, Duration::from_secs);
         tokio::select! {
             report = run_solver(client, stop, sender) => return Ok(report?),
-            _ = tokio::time::timeout(duration, show_progress) => {}
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+            result = run_until_signal(tokio::time::timeout(duration, show_progress)) => result?,
+        };
         Ok(progress.borrow().clone())
     })?;
     globals.print_result(&report, || format_report(&report))

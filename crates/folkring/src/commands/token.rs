@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use folkring_client::v1;
 use folkring_server::token::Role;
 use serde_json::json;
 
 use crate::connection::run_with_client;
+use crate::duration::parse_duration;
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ enum Command {
         #[arg(long, value_name = "N")]
         member_id: Option<u64>,
         /// The token's lifetime, such as 30s, 12h or 90d
-        #[arg(long, default_value = "90d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "90d", value_name = "DURATION", value_parser = parse_duration)]
         expires_in: Duration,
     },
     /// Revoke one token, or every token issued to a subject so far
@@ -51,7 +52,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             let issued =
                 globals.require_cluster_directory()?.create_token(role, &subject, member_id, expires_in)?;
             if !globals.json {
-                eprintln!("token_id {}, valid for {}", issued.token_id, format_lifetime(expires_in));
+                let expires_at = jiff::Timestamp::now().saturating_add(expires_in)?;
+                eprintln!("token_id {}, valid until {expires_at:.0}", issued.token_id);
             }
             let result = json!({ "token": issued.token, "token_id": issued.token_id });
             globals.print_result(&result, || issued.token.clone())
@@ -62,10 +64,6 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
                 subject: subject.unwrap_or_default(),
                 expires_at: None,
             };
-            let is_token_id =
-                request.token_id.len() == 32 && request.token_id.bytes().all(|byte| byte.is_ascii_hexdigit());
-            // A mistyped id would otherwise be recorded as revoked while the token stays valid.
-            ensure!(is_token_id || !request.subject.is_empty(), "--token-id must have 32 hexadecimal digits");
             let result = run_with_client(globals, async |client| {
                 Ok(client
                     .call_with_retry(request, async |mut stub, request| stub.revoke_token(request).await)
@@ -73,12 +71,5 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             })?;
             globals.print_result(&result, || format!("Revoked in map version {}.", result.map_version))
         }
-    }
-}
-
-fn format_lifetime(lifetime: Duration) -> String {
-    match lifetime.as_secs() / (24 * 60 * 60) {
-        0 | 1 => humantime::format_duration(lifetime).to_string(),
-        day_count => format!("{day_count} days"),
     }
 }

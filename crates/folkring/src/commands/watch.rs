@@ -4,8 +4,8 @@ use anyhow::Result;
 use folkring_api::columns::decode_changes;
 use folkring_client::v1;
 
-use crate::connection::run_with_client;
-use crate::display::{format_wants, print_stream_item};
+use crate::connection::{check_revision, run_with_client};
+use crate::display::{format_wants, print_line};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -20,6 +20,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     run_with_client(globals, async |client| {
+        check_revision(&client, arguments.after_revision).await?;
         let mut feed = client.follow_feed(arguments.after_revision);
         let mut transaction_count = 0;
         loop {
@@ -35,7 +36,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
                     offers.iter().map(format_change).collect::<Vec<_>>().join("\n")
                 };
                 transaction_count += 1;
-                if !print_stream_item(&text)? || arguments.count == Some(transaction_count) {
+                if !print_line(&text)? || arguments.count == Some(transaction_count) {
                     return Ok(());
                 }
             }

@@ -10,6 +10,7 @@ use folkring_server::operator::Operator;
 use serde_json::json;
 
 use crate::display::{create_progress_bar, format_table};
+use crate::duration::parse_duration;
 use crate::globals::Globals;
 
 const RELOAD_ADVICE: &str = "Copy the bundle to every host, if any, and run `folkring cluster restart`.";
@@ -21,7 +22,7 @@ pub enum Command {
         /// The machines to restart [default: all]
         machine_ids: Vec<u32>,
         /// How long to wait for the cluster to become healthy before and after each restart
-        #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
         timeout: Duration,
     },
     /// Show or change the settings in the bundle

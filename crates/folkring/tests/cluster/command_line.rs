@@ -1,0 +1,78 @@
+//! The command line's error output, and CSV files through a real cluster.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use folkring_server::local::Fault;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::api::wait_until;
+use crate::support::{assert_command_fails, build_command, list_files, run_command, start_cluster};
+
+#[test]
+fn usage_errors_print_one_json_object() {
+    for (arguments, expected_text) in [
+        ("--json missing", "missing"),
+        ("import --json", "<FILE>"),
+        ("cluster start --machines many --json", "many"),
+        ("--json", "subcommand"),
+    ] {
+        let output = build_command(arguments).output().unwrap();
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!((output.status.code(), &result["error"]), (Some(2), &Value::Bool(true)));
+        assert!(result["message"].as_str().unwrap().contains(expected_text), "{result}");
+    }
+    assert_eq!(build_command("import -- first --json").output().unwrap().stdout, b"");
+}
+
+#[test]
+fn imports_offers_that_differ_only_in_offer_id_once_each() {
+    let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("offers.csv");
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
+    std::fs::write(&path, format!("{header}\na,1,2,3,4,5,6,70\na,1,2,3,4,5,6,71\n")).unwrap();
+    let run_with_file =
+        |command| run_command(cluster.directory(), &format!("{command} {}", path.display())).unwrap();
+    assert_eq!(run_with_file("import")["added_count"], 2);
+    assert_eq!(run_with_file("export")["offer_count"], 2);
+
+    let build_piped_command = |arguments| {
+        let mut command = build_command(arguments);
+        command.arg(cluster.directory().path()).stdin(File::open(&path).unwrap());
+        command
+    };
+    let output = build_piped_command("import - --directory").output().unwrap();
+    assert_eq!(output.stdout, b"Imported 2 offers: 0 new, 2 imported before.\n");
+    let output = build_piped_command("export - --directory").output().unwrap();
+    assert_eq!(output.stdout, std::fs::read(&path).unwrap());
+}
+
+#[test]
+fn refuses_future_revisions_and_an_unnecessary_disk_acceptance() {
+    let cluster = start_cluster();
+    for arguments in ["receipts --after-revision 9", "watch --after-revision 9", "offer get 1 --revision 9"] {
+        assert_command_fails(
+            cluster.directory(),
+            arguments,
+            "error: revision 9 is beyond the commit revision 0",
+        );
+    }
+    assert_command_fails(cluster.directory(), "cluster accept-surviving-disks --confirm", "is the leader");
+}
+
+#[test]
+fn interrupted_export_keeps_the_old_file_and_leaves_no_other() {
+    let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("offers.csv");
+    std::fs::write(&path, "old").unwrap();
+    // The remaining gateway accepts the connection, but cannot complete a read.
+    cluster.inject_fault(&[1, 2], Fault::Kill).unwrap();
+    let mut command = build_command("export --directory");
+    let mut export = command.args([cluster.directory().path(), &path]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until(|| list_files(directory.path()).len() == 2);
+    kill_process(Pid::from_child(&export), Signal::INT).unwrap();
+    assert_eq!(export.wait().unwrap().code(), Some(1));
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "old");
+    assert_eq!(list_files(directory.path()), [path]);
+}
