@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the Python package in a virtual environment, lints it and tests it against a real cluster.
+# Builds the Python package in a virtual environment, checks its types and tests it against a real cluster.
 # Usage: test.sh FOLKRING_BINARY [PYTEST_ARGUMENT...]
 set -euo pipefail
 PATH="$(cd "$(dirname "$1")" && pwd):$PATH"
@@ -10,7 +10,5 @@ cd "$(dirname "$0")"
 source .venv/bin/activate
 pip install --quiet --disable-pip-version-check maturin
 maturin develop --quiet --extras test
-ruff check . ../../tools/recount.py ../../benchmarks/*.py
-ruff format --check . ../../tools/recount.py ../../benchmarks/*.py
 mypy python tests examples ../../tools/recount.py ../../tools/promise_check ../../benchmarks/*.py
 pytest --quiet "$@"

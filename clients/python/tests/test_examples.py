@@ -34,8 +34,45 @@ def test_command_line_manual() -> None:
     output = subprocess.check_output(
         ["bash", "-eo", "pipefail", "-c", read_examples("cli.md", "sh")], timeout=120
     )
-    assert b"Cleared 1 of 1" in output
+    assert b'proposal "first"' in output
     assert b"autumn" in output
+
+
+def test_readme_and_backup_manual(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    script = re.sub(r"(?m)^(cargo|scripts/).*", "", read_examples("../README.md", "sh"))
+    script += "folkring cluster start\n" + read_examples("backup.md", "sh").partition("export AWS_")[0]
+    try:
+        assert b"Cleared 1 of 1" in subprocess.check_output(["bash", "-ec", script], timeout=300)
+        assert run_command("export", "restored.csv", "--fills", "--directory", "restored") == {
+            "fill_count": 3
+        }
+        assert Path("restored.csv").read_text() == Path("fills.csv").read_text()
+    finally:
+        for token_file in tmp_path.glob("*/admin.token"):
+            run_command("cluster", "stop", "--directory", token_file.parent)
+
+
+def test_operations_manual(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Omits `folkring machine`, which would contact the example's hosts."""
+    monkeypatch.chdir(tmp_path)
+    script = re.sub(r"(?m)^folkring (machine|cluster stop).*", "", read_examples("operations.md", "sh"))
+    try:
+        assert b"Revoked" in subprocess.check_output(["bash", "-ec", script], timeout=300)
+        assert Path("production/bundle/machine-2.pem").exists()
+    finally:
+        run_command("cluster", "stop")
+
+
+def test_manual_links_name_existing_files_and_headings() -> None:
+    for page in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md")]:
+        for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+            target = page.parent / (path or page.name)
+            assert target.exists(), f"{page.name}: {path}"
+            if anchor:
+                headings = re.findall(r"(?m)^#+ (.*)", target.read_text().lower())
+                anchors = [re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings]
+                assert anchor in anchors, f"{page.name}: {path}"
 
 
 def test_example_solver_clears_rings_of_every_length(client: Client) -> None:
