@@ -14,8 +14,10 @@ from pathlib import Path
 
 from .faults import FAULTS, FaultInjector, LocalCluster
 from .record import WRITE_KINDS, Json, Record, load_record, save_record
+from .timeline import build_timeline
 from .transport import Target
 from .verify import verify_record
+from .verify_times import measure_expiry_delays
 from .workload import Workload
 
 MEMBER_COUNT = 48
@@ -29,6 +31,12 @@ def parse_arguments() -> argparse.Namespace:
     mode.add_argument("--verify", type=Path, metavar="RECORD", help="check a saved record")
     parser.add_argument("--token-file", type=Path, help="an admin token, for --endpoint")
     parser.add_argument("--ca-file", type=Path)
+    parser.add_argument(
+        "--max-clock-offset-ms",
+        type=float,
+        default=100,
+        help="between this host and the sequencers, for --endpoint",
+    )
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument(
         "--interval-ms", type=float, default=30, help="mean delay between a client's requests"
@@ -56,6 +64,7 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
             workload = Workload(cluster.create_cluster(arguments.machines, arguments.set), *options)
             workload.run_with_faults(lambda: injector.inject_faults(arguments.faults, arguments.duration_s))
         else:
+            record.max_clock_offset_s = arguments.max_clock_offset_ms / 1000
             token = arguments.token_file.read_text().strip()
             tls_context = ssl.create_default_context(cafile=arguments.ca_file)
             workload = Workload(Target(arguments.endpoint.split(","), token, tls_context), *options)
@@ -80,7 +89,9 @@ def summarize_record(record: Record) -> Json:
         commit.received_at for commit in commits.values() if commit.request.kind != "cancel_all"
     )
     gaps = sorted((round(later - earlier, 2) for earlier, later in pairwise(commit_times)), reverse=True)
+    expiry_delays = measure_expiry_delays(record)
     return {
+        "timeline": build_timeline(record),
         "examples": {rule: [text[:1500] for text in texts[:2]] for rule, texts in report.violations.items()},
         "check_counts": report.check_counts,
         "fault_counts": Counter(fault["name"] for fault in record.faults),
@@ -88,6 +99,7 @@ def summarize_record(record: Record) -> Json:
         "attempt_counts": Counter(attempt.outcome for attempt in attempts),
         "commit_counts": Counter(commit.request.kind for commit in commits.values()),
         "longest_commit_gaps_s": gaps[:5],
+        "longest_expiry_delays_s": [round(delay_s, 2) for delay_s in expiry_delays[:-6:-1]],
         "violation_counts": {rule: len(texts) for rule, texts in report.violations.items()},
         "passed": not report.violations,
     }

@@ -1,4 +1,4 @@
-"""A local cluster, controlled only through the command line, signals and its data directories."""
+"""A local cluster, controlled only through the command line, signals and its directories."""
 
 import json
 import os
@@ -34,13 +34,29 @@ class LocalCluster:
         return output | {"exit_status": process.returncode, "stderr": process.stderr}
 
     def create_cluster(self, machine_count: int, settings: list[str]) -> Target:
+        """With `--fault-injection`, a killed node loses its unsynced writes, as in a power loss."""
         options = [f"--set={setting}" for setting in settings]
         status = self.run_command(
-            "cluster", "start", "--machines", machine_count, "--shards", SHARD_COUNT, *options
+            "cluster",
+            "start",
+            "--machines",
+            machine_count,
+            "--shards",
+            SHARD_COUNT,
+            "--fault-injection",
+            *options,
         )
         if status["exit_status"] != 0:
             raise RuntimeError(f"cluster start failed: {status}")
         return Target(status["endpoints"], Path(status["token_file"]).read_text().strip())
+
+    def publish_faults(self, machines: list[Json], faults: dict[int, str | Json]) -> None:
+        """Sets the link and disk faults that the nodes emulate, by machine id, as `folkring bench` does."""
+        for machine in machines:
+            (self.directory / f"run/machine-{machine['machine_id']}/faults.json").write_text(
+                json.dumps(faults)
+            )
+        send_signal(list_nodes(machines), signal.SIGURG)
 
     def wait_until_healthy(self) -> list[Json]:
         """Returns the machines once every node is healthy."""
@@ -156,6 +172,30 @@ class FaultInjector:
     def pause_machine(self) -> None:
         self.pause_processes(self.choose_machine()["nodes"])
 
+    def emulate_fault(self, fault: str | Json) -> None:
+        self.cluster.publish_faults(self.machines, {self.choose_machine()["machine_id"]: fault})
+        try:
+            time.sleep(self.random.uniform(1, 5))
+        finally:
+            self.cluster.publish_faults(self.machines, {})
+
+    def partition_machine(self) -> None:
+        self.emulate_fault("Partition")
+
+    def partition_machine_one_way(self) -> None:
+        self.emulate_fault("OneWayPartition")
+
+    def throttle_disk(self) -> None:
+        self.emulate_fault({"SlowDisk": {"iops": self.random.choice([2, 20])}})
+
+    def drop_packets(self) -> None:
+        self.emulate_fault({"PacketLoss": {"percent": 10}})
+
+    def restart_cluster(self) -> None:
+        result = self.cluster.run_command("cluster", "restart")
+        if result["exit_status"] != 0:
+            raise TimeoutError(f"cluster restart failed: {result}")
+
     def kill_machine(self) -> None:
         self.restart_machines([self.choose_machine()])
 
@@ -244,6 +284,11 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.pause_leader,
         FaultInjector.pause_shard_majority,
         FaultInjector.pause_machine,
+        FaultInjector.partition_machine,
+        FaultInjector.partition_machine_one_way,
+        FaultInjector.throttle_disk,
+        FaultInjector.drop_packets,
+        FaultInjector.restart_cluster,
         FaultInjector.kill_machine,
         FaultInjector.kill_all_machines,
         FaultInjector.empty_disk,

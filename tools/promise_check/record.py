@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,10 @@ class Request:
     path: str
     arguments: Json = field(default_factory=dict)
     body: Json | None = None
+
+    def list_legs(self) -> list[Json]:
+        """Returns the legs of a proposal. The `arguments` of any other request count as its only leg."""
+        return list((self.body or {}).get("legs", [self.arguments]))
 
 
 @dataclass
@@ -50,11 +55,23 @@ class Subscription:
 
 @dataclass
 class Record:
+    """`max_clock_offset_s` bounds the difference between the clients' clock and the cluster's."""
+
     member_ids: list[int]
+    max_clock_offset_s: float = 0.01
+    monotonic_epoch_unix_s: float = field(default_factory=lambda: time.time() - time.monotonic())
     exchanges: list[Exchange] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
     faults: list[Json] = field(default_factory=list)
     liveness_failures: list[str] = field(default_factory=list)
+    statuses: list[Exchange] = field(default_factory=list)
+
+    def get_earliest_time(self, timestamp: float) -> float:
+        """Returns the lowest Unix time that the cluster's clock can show at the monotonic `timestamp`."""
+        return self.monotonic_epoch_unix_s + timestamp - self.max_clock_offset_s
+
+    def get_latest_time(self, timestamp: float) -> float:
+        return self.monotonic_epoch_unix_s + timestamp + self.max_clock_offset_s
 
 
 def save_record(record: Record, path: Path) -> None:
@@ -63,8 +80,9 @@ def save_record(record: Record, path: Path) -> None:
 
 def load_record(path: Path) -> Record:
     fields = json.loads(gzip.decompress(path.read_bytes()))
-    fields["exchanges"] = [
-        Exchange(**(entry | {"request": Request(**entry["request"])})) for entry in fields["exchanges"]
-    ]
+    for name in ("exchanges", "statuses"):
+        fields[name] = [
+            Exchange(**(entry | {"request": Request(**entry["request"])})) for entry in fields[name]
+        ]
     fields["subscriptions"] = [Subscription(**entry) for entry in fields["subscriptions"]]
     return Record(**fields)

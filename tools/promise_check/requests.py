@@ -15,12 +15,13 @@ GOODS = range(4_000_000_001, 4_000_000_005)
 OPEN_OFFER_TARGET = 40
 
 
+def generate_uuid_v7() -> str:
+    return str(uuid.UUID(int=int(time.time() * 1000) << 80 | 7 << 76 | uuid.uuid4().int & (2**76 - 1)))
+
+
 def generate_id(generator: random.Random) -> str:
     """Returns a UUIDv7 or a permanent id. Ids are unique across runs whatever the seed."""
-    unique = uuid.uuid4()
-    if generator.random() < 0.3:
-        return f"check-{unique.hex}"
-    return str(uuid.UUID(int=int(time.time() * 1000) << 80 | 7 << 76 | unique.int & (2**76 - 1)))
+    return f"check-{uuid.uuid4().hex}" if generator.random() < 0.3 else generate_uuid_v7()
 
 
 def generate_wants(generator: random.Random) -> list[Json]:

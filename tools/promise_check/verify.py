@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from .model import parse_offer, parse_offer_fields
 from .record import Exchange, Json, Record, Subscription
+from .verify_times import verify_times
 from .verify_writes import Report, WriteVerifier, match_fills
 
 
@@ -12,6 +13,7 @@ def verify_record(record: Record) -> Report:
     report.check_rule("cluster_recovers", not record.liveness_failures, *record.liveness_failures[:3])
     writes = WriteVerifier(record, report)
     writes.verify_writes()
+    verify_times(record, writes)
     reads = ReadVerifier(record, writes)
     report.check_rule("loops_were_cleared", bool(reads.loops), "no proposal committed")
     for exchange in writes.exchanges:
@@ -64,6 +66,8 @@ class ReadVerifier:
             self.check_offer_listing(exchange)
         elif kind == "member_fills":
             self.check_member_fills(exchange)
+        elif kind == "fills":
+            self.check_all_fills(exchange)
         elif kind == "receipts":
             self.check_receipt_page(exchange)
 
@@ -109,6 +113,16 @@ class ReadVerifier:
         difference = {int(fill["revision"]) for fill in actual} ^ {fill["revision"] for fill in expected}
         evidence = (exchange.request, exchange.sent_at, lower_bound, sorted(difference))
         self.check_rule("fills_match_book", match_fills(actual, expected), *evidence)
+
+    def check_all_fills(self, exchange: Exchange) -> None:
+        """The audit lists all fills after the last write, so the listing must be complete."""
+        actual: dict[int, list[Json]] = defaultdict(list)
+        for page in exchange.response["pages"]:
+            for fill in page["fills"]:
+                actual[int(fill["member_id"])].append(fill)
+        for member_id in self.member_ids:
+            holds = match_fills(actual[member_id], self.member_fills[member_id])
+            self.check_rule("all_fills_match_book", holds, member_id, actual[member_id])
 
     def check_receipt_page(self, exchange: Exchange) -> None:
         after_revision = exchange.request.arguments["after_revision"]

@@ -74,6 +74,7 @@ def match_fills(actual: list[Json], expected: list[Json]) -> bool:
 class WriteVerifier:
     def __init__(self, record: Record, report: Report) -> None:
         self.check_rule = report.check_rule
+        self.record = record
         self.book = Book()
         self.exchanges = sorted(record.exchanges, key=lambda exchange: exchange.received_at)
         self.writes = group_writes(self.exchanges)
@@ -139,11 +140,12 @@ class WriteVerifier:
             self.check_rule("rejection_is_justified", cause in causes, causes, rejection)
 
     def is_expiry_pending(self, rejection: Exchange) -> bool:
-        """An offer may count as closed before its expiry commits, provided that it never trades again."""
-        request = rejection.request
-        leg = (request.body or {}).get("legs", [request.arguments])[rejection.response.get("leg_index", 0)]
+        """An offer is closed from `expires_at` until its expiry commits, and must never trade again."""
+        leg = rejection.request.list_legs()[rejection.response.get("leg_index", 0)]
         offer = self.book.get_offer(leg["offer_id"], self.get_upper_bound(rejection.received_at))
         if offer is None or offer.expires_at is None:
+            return False
+        if offer.expires_at > self.record.get_latest_time(rejection.received_at):
             return False
         later_offers = [
             later for later in self.book.histories[offer.offer_id] if later.version > offer.version
@@ -155,7 +157,7 @@ class WriteVerifier:
         request = exchange.request
         lower_bound, upper_bound = self.get_lower_bound(sent_at), self.get_upper_bound(exchange.received_at)
         revisions = {lower_bound}
-        for leg in (request.body or {}).get("legs", [request.arguments]):
+        for leg in request.list_legs():
             revisions.update(self.book.list_versions(leg.get("offer_id", 0), lower_bound, upper_bound))
         return [self.book.find_causes(request, revision) for revision in revisions]
 

@@ -9,13 +9,15 @@ from contextlib import closing, contextmanager, suppress
 
 from . import requests
 from .record import Exchange, Record, Request, Subscription
+from .timeline import STATUS_REQUEST
 from .transport import NETWORK_ERRORS, RecordingClient, Target
 
 AUDIT_TIMEOUT_S = 120.0
 AUDIT_THREAD_COUNT = 16
 # Revisions and feed positions are promised to last 60 s.
 REVISION_AGES_S = (0, 0.05, 1, 10, 55)
-LISTING_KINDS = ("snapshot", "member_offers", "member_fills")
+LISTING_KINDS = ("snapshot", "member_offers", "member_fills", "fills")
+STATUS_INTERVAL_S = 1.0
 
 
 class Workload:
@@ -39,7 +41,7 @@ class Workload:
         steps = [self.send_trader_write] * 5 + [self.send_proposal] * 6
         steps += [self.repeat_write] * 2 + [self.send_read] * 4
         subscribers = [self.resume_feed, self.resume_feed, self.replay_feed]
-        with self.run_threads(subscribers if self.reads_whole_book else []):
+        with self.run_threads([self.record_status, *(subscribers if self.reads_whole_book else [])]):
             with self.run_threads(steps):
                 inject_faults()
             self.audit_final_state()
@@ -122,6 +124,13 @@ class Workload:
         weights, reads = zip(*weighted_reads, strict=True)
         self.complete_request(client, generator.choices(reads, weights)[0], 2)
 
+    def record_status(self, client: RecordingClient) -> None:
+        """Keeps the status out of `record.exchanges`, because its revision is not linearizable."""
+        client.record = Record([])
+        deadline = time.monotonic() + STATUS_INTERVAL_S
+        self.record.statuses.append(client.retry_until_final(STATUS_REQUEST, deadline + STATUS_INTERVAL_S))
+        time.sleep(max(0, deadline - time.monotonic()))
+
     def resume_feed(self, client: RecordingClient) -> None:
         subscription = Subscription(self.feed_positions.setdefault(client, self.first_revision))
         self.follow_feed(client, subscription)
@@ -182,7 +191,9 @@ class Workload:
         member_ids = self.record.member_ids
         self.complete_requests(self.writes)
         if self.reads_whole_book:
-            self.complete_requests([Request("snapshot", "/v1/snapshot?page_size=1000")])
+            self.complete_requests(
+                [Request(kind, f"/v1/{kind}?page_size=1000") for kind in ("snapshot", "fills")]
+            )
         body = {"request_id": "audit"}
         self.complete_requests(
             [

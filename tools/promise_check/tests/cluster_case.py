@@ -5,6 +5,7 @@ import json
 import os
 import tempfile
 import unittest
+from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -91,6 +92,15 @@ class ClusterCase(unittest.TestCase):
 
     def read_offer(self, offer: Json) -> Json:
         return dict(self.call_api(f"/v1/offers?offer_ids={offer['offer_id']}")["offers"][0])
+
+    def read_events(self, after_revision: int, token: str, last_event_id: str = "") -> Iterator[Json]:
+        connection = self.enterContext(closing(self.target.open_connection(self.target.endpoints[1], 60)))
+        headers = {"Authorization": f"Bearer {token}"}
+        headers |= {"Last-Event-ID": last_event_id} if last_event_id else {}
+        connection.request("GET", f"/v1/changes?after_revision={after_revision}", headers=headers)
+        response = connection.getresponse()
+        self.assertEqual(response.headers.get_content_type(), "text/event-stream")
+        return (json.loads(line[5:]) for line in response if line.startswith(b"data:"))
 
     def create_token(self, role: str, subject: str, *options: object) -> str:
         return str(

@@ -1,8 +1,6 @@
 """Each statement of docs/api.md and docs/concepts.md about valid requests, on a healthy cluster."""
 
 import json
-from collections.abc import Iterator
-from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from urllib.parse import quote
 
@@ -18,14 +16,6 @@ class InterfaceTest(ClusterCase):
             http_status, content = self.send_request("/v1/proposals", body, None)
             self.assertIn(http_status, (400, 404, 409), content)
             self.assert_fields(json.loads(content), outcome="REJECTED", reason=reason, leg_index=leg_index)
-
-    def read_events(self, after_revision: int, token: str) -> Iterator[Json]:
-        connection = self.enterContext(closing(self.target.open_connection(self.target.endpoints[1], 60)))
-        headers = {"Authorization": f"Bearer {token}"}
-        connection.request("GET", f"/v1/changes?after_revision={after_revision}", headers=headers)
-        response = connection.getresponse()
-        self.assertEqual(response.headers.get_content_type(), "text/event-stream")
-        return (json.loads(line[5:]) for line in response if line.startswith(b"data:"))
 
     def test_offer_keeps_extreme_values(self) -> None:
         terms = {

@@ -127,8 +127,15 @@ def leave_offers_open(record: Record) -> None:
             offer["status"] = "OPEN"
 
 
+def omit_fill_from_full_listing(record: Record) -> None:
+    next(page for page in list_successes(record, "fills")[0].response["pages"] if page["fills"])[
+        "fills"
+    ].pop()
+
+
 SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
     "fills_match_book": lose_acknowledged_fill,
+    "all_fills_match_book": omit_fill_from_full_listing,
     "read_matches_book": lose_one_leg,
     "commit_is_within_limits": exceed_limits,
     "version_is_spent_once": spend_version_twice,
@@ -149,7 +156,8 @@ SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
 
 class VerifierTest(ClusterCase):
     def test_real_record_passes_and_seeded_violations_are_reported(self) -> None:
-        record = Record(list(range(1, 25)))
+        # The cluster's time lags by the delay of a message between sequencers, which a loaded host prolongs.
+        record = Record(list(range(1, 25)), max_clock_offset_s=1)
 
         def inject_faults() -> None:
             injector = FaultInjector(self.cluster, record, seed=1)
