@@ -13,7 +13,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from .faults import FAULTS, FaultInjector, LocalCluster
-from .record import WRITE_KINDS, Json, Record, load_record, save_record
+from .record import DEFAULT_RETENTION_S, WRITE_KINDS, Json, Record, load_record, save_record
 from .timeline import build_timeline
 from .transport import Target
 from .verify import verify_record
@@ -37,6 +37,12 @@ def parse_arguments() -> argparse.Namespace:
         default=100,
         help="between this host and the sequencers, for --endpoint",
     )
+    parser.add_argument(
+        "--retention-s",
+        type=float,
+        default=DEFAULT_RETENTION_S,
+        help="how long old revisions must last; at least 5 s below the cluster's revision_retention_ms",
+    )
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument(
         "--interval-ms", type=float, default=30, help="mean delay between a client's requests"
@@ -56,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
 def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> Record:
     # Members are unique to the run, so other load and earlier runs can share the cluster.
     first_member_id = 10**12 + secrets.randbelow(10**12) * MEMBER_COUNT
-    record = Record(list(range(first_member_id, first_member_id + MEMBER_COUNT)))
+    record = Record(list(range(first_member_id, first_member_id + MEMBER_COUNT)), arguments.retention_s)
     options = (record, arguments.seed, arguments.interval_ms / 1000, not arguments.skip_whole_book)
     try:
         if cluster:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+DEFAULT_RETENTION_S = 60
 WRITE_KINDS = ("post", "edit", "fill", "cancel", "cancel_all", "propose")
 
 
@@ -55,9 +56,11 @@ class Subscription:
 
 @dataclass
 class Record:
-    """`max_clock_offset_s` bounds the difference between the clients' clock and the cluster's."""
+    """`max_clock_offset_s` bounds the difference between the clients' clock and the cluster's.
+    `retention_s` is the time for which old revisions and feed positions must last."""
 
     member_ids: list[int]
+    retention_s: float = DEFAULT_RETENTION_S
     max_clock_offset_s: float = 0.01
     monotonic_epoch_unix_s: float = field(default_factory=lambda: time.time() - time.monotonic())
     exchanges: list[Exchange] = field(default_factory=list)

@@ -54,10 +54,10 @@ class ReadVerifier:
         elif exchange.request.body is not None:
             return
         elif exchange.http_status != 200:
-            # A revision may expire only if a later one can have committed more than 60 s ago.
+            # A revision may expire only if a later one can have committed more than `retention_s` ago.
             revision = exchange.request.arguments.get("revision")
             may_expire = revision is not None and revision < self.writes.get_upper_bound(
-                exchange.received_at - 60
+                exchange.received_at - self.writes.record.retention_s
             )
             self.check_rule("valid_read_is_served", exchange.http_status == 410 and may_expire, exchange)
         elif kind == "offers":

@@ -14,8 +14,6 @@ from .transport import NETWORK_ERRORS, RecordingClient, Target
 
 AUDIT_TIMEOUT_S = 120.0
 AUDIT_THREAD_COUNT = 16
-# Revisions and feed positions are promised to last 60 s.
-REVISION_AGES_S = (0, 0.05, 1, 10, 55)
 LISTING_KINDS = ("snapshot", "member_offers", "member_fills", "fills")
 STATUS_INTERVAL_S = 1.0
 
@@ -29,6 +27,7 @@ class Workload:
         self.seed = seed
         self.interval_s = interval_s
         self.reads_whole_book = reads_whole_book
+        self.revision_ages_s = (0, 0.05, 1, record.retention_s / 6, record.retention_s - 5)
         self.view = requests.BookView(record.member_ids)
         self.writes: list[Request] = []
         self.proposal_ids: list[str] = []
@@ -110,7 +109,7 @@ class Workload:
         generator = client.random
         open_ids = [int(offer["offer_id"]) for offer in self.view.list_open_offers()]
         offer_ids = sorted(set(generator.choices(open_ids + self.view.offer_ids[-20:], k=8)))
-        old_revision = self.view.get_past_revision(generator.choice(REVISION_AGES_S))
+        old_revision = self.view.get_past_revision(generator.choice(self.revision_ages_s))
         member_id = generator.choice(self.record.member_ids)
         weighted_reads = [
             (30, requests.build_offer_read(offer_ids)),
@@ -138,7 +137,7 @@ class Workload:
             self.feed_positions[client] = int(subscription.events[-1]["revision"])
 
     def replay_feed(self, client: RecordingClient) -> None:
-        age_s = client.random.choice(REVISION_AGES_S)
+        age_s = client.random.choice(self.revision_ages_s)
         self.follow_feed(client, Subscription(self.view.get_past_revision(age_s)))
 
     def follow_feed(self, client: RecordingClient, subscription: Subscription) -> None:
