@@ -9,7 +9,7 @@ use anyhow::Result;
 use folkring_bench::system::{
     FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
 };
-use folkring_checker::event::{Operation, Outcome};
+use folkring_checker::event::{Leg, Operation, Outcome};
 use folkring_peers::verdict::{Verdict, create_response};
 use futures::stream::BoxStream;
 use rustc_hash::FxBuildHasher;
@@ -25,19 +25,20 @@ pub struct Job {
     pub operation: Box<Operation>,
     /// The offer that a trader's write names; for a post, a new id. 0 for a proposal.
     pub offer_id: u64,
-    /// Whether the driver has already tried this job once.
-    pub is_retry: bool,
+
     tag: u64,
     responses: Arc<ResponseSender>,
 }
 
 impl Job {
+    /// Empty for a trader's write.
+    pub fn list_legs(&self) -> &[Leg] {
+        if let Operation::Propose { legs, .. } = &*self.operation { legs } else { &[] }
+    }
+
     pub fn list_offer_ids(&self) -> impl Iterator<Item = u64> {
-        let (offer_id, legs) = match &*self.operation {
-            Operation::Propose { legs, .. } => (None, &legs[..]),
-            _ => (Some(self.offer_id), &[][..]),
-        };
-        offer_id.into_iter().chain(legs.iter().map(|leg| leg.offer_id))
+        let legs = self.list_legs();
+        legs.is_empty().then_some(self.offer_id).into_iter().chain(legs.iter().map(|leg| leg.offer_id))
     }
 }
 
@@ -99,25 +100,24 @@ impl Queue {
         Self { settings, sender, receiver, batch_lock: Arc::default(), errors }
     }
 
-    pub fn retry_job(&self, job: Job) {
-        self.push_job(Job { is_retry: true, ..job });
-    }
-
-    fn push_job(&self, job: Job) {
+    pub fn push_job(&self, job: Job) {
         if let Err(error) = self.sender.try_send(job) {
             let job = error.into_inner();
             job.responses.send_responses([Response::new(job.tag, Outcome::Refused, "OVERLOADED")]);
         }
     }
 
-    /// A failed call goes to `errors`, which ends the run.
+    /// The error of `task` goes to `errors`, which ends the run.
+    pub fn spawn_task(&self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let errors = self.errors.clone();
+        tokio::spawn(async move { task.await.or_else(|error| errors.try_send(error)) });
+    }
+
     pub fn spawn_executor(&self, mut executor: impl Executor) {
         let queue = self.clone();
-        tokio::spawn(async move {
+        self.spawn_task(async move {
             loop {
-                if let Err(error) = executor.execute_jobs(queue.take_jobs().await).await {
-                    return queue.errors.try_send(error);
-                }
+                executor.execute_jobs(queue.take_jobs().await).await?;
             }
         });
     }
@@ -216,7 +216,7 @@ impl Link for QueueLink {
                 body_hash: FxBuildHasher.hash_one(request.operation),
                 operation: Box::new(request.operation.clone()),
                 offer_id,
-                is_retry: false,
+
                 tag: request.tag,
                 responses: Arc::clone(&self.responses),
             });

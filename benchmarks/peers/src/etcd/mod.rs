@@ -1,6 +1,7 @@
 //! etcd as a clearing house: three members with their default durability, which is fsync on a majority.
 //! The feed is a watch on the request keys.
 
+mod cache;
 mod executor;
 mod keys;
 
@@ -8,18 +9,20 @@ mod api {
     tonic::include_proto!("etcdserverpb");
 }
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use api::kv_client::KvClient;
 use api::maintenance_client::MaintenanceClient;
 use api::watch_client::WatchClient;
-use api::{RangeRequest, StatusRequest, WatchCreateRequest, WatchRequest, WatchResponse};
+use api::{KeyValue, RangeRequest, StatusRequest, WatchCreateRequest, WatchRequest};
 use async_stream::try_stream;
+use cache::Cache;
 use executor::OptimisticExecutor;
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{OfferState, Status};
 use folkring_peers::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
 use futures::stream::{self, BoxStream, StreamExt};
 use keys::*;
+use tokio::sync::watch;
 use tonic::transport::Channel;
 
 use crate::driver::{BookReader, Queues};
@@ -31,24 +34,24 @@ const SETTINGS: &[&str] = &[
     "--logger=zap",
     "--log-level=error",
 ];
-/// Executors share this many HTTP/2 connections to each member.
-const CHANNELS_PER_MEMBER: usize = 4;
+/// Executors share this many HTTP/2 connections to the leader.
+const CHANNEL_COUNT: usize = 4;
 const SNAPSHOT_PAGE_SIZE: u64 = 10_000;
 
 pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Box<dyn BookReader>> {
     let urls = start_servers(processes)?;
     let leader_index = retry_until_started(async || find_leader(&urls).await).await?;
-    let mut channels = Vec::new();
-    for url in urls.iter().cycle().take(CHANNELS_PER_MEMBER * REPLICA_COUNT) {
-        channels.push(open_channel(url).await?);
-    }
+    let leader_url = &urls[leader_index];
+    let channels =
+        futures::future::try_join_all((0..CHANNEL_COUNT).map(|_| open_channel(leader_url))).await?;
+    let cache = watch::Sender::new(Cache::default());
     for queue in [&queues.batched, &queues.single] {
-        let leaders = channels.iter().skip(leader_index).step_by(REPLICA_COUNT).cycle();
-        for (member, leader) in channels.iter().cycle().zip(leaders).take(queue.settings.connection_count) {
-            let [member, leader] = [member, leader].map(|channel| KvClient::new(channel.clone()));
-            queue.spawn_executor(OptimisticExecutor { member, leader, retry_queue: queue.clone() });
+        for channel in channels.iter().cycle().take(queue.settings.connection_count) {
+            let (cache, leader) = (cache.subscribe(), KvClient::new(channel.clone()));
+            queue.spawn_executor(OptimisticExecutor { cache, leader, retry_queue: queue.clone() });
         }
     }
+    queues.batched.spawn_task(update_cache(leader_url.clone(), cache));
     Ok(Box::new(Reader { url: urls[(leader_index + 1) % REPLICA_COUNT].clone() }))
 }
 
@@ -85,15 +88,32 @@ async fn find_leader(urls: &[String]) -> Result<usize> {
     bail!("no member is the leader")
 }
 
-/// A watch response holds whole etcd revisions.
-fn decode_frame(response: &WatchResponse, after_revision: u64) -> Result<FeedFrame> {
-    ensure!(!response.canceled, "etcd cancelled the watch after revision {after_revision}");
-    let mut frame = FeedFrame { after_revision, last_revision: after_revision, offers: Vec::new() };
-    for entry in response.events.iter().filter_map(|event| event.kv.as_ref()) {
-        frame.last_revision = compute_last_revision(entry.mod_revision);
-        frame.offers.extend(decode_request(entry)?.1.list_changed_offers().map(OfferState::from));
+/// Streams the entries of the request keys. Each item holds whole etcd revisions.
+fn watch_requests(url: String, after_revision: u64) -> BoxStream<'static, Result<Vec<KeyValue>>> {
+    let [key, range_end] = REQUEST_KEYS.map(Vec::from);
+    let start_revision = compute_etcd_revision(after_revision + 1);
+    let request =
+        WatchRequest { create_request: Some(WatchCreateRequest { key, range_end, start_revision }) };
+    Box::pin(try_stream! {
+        let mut client = WatchClient::new(open_channel(&url).await?).max_decoding_message_size(usize::MAX);
+        let mut responses = client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
+        while let Some(response) = responses.message().await? {
+            if response.canceled {
+                Err(anyhow!("etcd cancelled the watch that started after revision {after_revision}"))?;
+            }
+            yield response.events.into_iter().filter_map(|event| event.kv).collect();
+        }
+    })
+}
+
+async fn update_cache(url: String, cache: watch::Sender<Cache>) -> Result<()> {
+    let mut responses = watch_requests(url, 0);
+    let mut result = Ok(());
+    while result.is_ok() {
+        let entries = responses.next().await.context("the watch of the cache ended")??;
+        cache.send_modify(|cache| result = entries.iter().try_for_each(|entry| cache.apply_entry(entry)));
     }
-    Ok(frame)
+    result
 }
 
 struct Reader {
@@ -102,20 +122,15 @@ struct Reader {
 
 impl BookReader for Reader {
     fn follow_feed(&self, mut after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
-        let url = self.url.clone();
-        let [key, range_end] = REQUEST_KEYS.map(Vec::from);
-        let start_revision = compute_etcd_revision(after_revision + 1);
-        let request =
-            WatchRequest { create_request: Some(WatchCreateRequest { key, range_end, start_revision }) };
-        Box::pin(try_stream! {
-            let mut client = WatchClient::new(open_channel(&url).await?).max_decoding_message_size(usize::MAX);
-            let mut responses = client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
-            while let Some(response) = responses.message().await? {
-                let frame = decode_frame(&response, after_revision)?;
-                after_revision = frame.last_revision;
-                yield frame;
+        Box::pin(watch_requests(self.url.clone(), after_revision).map(move |entries| {
+            let mut frame = FeedFrame { after_revision, last_revision: after_revision, offers: Vec::new() };
+            for entry in &entries? {
+                frame.last_revision = compute_last_revision(entry.mod_revision);
+                frame.offers.extend(decode_request(entry)?.1.list_changed_offers().map(OfferState::from));
             }
-        })
+            after_revision = frame.last_revision;
+            Ok(frame)
+        }))
     }
 
     fn read_snapshot(&self, max_offer_id: u64) -> BoxStream<'static, Result<SnapshotChunk>> {

@@ -141,7 +141,7 @@ impl Executor for BatchExecutor {
         let mut verdicts = Vec::with_capacity(jobs.len());
         for ((job, code), result) in jobs.into_iter().zip(codes).zip(results) {
             match code {
-                RETRY_CODE => self.retry_queue.retry_job(job),
+                RETRY_CODE => self.retry_queue.push_job(job),
                 _ => verdicts.push((job, Verdict::from_code(code as u8, result.unwrap_or_default())?)),
             }
         }

@@ -1,14 +1,19 @@
 #!lua name=clearing
--- The clearing rules in Redis: one MGET, one MSET and one XADD for any number of requests.
+-- The clearing rules in Redis, for any number of requests per call.
 --
--- keys: 'revision', then for each request its id key and its offer keys (a post's key included).
--- arguments: for each request its kind (1 byte), leg count (1 byte), body hash (8 bytes) and payload.
--- Each result is a rejection code or an encoded change. Numbers are doubles, exact below 2^53.
+-- Lua interns every argument and every value that it reads, which costs more than the rules. So the requests
+-- are one string, and one MGET reads only each request's id and one of its offers. For a proposal that is the
+-- offer most likely to be stale, and the others are read only if it is not.
+--
+-- A request is: kind (1 byte), offer count (1), length (2), id key (16), offer key (8), the version that a
+-- proposal names for that offer (8), body hash (8) and payload. The reply is one result code (1 byte) for each
+-- request, then each change after its offer count (1 byte). Numbers are doubles, exact below 2^53.
 
 local POST, EDIT, FILL, CANCEL, PROPOSE = 0, 1, 2, 3, 4
 local OPEN, FILLED, CANCELLED = 0, 1, 2
-local STALE, ID_CONFLICT, INVALID = 1, 2, 3
-local PAYLOAD, LEG_LENGTH = 11, 16
+local COMMITTED, STALE, ID_CONFLICT, INVALID = 0, 1, 2, 3
+-- Offsets in a request, and the length of a leg: offer key, version and quantity.
+local NAMED_VERSION, BODY_HASH, PAYLOAD, LEG_LENGTH = 28, 36, 44, 24
 -- Offsets in an offer record. The version and the offer id precede the status.
 local STATUS, QUANTITY, WANT = 17, 27, 47
 -- The libraries are not available while the function is loaded.
@@ -21,95 +26,101 @@ local function fill_offer(offer, version, fill_quantity)
     substring(offer, QUANTITY))
 end
 
--- Returns a rejection code, or nil. The offers are `values[base + 1]` to `values[base + leg_count]`.
-local function validate_loop(body, leg_count, keys, values, written, base)
+-- Returns the offers of a cleared loop, or nil and a rejection code. The legs start at `position`.
+local function clear_loop(requests, position, leg_count, written, version)
+  local keys, versions, quantities = {}, {}, {}
   for leg = 1, leg_count do
-    local offer = written[keys[base + leg]] or values[base + leg]
-    if not offer or decode('>i8', offer) ~= decode('>i8', body, PAYLOAD + (leg - 1) * LEG_LENGTH) then
-      return STALE
-    end
-    values[base + leg] = offer
+    keys[leg], versions[leg], quantities[leg] = decode('>c8i8i8', requests, position + (leg - 1) * LEG_LENGTH)
   end
-  local received_good = decode('>i4', values[base + leg_count], WANT - 4)
-  local received = decode('>i8', body, PAYLOAD + leg_count * LEG_LENGTH - 8)
-  local members = {}
+  local offers = redis.call('MGET', unpack(keys))
+  for leg = 1, leg_count do
+    offers[leg] = written[keys[leg]] or offers[leg]
+    if not offers[leg] or decode('>i8', offers[leg]) ~= versions[leg] then return nil, STALE end
+  end
+  local members, received_good, received = {}, decode('>i4', offers[leg_count], WANT - 4), quantities[leg_count]
   for leg = 1, leg_count do
     local status, filled, quantity, member, give_good, want_good, limit_give, limit_receive =
-      decode('>i2i8i8i8i4i4i8i8', values[base + leg], STATUS)
-    local given = decode('>i8', body, PAYLOAD + leg * LEG_LENGTH - 8)
+      decode('>i2i8i8i8i4i4i8i8', offers[leg], STATUS)
+    local given = quantities[leg]
     if status ~= OPEN or members[member] or filled + given > quantity or want_good ~= received_good
       or received * limit_give < given * limit_receive then
-      return INVALID
+      return nil, INVALID
     end
     members[member], received_good, received = true, give_good, given
+    offers[leg] = fill_offer(offers[leg], version, given)
   end
+  return offers
 end
 
--- Returns the offer after a trader's write, or nil and a rejection code.
-local function apply_trader_write(kind, body, offer, version)
-  if kind == POST then return version .. substring(body, PAYLOAD + 8) end
+-- Returns the offer after a trader's write, or nil and a rejection code. The payload starts at `position`.
+local function apply_trader_write(kind, requests, position, offer, version)
+  if kind == POST then return version .. decode('c58', requests, position + 8) end
   if not offer then return nil, INVALID end
   local status, filled, quantity, member = decode('>i2i8i8i8', offer, STATUS)
-  if member ~= decode('>i8', body, PAYLOAD) then return nil, INVALID end
+  if member ~= decode('>i8', requests, position) then return nil, INVALID end
   if status ~= OPEN then return kind == CANCEL and offer or nil, STALE end
-  if kind == EDIT then return version .. substring(offer, 9, WANT - 1) .. substring(body, PAYLOAD + 8) end
+  if kind == EDIT then return version .. substring(offer, 9, WANT - 1) .. decode('c20', requests, position + 8) end
   if kind == FILL then
-    local fill_quantity = decode('>i8', body, PAYLOAD + 8)
+    local fill_quantity = decode('>i8', requests, position + 8)
     return filled + fill_quantity <= quantity and fill_offer(offer, version, fill_quantity) or nil, INVALID
   end
   return encode('>c8c8i2c0', version, substring(offer, 9, 16), CANCELLED, substring(offer, STATUS + 2))
 end
 
-local function apply_requests(keys, bodies)
+local function apply_requests(_, arguments)
   decode, encode, substring = struct.unpack, struct.pack, string.sub
+  local requests, encode_bytes = arguments[1], string.char
+  local keys, request_count, position = {'revision', false, false}, 0, 1
+  while position < #requests do
+    local length, id_key, offer_key = decode('>xxHc16c8', requests, position)
+    request_count, position = request_count + 1, position + length
+    keys[2 * request_count] = id_key
+    keys[2 * request_count + 1] = offer_key
+  end
   local values = redis.call('MGET', unpack(keys))
   local revision = values[1] and decode('>i8', values[1]) or 0
   local version = encode('>i8', revision + 1)
-  local results, written, writes, write_count, changes, base = {}, {}, {}, 0, {}, 2
+  local codes, results, changes, written, writes, write_count = {}, {}, {}, {}, {}, 0
   local function write_value(key, value)
-    written[key], writes[write_count + 1], writes[write_count + 2] = value, key, value
+    written[key], writes[write_count + 1] = value, key
     write_count = write_count + 2
+    writes[write_count] = value
   end
-  for index = 1, #bodies do
-    local body = bodies[index]
-    local kind, leg_count = decode('BB', body)
-    local original = written[keys[base]] or values[base]
-    local result, offer, change
+  position = 1
+  for index = 1, request_count do
+    local kind, offer_count, length = decode('>BBH', requests, position)
+    local id_key, offer_key = keys[2 * index], keys[2 * index + 1]
+    local original, offer = written[id_key] or values[2 * index], written[offer_key] or values[2 * index + 1]
+    local code, change, offers = STALE, nil, nil
     if original then
-      result = substring(original, 1, 8) == substring(body, 3, 10) and substring(original, 9) or ID_CONFLICT
+      local is_retry = substring(original, 1, 8) == decode('c8', requests, position + BODY_HASH)
+      code, results[#results + 1] = is_retry and COMMITTED or ID_CONFLICT, is_retry and substring(original, 9) or nil
     elseif kind ~= PROPOSE then
-      offer, result = apply_trader_write(kind, body, written[keys[base + 1]] or values[base + 1], version)
+      offer, code = apply_trader_write(kind, requests, position + PAYLOAD, offer, version)
       if offer then
-        write_value(keys[base + 1], offer)
-        change = version .. offer
+        write_value(offer_key, offer)
+        change = '\1' .. version .. offer
       end
-    else
-      result = validate_loop(body, leg_count, keys, values, written, base)
-      if not result then
-        for leg = 1, leg_count do
-          local given = decode('>i8', body, PAYLOAD + leg * LEG_LENGTH - 8)
-          values[base + leg] = fill_offer(values[base + leg], version, given)
-          write_value(keys[base + leg], values[base + leg])
-        end
-        values[base] = version
-        change = table.concat(values, '', base, base + leg_count)
+    elseif offer and decode('>i8', offer) == decode('>i8', requests, position + NAMED_VERSION) then
+      offers, code = clear_loop(requests, position + PAYLOAD, offer_count, written, version)
+      if offers then
+        for leg = 1, offer_count do write_value(substring(offers[leg], 9, 16), offers[leg]) end
+        change = encode_bytes(offer_count) .. version .. table.concat(offers)
       end
     end
     if change then
-      write_value(keys[base], substring(body, 3, 10) .. change)
-      changes[#changes + 1] = ''
-      changes[#changes + 1] = change
+      write_value(id_key, decode('c8', requests, position + BODY_HASH) .. change)
+      code, results[#results + 1], changes[#changes + 1] = COMMITTED, change, change
       revision = revision + 1
       version = encode('>i8', revision + 1)
     end
-    results[index] = change or result
-    base = base + 1 + leg_count
+    codes[index], position = code, position + length
   end
   if write_count > 0 then
-    redis.call('MSET', keys[1], encode('>i8', revision), unpack(writes))
-    redis.call('XADD', 'changes', revision, unpack(changes))
+    redis.call('MSET', 'revision', encode('>i8', revision), unpack(writes))
+    redis.call('XADD', 'changes', revision, '', table.concat(changes))
   end
-  return results
+  return encode_bytes(unpack(codes)) .. table.concat(results)
 end
 
 redis.register_function('apply_requests', apply_requests)

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use async_stream::try_stream;
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 use folkring_bench::system::{FeedFrame, SnapshotChunk};
 use folkring_checker::event::{OfferState, Operation, Status};
 use folkring_peers::processes::{Processes, REPLICA_COUNT, find_free_ports, retry_until_started};
@@ -73,11 +73,18 @@ async fn open_connection(port: u16) -> Result<MultiplexedConnection> {
     Ok(Client::open(("127.0.0.1", port))?.get_multiplexed_async_connection_with_config(&settings).await?)
 }
 
-fn encode_body(job: &Job, body: &mut Vec<u8>) {
-    body.clear();
-    body.extend([0, job.list_offer_ids().count() as u8]);
+/// Appends the request in the layout that `clearing.lua` describes. Request keys have 16 bytes and offer keys
+/// 8, so they cannot collide.
+fn encode_request(job: &Job, body: &mut Vec<u8>) {
+    let start = body.len();
+    body.extend([0, job.list_offer_ids().count() as u8, 0, 0]);
+    body.put_u128(job.request_id);
+    // The offer that changed last is the most likely to have changed again.
+    let newest_leg = job.list_legs().iter().max_by_key(|leg| leg.version);
+    body.put_u64(newest_leg.map_or(job.offer_id, |leg| leg.offer_id));
+    body.put_u64(newest_leg.map_or(0, |leg| leg.version));
     body.put_u64(job.body_hash);
-    body[0] = match &*job.operation {
+    body[start] = match &*job.operation {
         Operation::Post(terms) => {
             Offer::from_terms(job.offer_id, terms).encode(body);
             0
@@ -97,28 +104,29 @@ fn encode_body(job: &Job, body: &mut Vec<u8>) {
             3
         }
         Operation::Propose { legs, .. } => {
-            legs.iter().flat_map(|leg| [leg.version, leg.quantity]).for_each(|value| body.put_u64(value));
+            legs.iter()
+                .flat_map(|leg| [leg.offer_id, leg.version, leg.quantity])
+                .for_each(|value| body.put_u64(value));
             4
         }
         Operation::CancelAll { .. } => unreachable!("the generator sends no cancel-all"),
     };
+    let length = (body.len() - start) as u16;
+    body[start + 2..start + 4].copy_from_slice(&length.to_be_bytes());
 }
 
-/// Request keys have 16 bytes and offer keys 8, so they cannot collide.
 fn create_call(jobs: &[Job]) -> Cmd {
-    let key_count = 1 + jobs.iter().map(|job| 1 + job.list_offer_ids().count()).sum::<usize>();
+    let mut requests = Vec::new();
+    jobs.iter().for_each(|job| encode_request(job, &mut requests));
     let mut call = cmd("FCALL");
-    call.arg("apply_requests").arg(key_count).arg("revision");
-    for job in jobs {
-        call.arg(&job.request_id.to_be_bytes());
-        job.list_offer_ids().for_each(|offer_id| _ = call.arg(&offer_id.to_be_bytes()));
-    }
-    let mut body = Vec::new();
-    for job in jobs {
-        encode_body(job, &mut body);
-        call.arg(&body);
-    }
+    call.arg("apply_requests").arg(0).arg(requests);
     call
+}
+
+/// Decodes an offer count and a change with that many offers.
+fn decode_change(input: &mut &[u8]) -> Result<Change> {
+    let (offer_count, revision) = (input.try_get_u8()?, input.try_get_u64()?);
+    Ok(Change { revision, offers: (0..offer_count).map(|_| Offer::decode(input)).collect::<Result<_>>()? })
 }
 
 struct PipelineExecutor {
@@ -130,18 +138,22 @@ impl Executor for PipelineExecutor {
     async fn execute_jobs(&mut self, jobs: Vec<Job>) -> Result<()> {
         let mut pipeline = redis::pipe();
         jobs.chunks(self.jobs_per_call).for_each(|jobs| _ = pipeline.add_command(create_call(jobs)));
-        let mut replies: Vec<Vec<Value>> =
+        let mut replies: Vec<Value> =
             pipeline.cmd("WAITAOF").arg(&[1, 1, 0]).query_async(&mut self.connection).await?;
-        let synced = replies.pop().unwrap_or_default();
-        ensure!(matches!(synced[..], [Value::Int(1), Value::Int(1..)]), "WAITAOF returned {synced:?}");
-        let decode_result = |(job, result): (Job, &Value)| match result {
-            Value::Int(code) => Ok((job, Verdict::from_code(*code as u8, &[])?)),
-            Value::BulkString(change) => Ok((job, Verdict::from_code(0, change)?)),
-            _ => anyhow::bail!("apply_requests returned {result:?}"),
-        };
-        send_verdicts(
-            &jobs.into_iter().zip(replies.iter().flatten()).map(decode_result).collect::<Result<Vec<_>>>()?,
-        );
+        let synced: (u8, u8) = redis::from_redis_value(replies.pop().unwrap_or_default())?;
+        ensure!(matches!(synced, (1, 1..)), "WAITAOF returned {synced:?}");
+        let mut verdicts = Vec::with_capacity(jobs.len());
+        for (jobs, reply) in jobs.chunks(self.jobs_per_call).zip(replies) {
+            let reply: Vec<u8> = redis::from_redis_value(reply)?;
+            let (codes, mut changes) = reply.split_at(jobs.len());
+            for &code in codes {
+                verdicts.push(match code {
+                    0 => Verdict::Committed(decode_change(&mut changes)?),
+                    _ => Verdict::from_code(code, &[])?,
+                });
+            }
+        }
+        send_verdicts(&jobs.into_iter().zip(verdicts).collect::<Vec<_>>());
         Ok(())
     }
 }
@@ -150,10 +162,13 @@ impl Executor for PipelineExecutor {
 fn append_changes(reply: &Value, frame: &mut FeedFrame) -> Result<()> {
     let Value::Array(items) = reply else { return Ok(()) };
     for pair in items.chunks(2) {
-        if let [Value::BulkString(_), Value::BulkString(change)] = pair {
-            let change = Change::decode(change)?;
-            frame.last_revision = change.revision;
-            frame.offers.extend(change.list_changed_offers().map(OfferState::from));
+        if let [Value::BulkString(_), Value::BulkString(changes)] = pair {
+            let mut changes = &changes[..];
+            while !changes.is_empty() {
+                let change = decode_change(&mut changes)?;
+                frame.last_revision = change.revision;
+                frame.offers.extend(change.list_changed_offers().map(OfferState::from));
+            }
         } else {
             pair.iter().try_for_each(|item| append_changes(item, frame))?;
         }
