@@ -1,6 +1,7 @@
-"""Time the user commands and the Python package on a temporary cluster with a generated book.
+"""Time each feature through gRPC, HTTP, the command line and Python, on a temporary cluster.
 
-Usage: commands.py OFFER_COUNT. Needs `folkring` on PATH and the Python package, both as release builds.
+Usage: commands.py OFFER_COUNT. Needs `folkring` on PATH and the Python package, both as release builds,
+and `pip install grpcio-reflection`.
 """
 
 import asyncio
@@ -8,6 +9,7 @@ import json
 import math
 import os
 import random
+import resource
 import subprocess
 import sys
 import tempfile
@@ -16,6 +18,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+from interfaces import Interfaces
+from request_times import print_request_times
 
 from folkring import AsyncClient, Client, Post, Want
 
@@ -70,6 +75,9 @@ def time_python_package() -> None:
     client = Client.connect()
     with time_block("Python: open_book"):
         book = client.open_book()
+    print(f"Python: {len(book)} offers, {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10} MiB")
+    with time_block("Python: take 100,000 changed offers"):
+        book.take_changed_offers(100_000)
     with time_block("Python: 10,000 queries by pair of goods"):
         for good in range(10_000):
             book.list_offers(give_good=1, want_good=good)
@@ -81,6 +89,24 @@ def time_python_package() -> None:
             result.raise_for_outcome()
     with time_block(f"Python: {WRITE_COUNT} concurrent asyncio writes"):
         asyncio.run(write_concurrently())
+
+
+def time_streams(interfaces: Interfaces) -> None:
+    """Reads the last `WRITE_COUNT` changes, and up to 100 pages of a snapshot."""
+    revision = interfaces.client.get_snapshot(page_size=1).revision - WRITE_COUNT
+    with time_block(f"HTTP: {WRITE_COUNT} feed events"):
+        interfaces.read_feed_events(revision, WRITE_COUNT)
+    with time_block(f"watch: {WRITE_COUNT} feed events"):
+        command = ["folkring", "watch", "--json", f"--after-revision={revision}", f"--count={WRITE_COUNT}"]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    fields, offer_count = {"page_size": 10_000, "page_token": ""}, 0
+    with time_block("HTTP: snapshot pages"):
+        for _ in range(100):
+            page = interfaces.prepare_http_call("GetSnapshot", fields)()
+            fields["page_token"], offer_count = page["next_page_token"], offer_count + len(page["offers"])
+            if not page["next_page_token"]:
+                break
+    print(f"HTTP: {offer_count} offers")
 
 
 def main() -> None:
@@ -103,6 +129,11 @@ def main() -> None:
             time_command("export", "fills.csv", "--fills")
             time_command("receipts")
             time_python_package()
+            interfaces = Interfaces(status["endpoints"][0], Path(status["token_file"]).read_text().strip())
+            time_streams(interfaces)
+            print_request_times(interfaces)
+            time_command("backup", "archive")
+            time_command("restore", "archive", "--directory", "restored")
         finally:
             time_command("cluster", "stop")
 

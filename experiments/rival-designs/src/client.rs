@@ -3,27 +3,33 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use async_stream::try_stream;
-use folkring_bench::system::{FeedFrame, Link, Reader, Request, ResponseSender, SnapshotChunk, System};
-use folkring_checker::event::{OfferState, Operation};
+use folkring_bench::system::{FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System};
+use folkring_checker::event::{OfferState, Operation, Outcome};
 use folkring_peers::processes::REPLICA_COUNT;
 use folkring_peers::verdict::create_response;
 use futures::stream::{BoxStream, SelectAll};
 use futures::{SinkExt, StreamExt};
 use rustc_hash::FxBuildHasher;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::store::list_offer_ids;
 use crate::wire::*;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MERGED_FRAME_COUNT: usize = 256;
+/// A link refuses writes beyond this many in flight. The leaders have no admission control, so in overload
+/// their backlog of retries would outlast the run.
+const MAX_IN_FLIGHT_COUNT: usize = 4096;
 
 pub struct Cluster {
     pub addresses: Vec<String>,
+    /// Receives the loss of a leader, from which these designs do not recover.
+    pub errors: mpsc::Sender<anyhow::Error>,
 }
 
 impl Cluster {
@@ -35,22 +41,28 @@ impl Cluster {
 
 impl System for Cluster {
     fn open_link(&self, _endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
-        let connect_leader = |address| {
+        let window = Arc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT));
+        let connect_leader = |address: String| {
             let ((sender, outgoing), responses) = (mpsc::unbounded_channel(), responses.clone());
+            let (window, errors) = (Arc::clone(&window), self.errors.clone());
             let handle_frame = move |frame| {
                 if let Frame::Results(results) = frame {
+                    window.add_permits(results.len());
                     responses.send_responses(
                         results.into_iter().map(|(tag, result)| create_response(tag, result)),
                     );
                 }
                 async {}
             };
-            tokio::spawn(async {
-                exchange_frames(open_connection(address).await?, outgoing, handle_frame).await
+            tokio::spawn(async move {
+                let exchange = async { exchange_frames(open_connection(address.clone()).await?, outgoing, handle_frame).await };
+                let error = exchange.await.err().unwrap_or_else(|| anyhow!("the leader closed it"));
+                errors.try_send(error.context(format!("the connection to {address} ended")))
             });
             sender
         };
-        Ok(Box::new(LeaderLink { leaders: self.list_addresses(0).into_iter().map(connect_leader).collect() }))
+        let leaders = self.list_addresses(0).into_iter().map(connect_leader).collect();
+        Ok(Box::new(LeaderLink { leaders, window, responses }))
     }
 
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
@@ -106,13 +118,17 @@ async fn read_idle_revision(connection: &mut Connection) -> Result<u64> {
 
 struct LeaderLink {
     leaders: Vec<FrameSender>,
+    window: Arc<Semaphore>,
+    responses: ResponseSender,
 }
 
 impl Link for LeaderLink {
     /// A write to one offer goes to that offer's shard, and any other to the shard of its request id.
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
         let mut batches: Vec<Vec<Write>> = self.leaders.iter().map(|_| Vec::new()).collect();
-        for &Request { tag, id, operation, .. } in batch {
+        let (admitted, refused) = batch.split_at(self.window.forget_permits(batch.len()));
+        if !refused.is_empty() { self.responses.send_responses(refused.iter().map(|request| Response::new(request.tag, Outcome::Refused, "OVERLOADED"))); }
+        for &Request { tag, id, operation, .. } in admitted {
             let offer_id =
                 list_offer_ids(operation).next().filter(|_| !matches!(operation, Operation::Propose { .. }));
             let shard_index =
@@ -120,7 +136,7 @@ impl Link for LeaderLink {
             batches[shard_index].push(Write { tag, request_id: id, operation: operation.clone() });
         }
         for (leader, writes) in self.leaders.iter().zip(batches).filter(|(_, writes)| !writes.is_empty()) {
-            // The generator reports the requests of a closed connection as timed out.
+            // The connection's task reports a closed connection.
             let _ = leader.send(Frame::Writes(writes));
         }
     }

@@ -86,9 +86,12 @@ fn main() -> Result<()> {
                 processes.as_ref().map(|processes| Arc::new(processes.create_sampler()) as Arc<dyn Servers>);
             count_shards(design, &addresses)?;
             run.print_report(&run_until_interrupted(async {
-                let system = Arc::new(client::Cluster { addresses });
-                tokio::task::spawn_blocking(move || run_benchmark(&workload, &options, system, sampler))
-                    .await?
+                let (errors, mut error_receiver) = tokio::sync::mpsc::channel(1);
+                let system = Arc::new(client::Cluster { addresses, errors });
+                tokio::select! {
+                    report = tokio::task::spawn_blocking(move || run_benchmark(&workload, &options, system, sampler)) => report?,
+                    Some(error) = error_receiver.recv() => Err(error),
+                }
             })?)
         }
     }
