@@ -22,7 +22,7 @@ pub struct ClientOptions {
     pub ca_certificate_pem: Option<String>,
     /// The number of gateways over which requests are spread.
     pub max_gateway_count: usize,
-    /// [`Client::submit`] waits while this many writes have no result.
+    /// [`Client::submit`] waits while this many writes have no result. Cancels are counted separately.
     pub max_pending_write_count: usize,
     pub retry: RetryPolicy,
     /// For metrics, or to record a history.
@@ -49,14 +49,21 @@ pub struct Client {
     pub(crate) pool: Arc<GatewayPool>,
     submissions: mpsc::UnboundedSender<Submission>,
     write_permits: Arc<Semaphore>,
+    cancel_permits: Arc<Semaphore>,
 }
 
 impl Client {
     /// Fails without retrying if no endpoint responds or the token is invalid.
     pub async fn connect(options: ClientOptions) -> Result<Self> {
         let pool = GatewayPool::connect(&options).await?;
-        let write_permits = Arc::new(Semaphore::new(options.max_pending_write_count.max(1)));
-        Ok(Self { submissions: spawn_writer(pool.clone(), options.write_observer), pool, write_permits })
+        let [write_permits, cancel_permits] =
+            std::array::from_fn(|_| Arc::new(Semaphore::new(options.max_pending_write_count.max(1))));
+        Ok(Self {
+            submissions: spawn_writer(pool.clone(), options.write_observer),
+            pool,
+            write_permits,
+            cancel_permits,
+        })
     }
 
     /// Sends a write and retries it under the same id until it has a verdict or the request timeout passes.
@@ -78,7 +85,8 @@ impl Client {
         if request_id.is_empty() {
             *request_id = generate_request_id();
         }
-        let permit = self.write_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permits = if is_cancel(&operation) { &self.cancel_permits } else { &self.write_permits };
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (reply, result) = oneshot::channel();
         // A failed send drops `reply`, which is reported below.
         let _ = self.submissions.send(Submission { operation, reply, _permit: permit });
@@ -96,6 +104,10 @@ impl Client {
 /// Returns a new UUIDv7.
 pub fn generate_request_id() -> String {
     uuid::Uuid::now_v7().to_string()
+}
+
+pub(crate) fn is_cancel(operation: &Operation) -> bool {
+    matches!(operation, Operation::Cancel(_) | Operation::CancelAll(_))
 }
 
 pub(crate) fn get_request_id(operation: &mut Operation) -> &mut String {

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::client::get_request_id;
+use crate::client::{get_request_id, is_cancel};
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision, RetryState};
 use crate::{Error, Operation, WriteObserver};
@@ -249,6 +249,7 @@ impl Writer {
     }
 
     fn send_batches(&mut self) {
+        self.unsent.sort_by_cached_key(|sequence| !is_cancel(&self.pending[sequence].submission.operation));
         let mut unsent = std::mem::take(&mut self.unsent).into_iter();
         while unsent.len() > 0 {
             let gateway = self.pool.select_gateway();

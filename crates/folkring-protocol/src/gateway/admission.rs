@@ -12,7 +12,38 @@ use folkring_book::{Operation, Subject};
 use rustc_hash::FxHashMap;
 
 use super::PreparedWrite;
-use crate::{Context, Instant};
+use crate::{Context, Instant, Settings};
+
+/// The priority classes, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteClass {
+    Cancel,
+    TraderWrite,
+    Proposal,
+}
+
+impl From<&Operation> for WriteClass {
+    fn from(operation: &Operation) -> Self {
+        match operation {
+            Operation::Propose(_) => Self::Proposal,
+            operation if operation.is_cancel() => Self::Cancel,
+            _ => Self::TraderWrite,
+        }
+    }
+}
+
+impl WriteClass {
+    pub const COUNT: usize = 3;
+
+    /// A write that has waited this long in one of the gateway's queues is refused.
+    pub fn get_queue_timeout(self, settings: &Settings) -> Duration {
+        match self {
+            Self::Cancel => settings.request_timeout() / 2,
+            Self::TraderWrite => settings.proposal_queue_timeout() * 3,
+            Self::Proposal => settings.proposal_queue_timeout(),
+        }
+    }
+}
 
 pub(super) struct QueuedWrite {
     pub(super) ticket: u64,
@@ -21,6 +52,10 @@ pub(super) struct QueuedWrite {
 }
 
 impl PreparedWrite {
+    pub fn get_class(&self) -> WriteClass {
+        (&self.request.operation).into()
+    }
+
     /// The write's size in units of an ordinary request.
     pub(super) fn compute_weight(&self) -> usize {
         let want_count = match &self.request.operation {
@@ -88,12 +123,12 @@ impl FairQueue {
     }
 }
 
-const CANCELS: usize = 0;
-const TRADER_WRITES: usize = 1;
-const PROPOSALS: usize = 2;
+const CANCELS: usize = WriteClass::Cancel as usize;
+const TRADER_WRITES: usize = WriteClass::TraderWrite as usize;
+const PROPOSALS: usize = WriteClass::Proposal as usize;
 
 pub(super) struct Admission {
-    queues: [FairQueue; 3],
+    queues: [FairQueue; WriteClass::COUNT],
     last_class: usize,
     window: usize,
     period_end: Instant,
@@ -130,16 +165,10 @@ impl Admission {
 
     /// Returns false if the write must be refused.
     pub(super) fn try_enqueue(&mut self, context: &Context, ticket: u64, write: PreparedWrite) -> bool {
-        let settings = &context.settings;
-        let (class, timeout) = match &write.request.operation {
-            Operation::Propose(_) => (PROPOSALS, settings.proposal_queue_timeout()),
-            operation if operation.is_cancel() => (CANCELS, settings.request_timeout() / 2),
-            _ => (TRADER_WRITES, settings.proposal_queue_timeout() * 3),
-        };
-        self.queues[class].try_push(
-            QueuedWrite { ticket, write, deadline: context.now + timeout },
-            settings.max_queued_requests,
-        )
+        let (settings, class) = (&context.settings, write.get_class());
+        let deadline = context.now + class.get_queue_timeout(settings);
+        self.queues[class as usize]
+            .try_push(QueuedWrite { ticket, write, deadline }, settings.max_queued_requests)
     }
 
     pub(super) fn take_next(&mut self, context: &Context, in_flight_weight: usize) -> Option<QueuedWrite> {

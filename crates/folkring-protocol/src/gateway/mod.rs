@@ -18,6 +18,7 @@ use std::time::Duration;
 use folkring_book::{Refusal, RejectionReason, Revision, WriteResult};
 
 use self::admission::Admission;
+pub use self::admission::WriteClass;
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
 pub use self::request::{GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};

@@ -1,7 +1,8 @@
 //! The only path between connection tasks and the gateway core.
 //!
-//! Tasks send whole batches through one channel. The node's event loop calls [`FrontEnd::poll_input`], polls the
-//! core, and calls [`FrontEnd::drain_output`], which routes each result back by its ticket.
+//! Tasks send whole batches through one channel, and cancels through another. The node's event loop calls
+//! [`FrontEnd::poll_input`], polls the core, and calls [`FrontEnd::drain_output`], which
+//! routes each result back by its ticket.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -11,27 +12,27 @@ use folkring_api::classify_result;
 use folkring_api::v1::Reason;
 use folkring_book::{UnknownCause, WriteResult};
 use folkring_protocol::gateway::{
-    Gateway, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse,
+    Gateway, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
 };
-use folkring_protocol::{ClusterMap, Context, RoleMachine};
+use folkring_protocol::{ClusterMap, Context, RoleMachine, Settings};
 use slab::Slab;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::error::{ApiError, ApiResult};
 use super::feed::LogEvent;
 use super::fleets::Fleet;
+use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::{Metrics, OperationKind, WriteRecorder};
 use super::result_queue::ResultSender;
 
-/// Bounds the encoded size of the batches that wait for the event loop. Beyond it, streams stop reading.
-const MAX_QUEUED_BATCH_BYTES: usize = 2 * folkring_api::MAX_REQUEST_BYTES;
-/// After this many submissions the event loop gets to serve its peers.
-const MAX_SUBMISSIONS_PER_POLL: usize = 4096;
+/// After this many submissions from each channel the event loop gets to serve its peers.
+const MAX_SUBMISSIONS_PER_POLL: usize = 1024;
 
 /// What the core knows about the cluster.
 #[derive(Clone, Default)]
 pub struct CoreView {
     pub map: Arc<ClusterMap>,
+    pub settings: Arc<Settings>,
     pub is_ready: bool,
 }
 
@@ -61,7 +62,7 @@ struct PendingWrite {
 #[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
 enum Submission {
     Write(PreparedWrite, PendingWrite),
-    Batch(Vec<(PreparedWrite, PendingWrite)>, OwnedSemaphorePermit),
+    Batch(Vec<(PreparedWrite, PendingWrite)>, SubmissionPermit),
     Read(ReadRequest, ReadSender),
     Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
 }
@@ -69,13 +70,14 @@ enum Submission {
 /// The tasks' end of the link.
 pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
-    batch_permits: Arc<Semaphore>,
+    cancels: mpsc::UnboundedSender<Submission>,
     pub view: watch::Receiver<CoreView>,
 }
 
 /// The event loop's end of the link.
 pub struct FrontEnd {
-    submissions: mpsc::UnboundedReceiver<Submission>,
+    /// Cancels, and everything else.
+    channels: [mpsc::UnboundedReceiver<Submission>; 2],
     /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
@@ -85,29 +87,32 @@ pub struct FrontEnd {
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
-    let (submission_sender, submissions) = mpsc::unbounded_channel();
+    let ((submissions, submission_receiver), (cancels, cancel_receiver)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (log_events, log_receiver) = mpsc::unbounded_channel();
     let view = watch::Sender::default();
-    let batch_permits = Arc::new(Semaphore::new(MAX_QUEUED_BATCH_BYTES));
-    let handle = CoreHandle { submissions: submission_sender, batch_permits, view: view.subscribe() };
-    let recorder = WriteRecorder::new(metrics);
+    let handle = CoreHandle { submissions, cancels, view: view.subscribe() };
+    let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end =
-        FrontEnd { submissions, writes: Slab::new(), reads: Slab::new(), log_events, view, recorder };
+        FrontEnd { channels, writes: Slab::new(), reads: Slab::new(), log_events, view, recorder };
     (front_end, handle, log_receiver)
 }
 
-/// The valid writes of one `WriteBatch`.
+/// The valid writes of one [`WriteGroup`].
 pub struct Batch {
     writes: Vec<(PreparedWrite, PendingWrite)>,
     origin: Arc<BatchOrigin>,
     arrival_time: Instant,
-    byte_count: usize,
 }
 
 impl Batch {
-    pub fn new(fleet: Arc<Fleet>, results: ResultSender, write_count: usize, byte_count: usize) -> Self {
+    pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
         let origin = Arc::new(BatchOrigin { fleet, results });
-        Self { writes: Vec::with_capacity(write_count), origin, arrival_time: Instant::now(), byte_count }
+        Self {
+            writes: Vec::with_capacity(group.list_writes().len()),
+            origin,
+            arrival_time: group.arrival_time(),
+        }
     }
 
     pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
@@ -118,37 +123,41 @@ impl Batch {
 
 impl CoreHandle {
     pub async fn submit_write(&self, fleet: Arc<Fleet>, Write { prepared, kind }: Write) -> WriteResult {
+        let channel = self.select_channel(prepared.get_class());
         let create_submission = |result| {
             let reply = Reply::Unary { fleet, result };
             Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
         };
-        self.call_core(create_submission).await.unwrap_or(WriteResult::Unknown(UnknownCause::Timeout))
+        call_core(channel, create_submission).await.unwrap_or(WriteResult::Unknown(UnknownCause::Timeout))
     }
 
-    pub async fn submit_batch(&self, batch: Batch) -> ApiResult<()> {
-        let permit = self.batch_permits.clone().acquire_many_owned(batch.byte_count as u32).await;
-        let submission = Submission::Batch(batch.writes, permit.expect("the semaphore is never closed"));
-        self.submissions.send(submission).map_err(|_| ReadError::Unavailable.into())
+    pub fn submit_batch(&self, batch: Batch, permit: SubmissionPermit) -> ApiResult<()> {
+        let channel = self.select_channel(permit.group.class);
+        channel.send(Submission::Batch(batch.writes, permit)).map_err(|_| ReadError::Unavailable.into())
     }
 
     pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {
-        let result = self.call_core(|sender| Submission::Read(request, sender)).await;
+        let result = call_core(&self.submissions, |sender| Submission::Read(request, sender)).await;
         Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
     }
 
     pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
-        self.call_core(Submission::Counters).await.unwrap_or_default()
+        call_core(&self.submissions, Submission::Counters).await.unwrap_or_default()
     }
 
-    /// The receiver fails if the node is stopping.
-    fn call_core<T>(
-        &self,
-        create_submission: impl FnOnce(oneshot::Sender<T>) -> Submission,
-    ) -> oneshot::Receiver<T> {
-        let (sender, receiver) = oneshot::channel();
-        let _ = self.submissions.send(create_submission(sender));
-        receiver
+    fn select_channel(&self, class: WriteClass) -> &mpsc::UnboundedSender<Submission> {
+        if class == WriteClass::Cancel { &self.cancels } else { &self.submissions }
     }
+}
+
+/// The receiver fails if the node is stopping.
+fn call_core<T>(
+    channel: &mpsc::UnboundedSender<Submission>,
+    create_submission: impl FnOnce(oneshot::Sender<T>) -> Submission,
+) -> oneshot::Receiver<T> {
+    let (sender, receiver) = oneshot::channel();
+    let _ = channel.send(create_submission(sender));
+    receiver
 }
 
 impl From<ReadError> for ApiError {
@@ -172,23 +181,34 @@ impl FrontEnd {
         core: &mut Gateway,
         context: &mut Context,
     ) {
-        let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
-        while let Poll::Ready(Some(submission)) = self.submissions.poll_recv(task) {
-            let mut submit_write =
-                |(write, pending)| core.submit_write(context, self.writes.insert(pending) as u64, write);
-            match submission {
-                Submission::Write(write, pending) => submit_write((write, pending)),
-                Submission::Batch(writes, _permit) => writes.into_iter().for_each(submit_write),
-                Submission::Read(request, sender) => {
-                    core.submit_read(context, self.reads.insert(sender) as u64, request)
-                }
-                Submission::Counters(sender) => {
-                    core.publish_counters(context);
-                    let _ = sender.send(context.counters().clone().into_iter().collect());
+        for channel_index in 0..self.channels.len() {
+            let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
+            while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
+                self.submit_to_core(submission, core, context);
+                if self.writes.len() + self.reads.len() >= max_pending_count {
+                    task.waker().wake_by_ref();
+                    break;
                 }
             }
-            if self.writes.len() + self.reads.len() >= max_pending_count {
-                return task.waker().wake_by_ref();
+        }
+    }
+
+    fn submit_to_core(&mut self, submission: Submission, core: &mut Gateway, context: &mut Context) {
+        match submission {
+            Submission::Write(write, pending) => {
+                core.submit_write(context, self.writes.insert(pending) as u64, write)
+            }
+            Submission::Batch(writes, _permit) => {
+                for (write, pending) in writes {
+                    core.submit_write(context, self.writes.insert(pending) as u64, write);
+                }
+            }
+            Submission::Read(request, sender) => {
+                core.submit_read(context, self.reads.insert(sender) as u64, request)
+            }
+            Submission::Counters(sender) => {
+                core.publish_counters(context);
+                let _ = sender.send(context.counters().clone().into_iter().collect());
             }
         }
     }
@@ -199,7 +219,7 @@ impl FrontEnd {
         self.view.send_if_modified(|view| {
             let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());
             if has_changed {
-                *view = CoreView { map: context.map().clone(), is_ready };
+                *view = CoreView { map: context.map().clone(), settings: context.settings.clone(), is_ready };
             }
             has_changed
         });

@@ -17,7 +17,7 @@ const MAX_LISTED_FLEET_COUNT: usize = 10_000;
 /// Feed and snapshot streams together.
 const MAX_STREAM_COUNT: usize = 4096;
 const MAX_STREAM_COUNT_PER_SUBJECT: usize = 1024;
-/// The total size of one subject's request bodies that have not arrived completely.
+/// The total size of one subject's request bodies that have not arrived completely or wait for the core.
 const MAX_BUFFERED_BYTES_PER_SUBJECT: usize = 128 << 20;
 /// The total size of one subject's results that wait for a write stream to be read.
 const MAX_UNREAD_BYTES_PER_SUBJECT: usize = 128 << 20;
@@ -118,8 +118,9 @@ impl BufferReservation {
             && self.fleet.buffered_byte_count.fetch_add(increase, Relaxed) + increase
                 > MAX_BUFFERED_BYTES_PER_SUBJECT
         {
-            let message =
-                format!("this subject's incomplete requests exceed {MAX_BUFFERED_BYTES_PER_SUBJECT} bytes");
+            let message = format!(
+                "this subject's incomplete and waiting requests exceed {MAX_BUFFERED_BYTES_PER_SUBJECT} bytes"
+            );
             return Err(ApiError::new(Reason::Overloaded, message));
         }
         Ok(())

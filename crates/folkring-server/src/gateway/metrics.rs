@@ -59,6 +59,7 @@ pub struct Metrics {
     registry: Registry,
     write_counts: Family<Labels<3>, Counter>,
     write_latencies: Family<Labels<2>, Histogram>,
+    pub undecoded_refusal_count: Counter,
     pub connection_count: Gauge,
     pub feed_stream_count: Gauge,
     pub snapshot_stream_count: Gauge,
@@ -94,6 +95,11 @@ impl Metrics {
         Self {
             write_latencies,
             write_counts: add_metric(registry, "writes", "Results of writes at this gateway"),
+            undecoded_refusal_count: add_metric(
+                registry,
+                "undecoded_refusals",
+                "Writes refused before decoding, which `writes` omits",
+            ),
             connection_count: add_metric(registry, "connections", "Open client connections"),
             feed_stream_count: add_metric(registry, "feed_streams", "Open feed streams"),
             snapshot_stream_count: add_metric(registry, "snapshot_streams", "Snapshot downloads in progress"),

@@ -19,6 +19,7 @@ mod fleets;
 mod grpc;
 mod grpc_framing;
 mod http;
+mod intake;
 mod json;
 mod listener;
 mod metrics;

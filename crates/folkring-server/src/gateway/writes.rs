@@ -5,24 +5,21 @@ use std::sync::Arc;
 use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::v1::tagged_write::Operation as ApiOperation;
-use folkring_api::v1::{self, Outcome, Reason};
-use folkring_api::{MAX_BATCH_WRITE_COUNT, decode_write, encode_compact_result};
-use folkring_book::{Rejection, WriteRequest, WriteResult};
-use folkring_protocol::gateway::PreparedWrite;
+use folkring_api::v1::{self, Outcome};
+use folkring_api::{decode_write, encode_compact_result};
+use folkring_book::{Refusal, Rejection, WriteRequest, WriteResult};
+use folkring_protocol::gateway::{PreparedWrite, WriteClass};
 use futures::Stream;
 use prost::Message;
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 
 use super::Service;
 use super::auth::Caller;
 use super::core_link::{Batch, Write};
 use super::error::{ApiError, ApiResult};
 use super::grpc_framing::{MessageReader, RepeatedFieldWriter};
+use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
-
-/// The number of `WriteBatch.writes` and of `WriteResultBatch.results`.
-const BATCH_FIELD_NUMBER: u32 = 1;
 
 impl Service {
     pub async fn submit_write(&self, caller: &Caller, operation: ApiOperation) -> ApiResult<v1::WriteResult> {
@@ -66,10 +63,11 @@ impl Service {
     ) -> impl Stream<Item = ApiResult<Bytes>> {
         try_stream! {
             let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
-            // Dropped when the input ends, so that the channel closes after the last pending result.
+            // Dropped after the last submission, so that the channel closes after the last pending result.
             let mut sender = Some(sender);
-            let mut input_status = Ok(());
-            let mut results = Vec::new();
+            // `None` until the input ends.
+            let mut input_status = None;
+            let (mut intake, mut results) = (Intake::default(), Vec::new());
             let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
             loop {
                 tokio::select! {
@@ -82,43 +80,68 @@ impl Service {
                             writer.push_element(&v1::TaggedResult { tag, result: Some(encode_compact_result(&result)) });
                         }
                     }
-                    message = reader.read_message(), if sender.is_some() => {
-                        input_status = match (message, sender.take()) {
-                            (Ok(Some(message)), Some(open_sender)) => {
-                                let status = self.submit_batch(&caller, &message, &open_sender, &mut writer).await;
-                                sender = status.is_ok().then_some(open_sender);
-                                status
-                            }
-                            (message, _) => message.map(drop),
+                    message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
+                        input_status = match message {
+                            Ok(Some(message)) => self.accept_message(&caller, message, &mut intake).err().map(Err),
+                            end => Some(end.map(drop)),
                         };
                     }
+                    () = intake.wait_for_permit(), if !intake.is_empty() => {}
+                }
+                while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
+                    self.submit_group(&caller, permit, sender, &mut writer)?;
+                }
+                if input_status.is_some() && intake.is_empty() {
+                    sender = None;
                 }
                 if let Some(messages) = writer.take_messages() {
                     yield receiver.track_messages(messages);
                 }
             }
-            input_status?;
+            input_status.transpose()?;
         }
     }
 
-    /// Results that need no core go straight to `writer`. After an error, no write of the batch has been submitted.
-    async fn submit_batch(
+    /// After an error, no write of `message` is executed.
+    fn accept_message(&self, caller: &Caller, message: Bytes, intake: &mut Intake) -> ApiResult<()> {
+        self.authenticator.check_validity(caller)?;
+        caller.fleet.check_unread_results()?;
+        intake.add_message(message, &caller.fleet)
+    }
+
+    /// Results that need no core go straight to `writer`.
+    fn submit_group(
         &self,
         caller: &Caller,
-        message: &[u8],
+        permit: SubmissionPermit,
         sender: &ResultSender,
         writer: &mut RepeatedFieldWriter,
     ) -> ApiResult<()> {
-        self.authenticator.check_validity(caller)?;
-        caller.fleet.check_unread_results()?;
-        let encoded_writes = split_batch(message)?;
-        let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), encoded_writes.len(), message.len());
+        let group = &permit.group;
+        if group.arrival_time().elapsed() > group.class.get_queue_timeout(&self.core.view.borrow().settings) {
+            let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
+            let mut refusal = v1::TaggedResult { tag: 0, result };
+            for (tag, _) in group.list_writes() {
+                refusal.tag = tag;
+                writer.push_element(&refusal);
+            }
+            self.metrics.undecoded_refusal_count.inc_by(group.list_writes().len() as u64);
+            if group.class == WriteClass::Proposal {
+                group
+                    .list_writes()
+                    .for_each(|_| caller.fleet.count_result(OperationKind::Propose, v1::Reason::Overloaded));
+            }
+            return Ok(());
+        }
+        let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), group);
         let mut buffer = Vec::with_capacity(256);
-        for encoded_write in encoded_writes {
-            let v1::TaggedWrite { tag, operation } = v1::TaggedWrite::decode(encoded_write)?;
-            let operation = operation.ok_or_else(|| {
-                ApiError::invalid_argument(format!("the write with tag {tag} has no operation"))
-            });
+        for (tag, encoded_write) in group.list_writes() {
+            let operation =
+                v1::TaggedWrite::decode(encoded_write).map_err(ApiError::from).and_then(|write| {
+                    write.operation.ok_or_else(|| {
+                        ApiError::invalid_argument(format!("the write with tag {tag} has no operation"))
+                    })
+                });
             let result =
                 match operation.and_then(|operation| self.prepare_write(caller, operation, &mut buffer)) {
                     Ok(Ok(write)) => {
@@ -130,27 +153,6 @@ impl Service {
                 };
             writer.push_element(&v1::TaggedResult { tag, result: Some(result) });
         }
-        self.core.submit_batch(batch).await
+        self.core.submit_batch(batch, permit)
     }
-}
-
-/// Splits a `WriteBatch` into its encoded writes. Decoding it whole would allocate a hundred times its size if it
-/// consisted of empty writes, before their count could be checked.
-fn split_batch(mut message: &[u8]) -> ApiResult<Vec<&[u8]>> {
-    let mut writes = Vec::with_capacity(MAX_BATCH_WRITE_COUNT.min(message.len() / 48));
-    while !message.is_empty() {
-        let (field_number, wire_type) = decode_key(&mut message)?;
-        let mut field = message;
-        skip_field(wire_type, field_number, &mut message, DecodeContext::default())?;
-        if (field_number, wire_type) != (BATCH_FIELD_NUMBER, WireType::LengthDelimited) {
-            continue;
-        }
-        if writes.len() == MAX_BATCH_WRITE_COUNT {
-            let message = format!("writes has more than {MAX_BATCH_WRITE_COUNT} entries");
-            return Err(ApiError::new(Reason::RequestTooLarge, message));
-        }
-        let length = decode_varint(&mut field)? as usize;
-        writes.push(&field[..length]);
-    }
-    Ok(writes)
 }

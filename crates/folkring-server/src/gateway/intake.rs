@@ -1,0 +1,227 @@
+//! The writes that one stream has received but not yet submitted to the core.
+//!
+//! A saturated gateway that stopped reading would leave a cancel in the socket behind every earlier write. So a
+//! stream reads ahead and sorts its writes by class without decoding them. Each class submits only a bounded weight
+//! ahead of the event loop, which also makes streams take turns, and what waits too long is refused undecoded.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use bytes::Bytes;
+use folkring_api::v1::Reason;
+use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
+use folkring_protocol::gateway::WriteClass;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tokio::sync::Notify;
+
+use super::error::{ApiError, ApiResult};
+use super::fleets::{BufferReservation, Fleet};
+
+/// The number of `WriteBatch.writes` and of `WriteResultBatch.results`.
+pub const BATCH_FIELD_NUMBER: u32 = 1;
+/// A write weighs 1, plus 1 for each of these.
+const BYTES_PER_WEIGHT: usize = 256;
+const MAX_GROUP_WEIGHT: usize = 256;
+/// Per class: submitted, but not yet taken by the event loop.
+const MAX_SUBMITTED_WEIGHT: usize = 4 * MAX_GROUP_WEIGHT;
+/// Beyond this the stream stops reading.
+const MAX_BACKLOG_WEIGHT: usize = 8 * MAX_REQUEST_BYTES / BYTES_PER_WEIGHT;
+
+struct ReceivedMessage {
+    bytes: Bytes,
+    arrival_time: Instant,
+    _reservation: BufferReservation,
+}
+
+/// Encoded writes of one class from one `WriteBatch`.
+pub struct WriteGroup {
+    pub class: WriteClass,
+    message: Arc<ReceivedMessage>,
+    /// Each write's tag and its range in the message.
+    writes: Vec<(u64, Range<usize>)>,
+    weight: usize,
+}
+
+impl WriteGroup {
+    pub fn arrival_time(&self) -> Instant {
+        self.message.arrival_time
+    }
+
+    /// Yields each tag with its encoded `TaggedWrite`.
+    pub fn list_writes(&self) -> impl ExactSizeIterator<Item = (u64, &[u8])> {
+        self.writes.iter().map(|(tag, range)| (*tag, &self.message.bytes[range.clone()]))
+    }
+}
+
+#[derive(Default)]
+struct SubmittedWeights {
+    by_class: [AtomicUsize; WriteClass::COUNT],
+    decreased: Notify,
+}
+
+/// Counts a group toward its stream's and its subject's limits until the event loop drops it.
+pub struct SubmissionPermit {
+    pub group: WriteGroup,
+    submitted: Arc<SubmittedWeights>,
+}
+
+impl Drop for SubmissionPermit {
+    fn drop(&mut self) {
+        self.submitted.by_class[self.group.class as usize].fetch_sub(self.group.weight, Relaxed);
+        self.submitted.decreased.notify_one();
+    }
+}
+
+#[derive(Default)]
+pub struct Intake {
+    backlogs: [VecDeque<WriteGroup>; WriteClass::COUNT],
+    backlog_weight: usize,
+    submitted: Arc<SubmittedWeights>,
+}
+
+impl Intake {
+    pub fn is_empty(&self) -> bool {
+        self.backlog_weight == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog_weight >= MAX_BACKLOG_WEIGHT
+    }
+
+    /// Adds the writes of an encoded `WriteBatch`: all of them, or none after an error.
+    pub fn add_message(&mut self, bytes: Bytes, fleet: &Arc<Fleet>) -> ApiResult<()> {
+        let writes = split_batch(&bytes)?;
+        let mut reservation = BufferReservation::new(fleet.clone());
+        reservation.grow_to(BYTES_PER_WEIGHT + bytes.len() + size_of_val(&*writes))?;
+        let message =
+            Arc::new(ReceivedMessage { bytes, arrival_time: Instant::now(), _reservation: reservation });
+        let capacity = writes.len().min(MAX_GROUP_WEIGHT);
+        for (class, tag, range) in writes {
+            let backlog = &mut self.backlogs[class as usize];
+            let is_open =
+                |group: &WriteGroup| Arc::ptr_eq(&group.message, &message) && group.weight < MAX_GROUP_WEIGHT;
+            if !backlog.back().is_some_and(is_open) {
+                let writes = Vec::with_capacity(capacity);
+                backlog.push_back(WriteGroup { class, message: message.clone(), writes, weight: 0 });
+            }
+            let group = backlog.back_mut().expect("the backlog ends with an open group");
+            let weight = 1 + range.len() / BYTES_PER_WEIGHT;
+            group.writes.push((tag, range));
+            group.weight += weight;
+            self.backlog_weight += weight;
+        }
+        Ok(())
+    }
+
+    /// Takes the oldest group of the most urgent class that may submit.
+    pub fn take_group(&mut self) -> Option<SubmissionPermit> {
+        let group =
+            (self.backlogs.iter_mut().zip(&self.submitted.by_class)).find_map(|(backlog, weight)| {
+                backlog.pop_front_if(|_| weight.load(Relaxed) < MAX_SUBMITTED_WEIGHT)
+            })?;
+        self.backlog_weight -= group.weight;
+        self.submitted.by_class[group.class as usize].fetch_add(group.weight, Relaxed);
+        Some(SubmissionPermit { group, submitted: self.submitted.clone() })
+    }
+
+    /// Returns when [`Self::take_group`] may succeed again.
+    pub async fn wait_for_permit(&self) {
+        self.submitted.decreased.notified().await;
+    }
+}
+
+/// Splits a `WriteBatch` into its encoded writes. Decoding it whole would allocate a hundred times its size if it
+/// consisted of empty writes, before their count could be checked.
+fn split_batch(message: &[u8]) -> ApiResult<Vec<(WriteClass, u64, Range<usize>)>> {
+    let mut writes = Vec::with_capacity(MAX_BATCH_WRITE_COUNT.min(message.len() / 48));
+    let mut rest = message;
+    while !rest.is_empty() {
+        let (field_number, wire_type) = decode_key(&mut rest)?;
+        let mut field = rest;
+        skip_field(wire_type, field_number, &mut rest, DecodeContext::default())?;
+        if (field_number, wire_type) != (BATCH_FIELD_NUMBER, WireType::LengthDelimited) {
+            continue;
+        }
+        if writes.len() == MAX_BATCH_WRITE_COUNT {
+            let message = format!("writes has more than {MAX_BATCH_WRITE_COUNT} entries");
+            return Err(ApiError::new(Reason::RequestTooLarge, message));
+        }
+        let (length, end) = (decode_varint(&mut field)? as usize, message.len() - rest.len());
+        let (class, tag) = read_class_and_tag(&field[..length])?;
+        writes.push((class, tag, end - length..end));
+    }
+    Ok(writes)
+}
+
+/// Reads only the outer fields of a `TaggedWrite`. As in decoding, the last occurrence of a field counts.
+fn read_class_and_tag(mut write: &[u8]) -> ApiResult<(WriteClass, u64)> {
+    let (mut class, mut tag) = (WriteClass::Proposal, 0);
+    while !write.is_empty() {
+        let (field_number, wire_type) = decode_key(&mut write)?;
+        match field_number {
+            1 if wire_type == WireType::Varint => {
+                tag = decode_varint(&mut write)?;
+                continue;
+            }
+            2..=4 => class = WriteClass::TraderWrite,
+            5 | 6 => class = WriteClass::Cancel,
+            7 => class = WriteClass::Proposal,
+            _ => {}
+        }
+        skip_field(wire_type, field_number, &mut write, DecodeContext::default())?;
+    }
+    Ok((class, tag))
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_api::decode_write;
+    use folkring_api::v1::{self, tagged_write::Operation};
+    use futures::FutureExt;
+    use prost::Message;
+
+    use super::*;
+
+    fn encode_batch(operation: Operation, write_count: u64) -> Bytes {
+        let writes = (0..write_count).map(|tag| v1::TaggedWrite { tag, operation: Some(operation.clone()) });
+        v1::WriteBatch { writes: writes.collect() }.encode_to_vec().into()
+    }
+
+    #[test]
+    fn encoded_write_has_the_class_of_its_decoded_operation() {
+        for operation in [
+            Operation::Post(Default::default()),
+            Operation::Edit(Default::default()),
+            Operation::Fill(Default::default()),
+            Operation::Cancel(Default::default()),
+            Operation::CancelAll(Default::default()),
+            Operation::Propose(Default::default()),
+        ] {
+            let (class, tag, _) = split_batch(&encode_batch(operation.clone(), 301)).unwrap()[300];
+            assert_eq!((class, tag), (WriteClass::from(&decode_write(operation).unwrap().1), 300));
+        }
+    }
+
+    #[test]
+    fn cancel_passes_the_backlog_of_its_own_stream() {
+        let (mut intake, fleet) = (Intake::default(), Arc::default());
+        for operation in [Operation::Propose(Default::default()), Operation::Post(Default::default())] {
+            intake.add_message(encode_batch(operation, 4096), &fleet).unwrap();
+        }
+        let mut permits: Vec<_> = std::iter::from_fn(|| intake.take_group()).collect();
+        assert_eq!(intake.backlog_weight, 2 * (4096 - MAX_SUBMITTED_WEIGHT));
+        assert!(intake.wait_for_permit().now_or_never().is_none());
+
+        intake.add_message(encode_batch(Operation::Cancel(Default::default()), 1), &fleet).unwrap();
+        assert_eq!(intake.take_group().unwrap().group.class, WriteClass::Cancel);
+        assert!(intake.take_group().is_none());
+
+        permits.pop();
+        assert!(intake.wait_for_permit().now_or_never().is_some());
+        let permit = intake.take_group().unwrap();
+        assert_eq!(permit.group.list_writes().next().unwrap().0, MAX_SUBMITTED_WEIGHT as u64);
+    }
+}
