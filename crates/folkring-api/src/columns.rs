@@ -3,91 +3,14 @@
 //! Every fleet receives every change, so bytes per change bound the number of fleets. Packed columns spend no
 //! tag or length per field, and ids and versions are stored as differences.
 
+pub use folkring_book::columns::Encoder;
+use folkring_book::columns::HAS_TERMS_FLAG;
 use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
 use prost::Message;
 
 use crate::ConversionError;
-use crate::records::{decode_status, encode_status};
+use crate::records::decode_status;
 use crate::v1::{OfferColumns, TermsColumns};
-
-const HAS_TERMS_FLAG: u8 = 128;
-
-/// Accumulates entries. Its buffers are reused after [`Encoder::clear`].
-#[derive(Default)]
-pub struct Encoder {
-    columns: OfferColumns,
-    previous_offer_id: u64,
-    previous_version: u64,
-}
-
-impl Encoder {
-    pub fn len(&self) -> usize {
-        self.columns.flags.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    /// Counts entries plus alternatives, which is proportional to the encoded size.
-    pub fn count_rows(&self) -> usize {
-        self.len() + self.columns.terms.as_ref().map_or(0, |terms| terms.want_goods.len())
-    }
-
-    pub fn push_change(&mut self, change: &OfferChange) {
-        match *change {
-            OfferChange::Whole(ref offer) => self.push_offer(offer),
-            OfferChange::Progress { offer_id, version, filled_quantity, status } => {
-                self.push_entry(offer_id, version, filled_quantity, encode_status(status) as u8);
-            }
-        }
-    }
-
-    pub fn push_offer(&mut self, offer: &Offer) {
-        let flags = encode_status(offer.status) as u8 | HAS_TERMS_FLAG;
-        self.push_entry(offer.offer_id, offer.version, offer.filled_quantity, flags);
-        let terms = self.columns.terms.get_or_insert_default();
-        if !offer.client_reference.is_empty() {
-            terms.client_references.resize(terms.member_ids.len(), String::new());
-            terms.client_references.push(offer.client_reference.as_str().to_owned());
-        }
-        terms.member_ids.push(offer.member_id.0);
-        terms.give_goods.push(offer.give_good.0);
-        terms.quantities.push(offer.quantity);
-        terms.lot_sizes.push(offer.lot_size);
-        terms.minimum_fills.push(offer.minimum_fill);
-        terms.expires_at_ms.push(offer.expires_at.unwrap_or(0));
-        terms.want_counts.push(offer.wants.len() as u32);
-        for want in &offer.wants {
-            terms.want_goods.push(want.good.0);
-            terms.limit_gives.push(want.limit_give);
-            terms.limit_receives.push(want.limit_receive);
-        }
-    }
-
-    fn push_entry(&mut self, offer_id: OfferId, version: Revision, filled_quantity: u64, flags: u8) {
-        self.columns.offer_id_deltas.push(offer_id.0.wrapping_sub(self.previous_offer_id) as i64);
-        self.columns.version_deltas.push(version.0.wrapping_sub(self.previous_version) as i64);
-        self.columns.filled_quantities.push(filled_quantity);
-        self.columns.flags.push(flags);
-        (self.previous_offer_id, self.previous_version) = (offer_id.0, version.0);
-    }
-
-    /// Returns whether any entry had a `client_reference`.
-    pub fn remove_client_references(&mut self) -> bool {
-        self.columns.terms.as_mut().is_some_and(|terms| terms.client_references.drain(..).len() > 0)
-    }
-
-    /// Returns an encoded `OfferColumns`.
-    pub fn encode_columns(&self) -> Vec<u8> {
-        self.columns.encode_to_vec()
-    }
-
-    pub fn clear(&mut self) {
-        clear_columns(&mut self.columns);
-        (self.previous_offer_id, self.previous_version) = (0, 0);
-    }
-}
 
 /// Unlike `Message::clear`, keeps the buffers of the nested message.
 fn clear_columns(columns: &mut OfferColumns) {

@@ -88,10 +88,9 @@ proptest! {
         let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
         for frame in frames {
             let expected: Vec<_> = frame.into_iter().map(create_change).collect();
-            encoder.clear();
             expected.iter().for_each(|change| encoder.push_change(change));
             let mut decoded = Vec::new();
-            decoder.visit_changes(&encoder.encode_columns(), |change| decoded.push(change)).unwrap();
+            decoder.visit_changes(&encoder.take_columns().0, |change| decoded.push(change)).unwrap();
             prop_assert_eq!(decoded, expected);
         }
     }
@@ -108,12 +107,11 @@ proptest! {
 }
 
 #[test]
-fn removes_client_references() {
+fn public_prefix_omits_client_references() {
     let mut encoder = Encoder::default();
     encoder.push_offer(&Offer { client_reference: "order-1".into(), ..Offer::default() });
-    assert!(encoder.remove_client_references());
-    assert!(!encoder.remove_client_references());
-    assert_eq!(decode_offers(&encoder.encode_columns()).unwrap(), [Offer::default()]);
+    let (columns, public_length) = encoder.take_columns();
+    assert_eq!(decode_offers(&columns[..public_length]).unwrap(), [Offer::default()]);
 }
 
 #[test]

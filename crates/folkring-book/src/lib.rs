@@ -1,5 +1,6 @@
 //! Offers, clearing rules and the multi-version store. This crate does no I/O.
 
+pub mod columns;
 mod ids;
 pub mod limits;
 mod offer;
@@ -11,6 +12,7 @@ mod ring;
 mod state;
 pub mod store;
 mod structure;
+pub mod varint;
 
 pub use compact_str::CompactString;
 pub use ids::{Good, MemberId, OfferId, Revision, SLOT_COUNT, Slot, UnixMillis};

@@ -1,5 +1,7 @@
 //! The committed log as its consumers see it. They know nothing of Raft.
 
+mod decoding;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,8 +13,9 @@ use folkring_book::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::decoding::take_transaction;
 use crate::ClusterMap;
-use crate::codec::{append_value, append_varints, decode_value, decode_values};
+use crate::codec::{append_value, append_varints, decode_value};
 
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +62,8 @@ pub enum Control {
 
 impl CommittedBatch {
     pub fn decode_transactions(&self) -> impl Iterator<Item = Transaction<'_>> {
-        decode_values(&self.transactions)
+        let mut rest = &self.transactions[..];
+        std::iter::from_fn(move || (!rest.is_empty()).then(|| take_transaction(&mut rest)))
     }
 
     /// The approximate size in memory, for buffer limits.

@@ -3,6 +3,7 @@
 //! Frames and files are checksummed and come from authenticated nodes, so a payload that does not decode
 //! is a broken invariant rather than bad input.
 
+pub use folkring_book::varint::{append_varints, take_varint};
 use serde::{Deserialize, Serialize};
 
 /// Postcard's own outputs call `memcpy` for each integer, which costs more than encoding it.
@@ -41,26 +42,6 @@ pub fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Res
 
 pub fn append_value<T: Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
     postcard::serialize_with_flavor(value, Appender(buffer)).expect("writing to a Vec cannot fail");
-}
-
-/// Appends what postcard writes for each value, but eight bytes at a time.
-#[inline(always)]
-pub fn append_varints(buffer: &mut Vec<u8>, values: impl IntoIterator<Item = u64>) {
-    for value in values {
-        if value >> 56 != 0 {
-            append_value(buffer, &value);
-            continue;
-        }
-        // Spreads 56 bits into groups of 28, 14 and then 7.
-        let mut word = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0fff_ffff;
-        word = (word & 0x0fff_c000_0fff_c000) << 2 | word & 0x0000_3fff_0000_3fff;
-        word = (word & 0x3f80_3f80_3f80_3f80) << 1 | word & 0x007f_007f_007f_007f;
-        let last_index = (word | 1).ilog2() as usize / 8;
-        let continuation_bits = 0x8080_8080_8080_8080 & ((1_u64 << (8 * last_index)) - 1);
-        let length = buffer.len() + last_index + 1;
-        buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
-        buffer.truncate(length);
-    }
 }
 
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -10,7 +10,7 @@ use super::OfferRecord;
 const BLOCK_LENGTH: usize = 32;
 
 #[inline]
-pub(super) fn prefetch_address<T>(address: *const T) {
+pub fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
     unsafe {

@@ -17,6 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use smallvec::SmallVec;
 use thiserror::Error;
 
+pub use self::blocks::prefetch_address;
 pub use self::record::{OfferRecord, StoredOffer};
 use self::table::{Selection, SlotTable};
 use self::undo::{ChunkedQueue, UndoLog, UndoPosition};

@@ -21,7 +21,7 @@ use self::admission::Admission;
 pub use self::admission::WriteClass;
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
-pub use self::request::{GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
+pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
 use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
 use crate::proxy::{Response, Task};
@@ -66,6 +66,11 @@ impl Gateway {
             outputs: Vec::new(),
             statistics: Statistics::default(),
         }
+    }
+
+    /// Starts loading the memory that a later [`Self::submit_write`] of `write` reads.
+    pub fn prefetch_write(&self, write: &PreparedWrite) {
+        self.filter.prefetch_legs(write);
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
@@ -163,8 +168,8 @@ impl Gateway {
             match event {
                 StreamEvent::Batch(batch) => {
                     self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
-                    self.filter.apply_batch(&batch);
-                    self.outputs.push(GatewayOutput::Batch(batch));
+                    let summary = self.filter.apply_batch(&batch);
+                    self.outputs.push(GatewayOutput::Batch(batch, summary));
                 }
                 StreamEvent::Started(position) => {
                     self.reads.commit_revision = self.reads.commit_revision.max(position.revision);

@@ -101,6 +101,12 @@ pub enum ReadError {
     InvalidCommand(String),
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BatchSummary {
+    pub loop_count: u64,
+    pub change_count: u64,
+}
+
 /// Every submission gets exactly one result, which repeats the caller's `ticket`.
 #[derive(Debug)]
 pub enum GatewayOutput {
@@ -114,7 +120,7 @@ pub enum GatewayOutput {
     },
     /// The next committed batch. Its `previous` position differs from the last batch's position only after
     /// `FeedStarted`.
-    Batch(CommittedBatch),
+    Batch(CommittedBatch, BatchSummary),
     /// Batches continue after this revision. Earlier ones are available through [`ReadRequest::Log`].
     FeedStarted(Revision),
 }

@@ -4,12 +4,13 @@
 //! after a floor revision, and rejects only if all writes since the named version are above that floor and
 //! this id is not among them. The offer table may forget anything: that only lets a proposal through.
 
+use folkring_book::store::prefetch_address;
 use folkring_book::{
     Leg, OfferId, OfferStatus, Operation, Rejection, RejectionCause, Revision, VersionCheck,
 };
 use rustc_hash::FxHashSet;
 
-use super::PreparedWrite;
+use super::{BatchSummary, PreparedWrite};
 use crate::batch::{Change, CommittedBatch, Detail};
 
 /// One cache line.
@@ -29,6 +30,8 @@ struct Entry {
 
 /// The table grows in pages, so that an idle gateway stays small and no resize ever pauses a busy one.
 const PAGE_ENTRY_COUNT: usize = 256;
+/// Changes are applied in groups of this size, so that their cache misses overlap.
+const PREFETCHED_CHANGE_COUNT: usize = 64;
 
 pub(super) struct StaleFilter {
     /// Direct-mapped by offer id.
@@ -38,6 +41,8 @@ pub(super) struct StaleFilter {
     /// The revision after which each generation starts. The second is the floor.
     generation_starts: [Revision; 2],
     generation_capacity: usize,
+    /// Each change with its revision and whether it is an edit. Empty between batches.
+    prefetched_changes: Vec<(Revision, Change, bool)>,
 }
 
 impl StaleFilter {
@@ -48,6 +53,7 @@ impl StaleFilter {
             loop_ids: Default::default(),
             generation_starts: [start; 2],
             generation_capacity: entry_count / 5,
+            prefetched_changes: Vec::new(),
         }
     }
 
@@ -58,27 +64,57 @@ impl StaleFilter {
         (index / PAGE_ENTRY_COUNT, index % PAGE_ENTRY_COUNT)
     }
 
-    pub(super) fn apply_batch(&mut self, batch: &CommittedBatch) {
-        if self.pages.is_empty() {
-            return;
+    fn get_entry(&self, offer_id: OfferId) -> Option<&Entry> {
+        let (page_index, index) = self.locate_entry(offer_id);
+        Some(&self.pages.get(page_index)?.as_ref()?[index])
+    }
+
+    fn prefetch_entry(&self, offer_id: OfferId) {
+        if let Some(entry) = self.get_entry(offer_id) {
+            prefetch_address(entry);
         }
-        for transaction in batch.decode_transactions() {
-            if let (Detail::Loop { .. }, Some(request)) = (&transaction.detail, &transaction.request) {
+    }
+
+    pub(super) fn prefetch_legs(&self, write: &PreparedWrite) {
+        if let Operation::Propose(proposal) = &write.request.operation {
+            proposal.legs.iter().for_each(|leg| self.prefetch_entry(leg.offer_id));
+        }
+    }
+
+    /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
+    pub(super) fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
+        let (mut summary, mut changes) =
+            (BatchSummary::default(), std::mem::take(&mut self.prefetched_changes));
+        batch.visit_transactions(|transaction| {
+            let is_loop = matches!(transaction.detail, Detail::Loop { .. });
+            summary.loop_count += u64::from(is_loop);
+            summary.change_count += transaction.changes.len() as u64;
+            if self.pages.is_empty() {
+                return;
+            }
+            if is_loop && let Some(request) = &transaction.request {
                 self.loop_ids[0].insert(request.key.low as u32);
             }
             let is_edit = matches!(transaction.detail, Detail::Terms(_));
             for change in transaction.changes.iter().filter(|change| change.previous_version.0 != 0) {
-                self.record_change(transaction.revision, change, is_edit);
+                self.prefetch_entry(change.offer_id);
+                changes.push((transaction.revision, *change, is_edit));
             }
-        }
+            if changes.len() >= PREFETCHED_CHANGE_COUNT {
+                changes.drain(..).for_each(|change| self.record_change(change));
+            }
+        });
+        changes.drain(..).for_each(|change| self.record_change(change));
+        self.prefetched_changes = changes;
         if self.loop_ids[0].len() > self.generation_capacity {
             self.loop_ids.swap(0, 1);
             self.loop_ids[0].clear();
             self.generation_starts = [batch.position.revision, self.generation_starts[0]];
         }
+        summary
     }
 
-    fn record_change(&mut self, revision: Revision, change: &Change, is_edit: bool) {
+    fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
         let (page_index, index) = self.locate_entry(change.offer_id);
         let page =
             self.pages[page_index].get_or_insert_with(|| Box::new([Entry::default(); PAGE_ENTRY_COUNT]));
@@ -107,8 +143,7 @@ impl StaleFilter {
     }
 
     fn check_leg(&self, leg: &Leg, version_check: VersionCheck) -> Option<Rejection> {
-        let (page_index, index) = self.locate_entry(leg.offer_id);
-        let entry = &self.pages.get(page_index)?.as_ref()?[index];
+        let entry = self.get_entry(leg.offer_id)?;
         if entry.offer_id != leg.offer_id || leg.version >= entry.version {
             return None;
         }

@@ -27,6 +27,8 @@ use super::result_queue::ResultSender;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 1024;
+/// The stale filter's entries are prefetched this many writes ahead.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// What the core knows about the cluster.
 #[derive(Clone, Default)]
@@ -199,7 +201,13 @@ impl FrontEnd {
                 core.submit_write(context, self.writes.insert(pending) as u64, write)
             }
             Submission::Batch(writes, _permit) => {
-                for (write, pending) in writes {
+                writes.iter().take(PREFETCH_DISTANCE).for_each(|(write, _)| core.prefetch_write(write));
+                let mut writes = writes.into_iter();
+                while let Some((write, pending)) = writes.next() {
+                    writes
+                        .as_slice()
+                        .get(PREFETCH_DISTANCE - 1)
+                        .inspect(|(later, _)| core.prefetch_write(later));
                     core.submit_write(context, self.writes.insert(pending) as u64, write);
                 }
             }
@@ -230,7 +238,9 @@ impl FrontEnd {
                 GatewayOutput::Read { ticket, result } => {
                     drop(self.reads.remove(ticket as usize).send(result))
                 }
-                GatewayOutput::Batch(batch) => drop(self.log_events.send(LogEvent::Batch(batch))),
+                GatewayOutput::Batch(batch, summary) => {
+                    drop(self.log_events.send(LogEvent::Batch(batch, summary)))
+                }
                 GatewayOutput::FeedStarted(revision) => {
                     drop(self.log_events.send(LogEvent::Started(revision)))
                 }

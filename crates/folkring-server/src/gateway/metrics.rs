@@ -106,7 +106,11 @@ impl Metrics {
             transaction_count: add_metric(registry, "transactions", "Transactions of the whole cluster"),
             loop_count: add_metric(registry, "loops", "Loops committed by the whole cluster"),
             feed_change_count: add_metric(registry, "feed_changes", "Changed offers in the feed"),
-            feed_byte_count: add_metric(registry, "feed_bytes", "Bytes of the feed, per subscriber"),
+            feed_byte_count: add_metric(
+                registry,
+                "feed_bytes",
+                "Bytes of the feed, per subscriber, while there is one",
+            ),
             feed_log_read_count: add_metric(registry, "feed_log_reads", "Log reads for lagging subscribers"),
             snapshot_offer_count: add_metric(
                 registry,

@@ -29,13 +29,11 @@ pub struct Encodings([Bytes; 2]);
 impl Encodings {
     /// Applies `wrap_columns` to each distinct encoding of the columns, and clears `encoder`.
     pub fn take_from(encoder: &mut Encoder, wrap_columns: impl Fn(Bytes) -> Bytes) -> Self {
-        let with_references = wrap_columns(encoder.encode_columns().into());
-        let without_references = if encoder.remove_client_references() {
-            wrap_columns(encoder.encode_columns().into())
-        } else {
-            with_references.clone()
-        };
-        encoder.clear();
+        let (columns, public_length) = encoder.take_columns();
+        let columns = Bytes::from(columns);
+        let without_references = wrap_columns(columns.slice(..public_length));
+        let with_references =
+            if public_length == columns.len() { without_references.clone() } else { wrap_columns(columns) };
         Self([without_references, with_references])
     }
 

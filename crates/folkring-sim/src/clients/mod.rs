@@ -75,7 +75,7 @@ impl Clients {
     pub(crate) fn handle_output(&mut self, cluster: &mut Cluster, gateway: NodeId, output: GatewayOutput) {
         let ticket = match &output {
             GatewayOutput::Write { ticket, .. } | GatewayOutput::Read { ticket, .. } => *ticket,
-            GatewayOutput::Batch(batch) => return self.handle_batch(cluster, gateway, batch),
+            GatewayOutput::Batch(batch, _) => return self.handle_batch(cluster, gateway, batch),
             GatewayOutput::FeedStarted(_) => return,
         };
         let call =

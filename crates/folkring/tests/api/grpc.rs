@@ -36,7 +36,10 @@ async fn download_snapshot(mut stub: Stub, request: v1::StreamSnapshotRequest) -
     let chunks: Vec<_> =
         stub.stream_snapshot(request).await.unwrap().into_inner().try_collect().await.unwrap();
     assert!(chunks.iter().all(|chunk| chunk.revision == chunks[0].revision));
-    assert_eq!(chunks.last().unwrap().completed_slot_count, 4096);
+    assert_eq!(
+        chunks.last().unwrap().completed_slot_count,
+        request.end_slot.unwrap_or(4096) - request.first_slot
+    );
     let mut offers: Vec<_> = chunks.iter().flat_map(|chunk| decode_offers(&chunk.columns).unwrap()).collect();
     offers.sort_by_key(|offer| offer.offer_id);
     offers
@@ -181,10 +184,17 @@ async fn streams_same_offers_in_feed_and_concurrent_snapshots() {
         offers.iter().map(|offer| Offer { client_reference: "".into(), ..offer.clone() }).collect();
 
     let request = v1::StreamSnapshotRequest {
-        revision: None,
         minimum_revision: Some(last_revision),
         include_client_references: true,
+        ..Default::default()
     };
+    let partial_request = v1::StreamSnapshotRequest { first_slot: 5, end_slot: Some(5 + 8 * 197), ..request };
+    let expected = offers.iter().filter(|offer| (5..5 + 8 * 197).contains(&offer.offer_id.slot().0));
+    assert!(download_snapshot(admin.create_stub(), partial_request).await.iter().eq(expected));
+    let invalid_request = v1::StreamSnapshotRequest { end_slot: Some(4097), ..request };
+    let status = admin.create_stub().stream_snapshot(invalid_request).await.unwrap_err();
+    assert_eq!(get_status_reason(&status), Some(Reason::InvalidArgument));
+
     let _unread_download = admin.create_stub().stream_snapshot(request).await.unwrap();
     let callers = [(&admin, &offers), (&solver, &public_offers), (&admin, &offers)];
     futures::future::join_all(callers.map(async |(api, expected)| {

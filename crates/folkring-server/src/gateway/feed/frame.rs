@@ -1,12 +1,13 @@
-//! A run of whole transactions, encoded once for all subscribers.
+//! A run of whole transactions, encoded once for all subscribers, or never if there is none.
 
 use std::io::Write;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use folkring_api::columns::{Encoder, decode_changes};
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{OfferChange, Revision, UnixMillis};
-use folkring_protocol::batch::Transaction;
+use folkring_protocol::batch::{CommittedBatch, Transaction};
 use parking_lot::Mutex;
 use prost::Message;
 
@@ -16,6 +17,8 @@ use crate::gateway::visibility::{Encodings, Visibility};
 
 /// Keeps a frame below the 4 MiB that gRPC clients accept by default.
 const MAX_FRAME_ROW_COUNT: usize = 8192;
+/// The same for a frame whose encoding is deferred, measured in the log's encoding.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FeedFormat {
@@ -23,21 +26,51 @@ pub enum FeedFormat {
     ServerSentEvents,
 }
 
+/// Framed `FeedFrame` messages.
+enum Messages {
+    Encoded(Encodings),
+    Deferred(Box<(CommittedBatch, OnceLock<Encodings>)>),
+}
+
 /// The changes in (`after_revision`, `last_revision`].
 pub struct Frame {
     pub after_revision: Revision,
     pub last_revision: Revision,
-    /// Framed `FeedFrame` messages.
-    messages: Encodings,
+    messages: Messages,
     /// Server-sent events by visibility, encoded on first use. They are ten times larger, so only the newest frames
     /// keep them; `None` afterwards.
     event_cache: Mutex<Option<[Option<Bytes>; 2]>>,
 }
 
 impl Frame {
+    fn new(after_revision: Revision, last_revision: Revision, messages: Messages) -> Self {
+        Self { after_revision, last_revision, messages, event_cache: Mutex::new(Some([None, None])) }
+    }
+
+    /// Returns a frame that its first reader encodes, unless `batch` is empty or too large for one frame.
+    pub fn create_deferred(batch: &CommittedBatch) -> Option<Self> {
+        (1..=MAX_DEFERRED_BYTES).contains(&batch.transactions.len()).then(|| {
+            let messages = Messages::Deferred(Box::new((batch.clone(), OnceLock::new())));
+            Self::new(batch.previous.revision, batch.position.revision, messages)
+        })
+    }
+
+    fn get_message(&self, visibility: Visibility) -> Bytes {
+        let (batch, encodings) = match &self.messages {
+            Messages::Encoded(encodings) => return encodings.get(visibility),
+            Messages::Deferred(deferred) => &**deferred,
+        };
+        let encode_batch = || {
+            let mut builder = FrameBuilder::new(self.after_revision);
+            batch.visit_transactions(|transaction| builder.push_transaction(transaction, batch.log_time));
+            builder.take_messages()
+        };
+        encodings.get_or_init(encode_batch).get(visibility)
+    }
+
     pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
         if format == FeedFormat::Grpc {
-            return self.messages.get(visibility);
+            return self.get_message(visibility);
         }
         match &mut *self.event_cache.lock() {
             Some(cache) => {
@@ -51,13 +84,18 @@ impl Frame {
         *self.event_cache.lock() = None;
     }
 
+    /// Constant, so it omits the later encoding of a deferred frame.
     pub fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.messages.count_bytes()
+        size_of::<Self>()
+            + match &self.messages {
+                Messages::Encoded(encodings) => encodings.count_bytes(),
+                Messages::Deferred(deferred) => size_of_val(&deferred.1) + deferred.0.count_bytes(),
+            }
     }
 
     /// Returns the frame's commit time and changes.
     pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
-        let message = v1::FeedFrame::decode(self.messages.get(visibility).slice(HEADER_BYTES..))
+        let message = v1::FeedFrame::decode(self.get_message(visibility).slice(HEADER_BYTES..))
             .expect("the builder encoded it");
         (message.committed_at_ms, decode_changes(&message.columns).expect("the builder encoded it"))
     }
@@ -144,27 +182,25 @@ impl FrameBuilder {
             self.committed_at_ms = log_time;
         }
         self.last_revision = transaction.revision;
-        transaction.list_offer_changes().for_each(|change| self.encoder.push_change(&change));
+        transaction.encode_changes(&mut self.encoder);
     }
 
     /// The builder continues after the returned frame.
     pub fn take_frame(&mut self) -> Frame {
+        Frame::new(self.after_revision, self.last_revision, Messages::Encoded(self.take_messages()))
+    }
+
+    fn take_messages(&mut self) -> Encodings {
         let after_revision = std::mem::replace(&mut self.after_revision, self.last_revision);
         let header = v1::FeedFrame {
             after_revision: after_revision.0,
             last_revision: self.last_revision.0,
-            change_count: self.encoder.len() as u32,
+            change_count: self.encoder.count_entries() as u32,
             committed_at_ms: std::mem::take(&mut self.committed_at_ms),
             columns: Bytes::new(),
         };
-        let messages = Encodings::take_from(&mut self.encoder, |columns| {
+        Encodings::take_from(&mut self.encoder, |columns| {
             encode_message(&v1::FeedFrame { columns, ..header })
-        });
-        Frame {
-            after_revision,
-            last_revision: self.last_revision,
-            messages,
-            event_cache: Mutex::new(Some([None, None])),
-        }
+        })
     }
 }

@@ -13,6 +13,7 @@ mod subscription;
 
 use folkring_book::Revision;
 use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::BatchSummary;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -24,7 +25,7 @@ const MAX_CONCURRENT_LOG_READS: usize = 4;
 pub enum LogEvent {
     /// Batches continue after this revision.
     Started(Revision),
-    Batch(CommittedBatch),
+    Batch(CommittedBatch, BatchSummary),
 }
 
 pub struct Feed {

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use folkring_book::Revision;
-use folkring_protocol::batch::{CommittedBatch, Detail};
+use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::BatchSummary;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::LogEvent;
-use super::frame::{FeedFormat, FrameBuilder};
+use super::frame::{FeedFormat, Frame, FrameBuilder};
 use crate::gateway::Service;
 use crate::gateway::visibility::Visibility;
 
@@ -37,7 +38,7 @@ pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedRe
     while timeout_at(publisher.compute_deadline(), log_events.recv_many(&mut events, 64)).await != Ok(0) {
         for event in events.drain(..) {
             match event {
-                LogEvent::Batch(batch) => publisher.push_batch(batch),
+                LogEvent::Batch(batch, summary) => publisher.push_batch(batch, summary),
                 LogEvent::Started(revision) => publisher.restart_after(revision),
             }
         }
@@ -67,15 +68,20 @@ impl Publisher<'_> {
         self.last_publish_time + if interval < MIN_FRAME_INTERVAL { Duration::ZERO } else { interval }
     }
 
-    fn push_batch(&mut self, batch: CommittedBatch) {
-        let (mut loop_count, mut change_count) = (0, 0);
-        for transaction in batch.decode_transactions() {
-            loop_count += u64::from(matches!(transaction.detail, Detail::Loop { .. }));
-            change_count += transaction.changes.len() as u64;
-            self.builder.push_transaction(&transaction, batch.log_time);
-            if self.builder.is_full() {
-                self.publish_frame();
-            }
+    fn push_batch(&mut self, batch: CommittedBatch, BatchSummary { loop_count, change_count }: BatchSummary) {
+        if self.service.metrics.feed_stream_count.get() == 0
+            && !self.builder.has_transactions()
+            && let Some(frame) = Frame::create_deferred(&batch)
+        {
+            self.builder = FrameBuilder::new(frame.last_revision);
+            self.append_frame(frame);
+        } else {
+            batch.visit_transactions(|transaction| {
+                self.builder.push_transaction(transaction, batch.log_time);
+                if self.builder.is_full() {
+                    self.publish_frame();
+                }
+            });
         }
         let metrics = &self.service.metrics;
         metrics.transaction_count.inc_by(batch.position.revision.0 - batch.previous.revision.0);
@@ -98,8 +104,13 @@ impl Publisher<'_> {
         let frame = self.builder.take_frame();
         let byte_count = frame.encode(FeedFormat::Grpc, Visibility::WithoutReferences).len();
         self.service.metrics.feed_byte_count.inc_by(byte_count as u64);
-        self.service.feed.ring.send_modify(|ring| ring.push_frame(frame));
+        self.append_frame(frame);
+    }
+
+    fn append_frame(&mut self, frame: Frame) {
         self.last_publish_time = Instant::now();
+        let retention = self.service.core.view.borrow().settings.revision_retention();
+        self.service.feed.ring.send_modify(|ring| ring.push_frame(frame, self.last_publish_time, retention));
     }
 
     fn publish_heartbeat(&mut self) {

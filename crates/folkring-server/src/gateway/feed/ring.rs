@@ -2,18 +2,25 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use folkring_book::Revision;
+use tokio::time::Instant;
 
 use super::frame::Frame;
 
-const MAX_RING_BYTES: usize = 48 << 20;
+const MAX_RING_BYTES: usize = 256 << 20;
+/// Beyond this size a frame is retained only for a limited time, so that a cluster with little load stays small.
+const BASE_RING_BYTES: usize = 48 << 20;
+const MAX_FRAME_RETENTION: Duration = Duration::from_secs(35);
 /// The number of newest frames that keep their server-sent events.
 const EVENT_CACHE_FRAME_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct Ring {
     frames: VecDeque<Arc<Frame>>,
+    /// When each frame was added.
+    frame_times: VecDeque<Instant>,
     byte_count: usize,
     /// `None` until the gateway follows the log.
     last_revision: Option<Revision>,
@@ -51,16 +58,19 @@ impl Ring {
         }
     }
 
-    pub fn push_frame(&mut self, frame: Frame) {
+    pub fn push_frame(&mut self, frame: Frame, now: Instant, revision_retention: Duration) {
         assert_eq!(Some(frame.after_revision), self.last_revision, "the feed must have no gap");
         self.last_revision = Some(frame.last_revision);
         self.disconnected_heartbeat_count = 0;
         self.byte_count += frame.count_bytes();
         self.frames.push_back(Arc::new(frame));
+        self.frame_times.push_back(now);
         if let Some(frame) = self.frames.iter().nth_back(EVENT_CACHE_FRAME_COUNT) {
             frame.drop_event_cache();
         }
-        while self.byte_count > MAX_RING_BYTES
+        let retention = revision_retention.min(MAX_FRAME_RETENTION);
+        let get_limit = |time: Instant| if now < time + retention { MAX_RING_BYTES } else { BASE_RING_BYTES };
+        while self.frame_times.pop_front_if(|time| self.byte_count > get_limit(*time)).is_some()
             && let Some(frame) = self.frames.pop_front()
         {
             self.byte_count -= frame.count_bytes();
@@ -113,9 +123,9 @@ mod tests {
         ring.restart_after(Revision(0));
         let mut last_revision = 0;
         while !matches!(ring.find_frame_after(Revision(0)), Lookup::TooOld) {
-            ring.push_frame(build_frame(last_revision));
+            ring.push_frame(build_frame(last_revision), Instant::now(), Duration::ZERO);
             last_revision += 2;
-            assert!(ring.byte_count <= MAX_RING_BYTES);
+            assert!(ring.byte_count <= BASE_RING_BYTES);
         }
         assert!(matches!(ring.find_frame_after(Revision(last_revision)), Lookup::Current));
         assert!(matches!(ring.find_frame_after(Revision(last_revision + 1)), Lookup::TooNew));
