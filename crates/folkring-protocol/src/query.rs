@@ -35,6 +35,8 @@ pub enum ScanTable {
     MemberFills(MemberId),
     /// Everything that a restore needs, as opaque chunks that never span two slots.
     Backup,
+    /// Like `Offers`, in the encoding that clients receive.
+    OfferColumns,
 }
 
 impl Scan {
@@ -55,6 +57,16 @@ pub enum ScanItems {
     Offers(Vec<Offer>),
     Fills(Vec<MemberFill>),
     Backup(Vec<(Slot, Bytes)>),
+    OfferColumns(Vec<ColumnChunk>),
+}
+
+/// Offers as `folkring_book::columns` encodes them. Gateways forward the bytes unchanged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnChunk {
+    pub offer_count: u32,
+    pub columns: Bytes,
+    /// The length of the prefix without client references.
+    pub public_length: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

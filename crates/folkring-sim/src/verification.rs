@@ -215,7 +215,7 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
                 .collect();
             assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
         }
-        ScanItems::Backup(_) => {}
+        ScanItems::Backup(_) | ScanItems::OfferColumns(_) => {}
     }
 }
 

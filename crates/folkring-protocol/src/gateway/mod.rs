@@ -5,6 +5,7 @@
 
 mod admission;
 mod calls;
+mod pages;
 mod proxy_link;
 mod read_plan;
 mod reads;
@@ -19,12 +20,15 @@ use folkring_book::{Refusal, RejectionReason, Revision, WriteResult};
 
 use self::admission::Admission;
 pub use self::admission::WriteClass;
+use self::pages::Pages;
+pub use self::pages::{PageKey, exchanges_pages};
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
 use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
 use crate::proxy::{Response, Task};
+use crate::query::ShardQuery;
 use crate::status::RoleStatus;
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
@@ -49,6 +53,7 @@ pub struct Gateway {
     queue_timeout_pacer: Pacer,
     proxy_link: ProxyLink,
     reads: Reads,
+    pages: Pages,
     outputs: Vec<GatewayOutput>,
     statistics: Statistics,
 }
@@ -63,6 +68,7 @@ impl Gateway {
             queue_timeout_pacer: Pacer::default(),
             proxy_link: ProxyLink::default(),
             reads: Reads::default(),
+            pages: Pages::default(),
             outputs: Vec::new(),
             statistics: Statistics::default(),
         }
@@ -97,9 +103,15 @@ impl Gateway {
         }
     }
 
+    /// Like a [`ReadRequest::Scan`], but cached. `is_shared` says that other gateways are likely to read `key` too.
+    pub fn submit_page_read(&mut self, context: &mut Context, ticket: u64, key: PageKey, is_shared: bool) {
+        self.pages.read_page(context, ticket, key, is_shared);
+    }
+
     /// Call it after each poll.
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, GatewayOutput> {
         self.outputs.append(&mut self.reads.outputs);
+        self.outputs.append(&mut self.pages.outputs);
         self.outputs.drain(..)
     }
 
@@ -217,6 +229,12 @@ impl RoleMachine for Gateway {
             {
                 self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
             }
+            Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {
+                self.pages.handle_query(context, from, tag, PageKey { revision, scan });
+            }
+            Message::QueryReply { tag, reply } if self.pages.is_fetching(tag) => {
+                self.pages.handle_reply(context, tag, reply)
+            }
             Message::QueryReply { tag, .. }
             | Message::Status { tag, .. }
             | Message::AdminReply { tag, .. } => {
@@ -236,6 +254,7 @@ impl RoleMachine for Gateway {
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
         self.reads.handle_link_down(context, peer);
+        self.pages.handle_peer_failure(context, peer);
     }
 
     fn poll(&mut self, context: &mut Context) {
@@ -246,6 +265,7 @@ impl RoleMachine for Gateway {
         self.admit_queued_writes(context);
         self.proxy_link.send_due_batch(context);
         self.reads.poll(context);
+        self.pages.poll(context, &mut self.reads);
     }
 
     fn publish_counters(&self, context: &mut Context) {

@@ -13,13 +13,17 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 
 impl ScanItems {
     /// Returns the item count and the approximate size in bytes.
-    fn measure(&self) -> (usize, usize) {
+    pub(super) fn measure(&self) -> (usize, usize) {
         match self {
             Self::Offers(offers) => {
                 (offers.len(), offers.iter().map(|offer| 64 + 24 * offer.wants.len()).sum())
             }
             Self::Fills(fills) => (fills.len(), fills.len() * 128),
             Self::Backup(chunks) => (chunks.len(), chunks.iter().map(|(_, chunk)| chunk.len()).sum()),
+            Self::OfferColumns(chunks) => (
+                chunks.iter().map(|chunk| chunk.offer_count as usize).sum(),
+                chunks.iter().map(|chunk| chunk.columns.len()).sum(),
+            ),
         }
     }
 
@@ -28,6 +32,7 @@ impl ScanItems {
             (Self::Offers(offers), Self::Offers(more)) => offers.extend(more),
             (Self::Fills(fills), Self::Fills(more)) => fills.extend(more),
             (Self::Backup(chunks), Self::Backup(more)) => chunks.extend(more),
+            (Self::OfferColumns(chunks), Self::OfferColumns(more)) => chunks.extend(more),
             _ => unreachable!("a scan returns one kind of item"),
         }
     }
@@ -60,6 +65,7 @@ impl ReadRequest {
                     ScanTable::Offers | ScanTable::MemberOffers(_) => ScanItems::Offers(Vec::new()),
                     ScanTable::Fills | ScanTable::MemberFills(_) => ScanItems::Fills(Vec::new()),
                     ScanTable::Backup => ScanItems::Backup(Vec::new()),
+                    ScanTable::OfferColumns => ScanItems::OfferColumns(Vec::new()),
                 };
                 (
                     ReadResponse::Scan { revision, items, next_cursor: None },

@@ -107,7 +107,7 @@ pub struct BatchSummary {
     pub change_count: u64,
 }
 
-/// Every submission gets exactly one result, which repeats the caller's `ticket`.
+/// Every submission gets exactly one result, which repeats the caller's `ticket`, a value below 2^63.
 #[derive(Debug)]
 pub enum GatewayOutput {
     Write {

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use folkring_book::columns::Encoder;
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::{MemberId, OfferId, Revision, Slot};
 use folkring_storage::{HistoryView, Indexing, Lookup, Result};
@@ -14,7 +15,7 @@ use super::state::ShardState;
 use crate::DiskLane;
 use crate::Settings;
 use crate::map::SlotSet;
-use crate::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+use crate::query::{ColumnChunk, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
 
 /// Each slot of a fills scan costs a seek in every run.
 const MAX_FILL_SCAN_SLOT_COUNT: u16 = 32;
@@ -122,6 +123,23 @@ impl ShardState {
                     offers.push(offer.into_offer());
                 });
                 QueryPlan::Reply(ShardReply::Scan { items: ScanItems::Offers(offers), next_cursor })
+            }
+            ScanTable::OfferColumns => {
+                let mut encoder = Encoder::default();
+                let next_cursor = self.visit_open_offers(revision, &scan, step_count, |offer| {
+                    encoder.push_offer(&offer.into_offer());
+                });
+                let offer_count = encoder.count_entries() as u32;
+                let (columns, public_length) = encoder.take_columns();
+                let chunk = (offer_count > 0).then(|| ColumnChunk {
+                    offer_count,
+                    columns: columns.into(),
+                    public_length,
+                });
+                QueryPlan::Reply(ShardReply::Scan {
+                    items: ScanItems::OfferColumns(Vec::from_iter(chunk)),
+                    next_cursor,
+                })
             }
             ScanTable::Fills => {
                 self.plan_read(DiskLane::Background, move |history| read_fills(history, revision, scan))

@@ -81,7 +81,7 @@ impl Cluster {
                 match page {
                     ScanItems::Offers(page) => offers.extend(page),
                     ScanItems::Fills(page) => fills.extend(page),
-                    ScanItems::Backup(_) => panic!("{table:?} returned backup chunks"),
+                    _ => panic!("{table:?} returned encoded chunks"),
                 }
             }
         }

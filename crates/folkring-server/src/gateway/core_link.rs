@@ -12,7 +12,7 @@ use folkring_api::classify_result;
 use folkring_api::v1::Reason;
 use folkring_book::{UnknownCause, WriteResult};
 use folkring_protocol::gateway::{
-    Gateway, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
+    Gateway, GatewayOutput, PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
 };
 use folkring_protocol::{ClusterMap, Context, RoleMachine, Settings};
 use slab::Slab;
@@ -66,6 +66,7 @@ enum Submission {
     Write(PreparedWrite, PendingWrite),
     Batch(Vec<(PreparedWrite, PendingWrite)>, SubmissionPermit),
     Read(ReadRequest, ReadSender),
+    PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
     Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
 }
 
@@ -143,6 +144,12 @@ impl CoreHandle {
         Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
     }
 
+    pub async fn submit_page_read(&self, key: PageKey, is_shared: bool) -> ApiResult<ReadResponse> {
+        let result =
+            call_core(&self.submissions, |sender| Submission::PageRead { key, is_shared, sender }).await;
+        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
+    }
+
     pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
         call_core(&self.submissions, Submission::Counters).await.unwrap_or_default()
     }
@@ -213,6 +220,9 @@ impl FrontEnd {
             }
             Submission::Read(request, sender) => {
                 core.submit_read(context, self.reads.insert(sender) as u64, request)
+            }
+            Submission::PageRead { key, is_shared, sender } => {
+                core.submit_page_read(context, self.reads.insert(sender) as u64, key, is_shared)
             }
             Submission::Counters(sender) => {
                 core.publish_counters(context);

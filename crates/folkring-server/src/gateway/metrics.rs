@@ -112,11 +112,7 @@ impl Metrics {
                 "Bytes of the feed, per subscriber, while there is one",
             ),
             feed_log_read_count: add_metric(registry, "feed_log_reads", "Log reads for lagging subscribers"),
-            snapshot_offer_count: add_metric(
-                registry,
-                "snapshot_offers",
-                "Offers read from shards for downloads",
-            ),
+            snapshot_offer_count: add_metric(registry, "snapshot_offers", "Offers sent in snapshot streams"),
             registry: owned_registry,
         }
     }

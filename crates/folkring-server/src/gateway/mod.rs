@@ -69,7 +69,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
     let metrics = Arc::new(metrics::Metrics::new());
     let fleets = Arc::new(fleets::FleetRegistry::default());
     let (front_end, core, log_events) = core_link::create_link(metrics.clone());
-    let (snapshots, pace_chunks) = snapshot::Snapshots::new();
+    let (snapshots, pace_chunks) = snapshot::Snapshots::new(config.worker_thread_count);
     let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
     let service = Arc::new(Service {
         authenticator,

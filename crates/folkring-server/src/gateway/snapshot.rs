@@ -1,115 +1,66 @@
 //! Streams the book at one revision without disturbing clearing, also when every fleet asks at once.
 //!
-//! - Shards see at most `MAX_CONCURRENT_READS` scans from this gateway, however many downloads run.
-//! - Downloads at one revision share encoded slot ranges through a bounded cache. Those that accept any recent
-//!   revision start in groups, so that they have one in common.
+//! - Shards encode the chunks, and the core shares them between downloads at one revision, also across gateways.
+//! - Downloads that accept any recent revision therefore wait for a shared one. Every gateway derives the same
+//!   revisions from the log's timestamps, without a message.
 //! - One chunk is released per scheduler round, so the event loop never waits behind hundreds of socket writes.
+//!   Between machines, where sending is expensive, the rate is limited too.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use folkring_api::columns::Encoder;
 use folkring_api::v1;
 use folkring_book::{Revision, SLOT_COUNT, Slot};
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable};
-use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, Stream, StreamExt, stream};
+use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
+use folkring_protocol::query::{ColumnChunk, Scan, ScanItems, ScanTable};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
-use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
 use super::grpc_framing::encode_header;
 use super::metrics::GaugeGuard;
-use super::reads::read_core;
-use super::visibility::{Encodings, Visibility};
+use super::visibility::Visibility;
 
-const SLOTS_PER_RANGE: usize = 8;
-const RANGE_COUNT: usize = SLOT_COUNT / SLOTS_PER_RANGE;
+const SLOTS_PER_RANGE: u32 = 8;
+const RANGE_COUNT: u32 = SLOT_COUNT as u32 / SLOTS_PER_RANGE;
 /// Coprime to `RANGE_COUNT`. Consecutive reads are this far apart, so they go to different shards.
-const RANGE_STRIDE: usize = 197;
-const OFFERS_PER_CHUNK: u32 = 4096;
-const MAX_CONCURRENT_READS: usize = 6;
-const MAX_CACHE_BYTES: usize = 192 << 20;
-/// While a group is downloading, the next one starts this long after it.
-const GROUP_INTERVAL: Duration = Duration::from_secs(2);
-const GROUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RANGE_STRIDE: u32 = 197;
+const OFFERS_PER_PAGE: u32 = 16_384;
+const MAX_CONCURRENT_RANGES: usize = 6;
+const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
+/// An idle log yields no shared revision, so after this time a download reads the current one.
+const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
+/// For all downloads together, per thread. Receiving and sending this much takes about a third of a small core.
+const NETWORK_BYTES_PER_S: f64 = 40e6;
+/// The rate limit never makes a download take longer than this, because its revision expires.
+const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
 const COLUMNS_FIELD_NUMBER: u32 = 3;
 
-struct Chunk {
-    offer_count: u32,
-    columns: Encodings,
-}
-
-type RangeFuture = Shared<BoxFuture<'static, ApiResult<Arc<[Chunk]>>>>;
-/// A revision and a range index.
-type RangeKey = (Revision, usize);
-
-#[derive(Default)]
-struct Cache {
-    download_counts: FxHashMap<Revision, usize>,
-    ranges: FxHashMap<RangeKey, RangeFuture>,
-    /// Loaded ranges with their sizes, oldest first.
-    loaded_ranges: VecDeque<(RangeKey, usize)>,
-    byte_count: usize,
-}
-
-impl Cache {
-    fn finish_load(&mut self, key: RangeKey, result: &ApiResult<Arc<[Chunk]>>) {
-        let is_shared = self.download_counts.get(&key.0).is_some_and(|count| *count > 1);
-        let (Ok(chunks), true) = (result, is_shared) else {
-            self.ranges.remove(&key);
-            return;
-        };
-        let byte_count = chunks.iter().map(|chunk| chunk.columns.count_bytes()).sum();
-        self.loaded_ranges.push_back((key, byte_count));
-        self.byte_count += byte_count;
-        while self.byte_count > MAX_CACHE_BYTES
-            && let Some((key, byte_count)) = self.loaded_ranges.pop_front()
-        {
-            self.ranges.remove(&key);
-            self.byte_count -= byte_count;
-        }
-    }
-
-    fn end_download(&mut self, revision: Revision) {
-        let count = self.download_counts.get_mut(&revision).expect("the download was counted");
-        *count -= 1;
-        if *count == 0 {
-            self.download_counts.remove(&revision);
-            self.ranges.retain(|key, _| key.0 != revision);
-            self.loaded_ranges.retain(|(key, _)| key.0 != revision);
-            self.byte_count = self.loaded_ranges.iter().map(|(_, byte_count)| byte_count).sum();
-        }
-    }
-}
-
-/// Downloads that started together. Each holds a reference until it ends.
-struct Group {
-    revision: Revision,
-    start_time: Instant,
-}
-
 pub struct Snapshots {
-    cache: Mutex<Cache>,
-    last_group: tokio::sync::Mutex<Weak<Group>>,
-    read_permits: Semaphore,
+    /// The newest shared revision, and the time until which downloads may start at it.
+    shared_revision: watch::Sender<(Revision, Instant)>,
+    /// The last batch's `log_time`, in units of `SHARED_REVISION_INTERVAL`.
+    interval_index: AtomicU64,
     chunk_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    bytes_per_s: f64,
+    next_send_time: Mutex<Instant>,
 }
 
 impl Snapshots {
     /// Also returns the task that releases chunks. It is a task rather than a lock, which a stalled download
     /// could hold.
-    pub fn new() -> (Self, impl Future<Output = ()>) {
+    pub fn new(worker_thread_count: usize) -> (Self, impl Future<Output = ()>) {
         let (chunk_requests, mut receiver) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
         let pace_chunks = async move {
             while let Some(request) = receiver.recv().await {
@@ -117,11 +68,44 @@ impl Snapshots {
                 tokio::task::yield_now().await;
             }
         };
-        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
-        (
-            Self { cache: Mutex::default(), last_group: Default::default(), read_permits, chunk_requests },
-            pace_chunks,
-        )
+        let snapshots = Self {
+            shared_revision: watch::Sender::new((Revision(0), Instant::now())),
+            interval_index: AtomicU64::new(0),
+            chunk_requests,
+            bytes_per_s: NETWORK_BYTES_PER_S * (1 + worker_thread_count) as f64,
+            next_send_time: Mutex::new(Instant::now()),
+        };
+        (snapshots, pace_chunks)
+    }
+
+    /// Shares the revision of the first batch of each interval.
+    pub fn observe_batch(&self, batch: &CommittedBatch) {
+        let interval_index = batch.log_time / SHARED_REVISION_INTERVAL.as_millis() as u64;
+        if self.interval_index.swap(interval_index, Relaxed) != interval_index {
+            self.share_revision(batch.position.revision);
+        }
+    }
+
+    fn share_revision(&self, revision: Revision) {
+        self.shared_revision.send_replace((revision, Instant::now() + SHARED_REVISION_INTERVAL));
+    }
+
+    async fn wait_for_shared_revision(&self, minimum_revision: Revision) -> Option<Revision> {
+        let mut receiver = self.shared_revision.subscribe();
+        let usable = receiver
+            .wait_for(|&(revision, end_time)| revision >= minimum_revision && Instant::now() < end_time);
+        Some(timeout(SHARED_REVISION_TIMEOUT, usable).await.ok()?.ok()?.0)
+    }
+
+    /// Returns when `byte_count` bytes may be sent, which is `deadline` at the latest.
+    fn reserve_send_time(&self, byte_count: usize, now: Instant, deadline: Instant) -> Instant {
+        let mut next_send_time = self.next_send_time.lock();
+        let send_time = now.max(*next_send_time);
+        if send_time > deadline {
+            return deadline;
+        }
+        *next_send_time = send_time + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s);
+        send_time
     }
 
     async fn wait_for_chunk_release(&self) {
@@ -131,37 +115,21 @@ impl Snapshots {
     }
 }
 
-struct Download {
-    service: Arc<Service>,
-    group: Arc<Group>,
+fn parse_slots(request: &v1::StreamSnapshotRequest) -> ApiResult<Range<u32>> {
+    let (first_slot, end_slot) = (request.first_slot, request.end_slot.unwrap_or(SLOT_COUNT as u32));
+    if first_slot > end_slot || end_slot > SLOT_COUNT as u32 {
+        let message =
+            format!("first_slot {first_slot} to end_slot {end_slot} is not a range within 0 to {SLOT_COUNT}");
+        return Err(ApiError::invalid_argument(message));
+    }
+    Ok(first_slot..end_slot)
 }
 
-impl Download {
-    fn new(service: Arc<Service>, group: Arc<Group>) -> Self {
-        *service.snapshots.cache.lock().download_counts.entry(group.revision).or_default() += 1;
-        Self { service, group }
-    }
-
-    /// The read is a task of its own, so that a stalled download does not stall the others that wait for it.
-    fn get_range(&self, range_index: usize) -> RangeFuture {
-        let key = (self.group.revision, range_index);
-        let start_load = || {
-            let service = self.service.clone();
-            let task = tokio::spawn(async move {
-                let result = service.read_range(key).await;
-                service.snapshots.cache.lock().finish_load(key, &result);
-                result
-            });
-            task.map(|result| result.unwrap_or_else(|_| Err(ReadError::Unavailable.into()))).boxed().shared()
-        };
-        self.service.snapshots.cache.lock().ranges.entry(key).or_insert_with(start_load).clone()
-    }
-}
-
-impl Drop for Download {
-    fn drop(&mut self) {
-        self.service.snapshots.cache.lock().end_download(self.group.revision);
-    }
+/// Splits `slots` at the same boundaries for every download.
+fn list_ranges(slots: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    let starts = (0..RANGE_COUNT).map(|index| index * RANGE_STRIDE % RANGE_COUNT * SLOTS_PER_RANGE);
+    let ranges = starts.map(move |start| start.max(slots.start)..(start + SLOTS_PER_RANGE).min(slots.end));
+    ranges.filter(|range| !range.is_empty())
 }
 
 impl Service {
@@ -172,90 +140,99 @@ impl Service {
         request: v1::StreamSnapshotRequest,
     ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
         caller.check_book_access()?;
+        let slots = parse_slots(&request)?;
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
-        let download = Download::new(self.clone(), self.select_group(&request).await?);
-        let mut header = v1::SnapshotChunk { revision: download.group.revision.0, ..Default::default() };
-        let mut ranges = stream::iter(0..RANGE_COUNT)
-            .map(move |index| download.get_range(index * RANGE_STRIDE % RANGE_COUNT))
-            .buffered(MAX_CONCURRENT_READS);
+        let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
+        let (is_shared, is_local) =
+            (request.minimum_revision.is_some(), self.core.view.borrow().map.is_local);
+        let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
+        let service = self.clone();
+        let mut ranges = stream::iter(list_ranges(slots.clone()))
+            .map(move |range| service.clone().read_range(revision, range, is_shared))
+            .buffered(MAX_CONCURRENT_RANGES);
         Ok(try_stream! {
             let _guards = guards;
-            while let Some(chunks) = ranges.next().await {
+            while let Some(range) = ranges.next().await {
                 self.authenticator.check_validity(&caller)?;
-                for chunk in chunks?.iter() {
+                let (slot_count, chunks) = range?;
+                let byte_count = chunks.iter().map(|chunk| chunk.columns.len()).sum();
+                let deadline = start_time + MAX_PACED_DURATION * header.completed_slot_count / slots.len() as u32;
+                let now = Instant::now();
+                let send_time = self.snapshots.reserve_send_time(byte_count, now, deadline);
+                if !is_local && send_time > now {
+                    sleep_until(send_time).await;
+                }
+                for chunk in chunks {
                     self.snapshots.wait_for_chunk_release().await;
-                    let columns = chunk.columns.get(visibility);
                     header.offer_count = chunk.offer_count;
+                    self.metrics.snapshot_offer_count.inc_by(chunk.offer_count.into());
+                    let columns = visibility.select_columns(chunk);
                     yield encode_chunk_prefix(&header, columns.len());
                     yield columns;
                 }
-                header.completed_slot_count += SLOTS_PER_RANGE as u32;
+                header.completed_slot_count += slot_count;
             }
             header.offer_count = 0;
             yield encode_chunk_prefix(&header, 0);
         })
     }
 
-    async fn select_group(&self, request: &v1::StreamSnapshotRequest) -> ApiResult<Arc<Group>> {
-        let revision = match (request.revision, request.minimum_revision) {
-            (None, None) => self.read_revision().await?,
-            (Some(revision), None) => Revision(revision),
-            (None, Some(minimum_revision)) => return self.join_group(Revision(minimum_revision)).await,
-            (Some(revision), Some(minimum_revision)) => {
-                let message =
-                    format!("revision {revision} and minimum_revision {minimum_revision} exclude each other");
-                return Err(ApiError::invalid_argument(message));
+    /// Returns a committed revision.
+    async fn select_revision(&self, request: &v1::StreamSnapshotRequest) -> ApiResult<Revision> {
+        match (request.revision.map(Revision), request.minimum_revision.map(Revision)) {
+            (None, None) => self.read_revision().await,
+            (Some(revision), None)
+                if revision <= self.feed.get_last_revision() && self.core.view.borrow().is_ready =>
+            {
+                Ok(revision)
             }
-        };
-        Ok(Arc::new(Group { revision, start_time: Instant::now() }))
+            (Some(revision), None) => self.read_revision_from(revision).await.map(|_| revision),
+            (None, Some(minimum_revision)) => self.select_shared_revision(minimum_revision).await,
+            (Some(revision), Some(minimum_revision)) => Err(ApiError::invalid_argument(format!(
+                "revision {revision} and minimum_revision {minimum_revision} exclude each other"
+            ))),
+        }
     }
 
-    /// The first download that needs a newer revision waits while it holds the lock. Those that queue behind it
-    /// meanwhile find its revision new enough.
-    async fn join_group(&self, minimum_revision: Revision) -> ApiResult<Arc<Group>> {
-        let mut last_group = self.snapshots.last_group.lock().await;
-        while let Some(group) =
-            last_group.upgrade().filter(|group| group.start_time.elapsed() < GROUP_INTERVAL)
-        {
-            if group.revision >= minimum_revision {
-                return Ok(group);
-            }
-            drop(group);
-            tokio::time::sleep(GROUP_POLL_INTERVAL).await;
+    async fn select_shared_revision(&self, minimum_revision: Revision) -> ApiResult<Revision> {
+        let can_share =
+            self.metrics.snapshot_stream_count.get() > 1 || exchanges_pages(&self.core.view.borrow().map);
+        if can_share && let Some(revision) = self.snapshots.wait_for_shared_revision(minimum_revision).await {
+            return Ok(revision);
         }
-        // Without this check, each queued download would wait for a read timeout of its own.
-        if !self.core.view.borrow().is_ready {
-            return Err(ReadError::Unavailable.into());
-        }
-        let revision = self.read_revision().await?;
-        if revision < minimum_revision {
-            return Err(
-                ReadError::FutureRevision { revision: minimum_revision, commit_revision: revision }.into()
-            );
-        }
-        let group = Arc::new(Group { revision, start_time: Instant::now() });
-        *last_group = Arc::downgrade(&group);
-        Ok(group)
+        let revision = self.read_revision_from(minimum_revision).await?;
+        self.snapshots.share_revision(revision);
+        Ok(revision)
     }
 
-    async fn read_range(&self, (revision, range_index): RangeKey) -> ApiResult<Arc<[Chunk]>> {
-        let _permit = self.snapshots.read_permits.acquire().await;
-        let mut scan = Scan::new(ScanTable::Offers, OFFERS_PER_CHUNK);
-        scan.cursor.slot = Slot((range_index * SLOTS_PER_RANGE) as u16);
-        scan.end_slot = Slot(scan.cursor.slot.0 + SLOTS_PER_RANGE as u16);
-        let (mut encoder, mut chunks) = (Encoder::default(), Vec::new());
+    /// Returns the commit revision, or an error if it is below `revision`.
+    async fn read_revision_from(&self, revision: Revision) -> ApiResult<Revision> {
+        let commit_revision = self.read_revision().await?;
+        if commit_revision < revision {
+            return Err(ReadError::FutureRevision { revision, commit_revision }.into());
+        }
+        Ok(commit_revision)
+    }
+
+    /// Returns the number of `slots` and their chunks.
+    async fn read_range(
+        self: Arc<Self>,
+        revision: Revision,
+        slots: Range<u32>,
+        is_shared: bool,
+    ) -> ApiResult<(u32, Vec<ColumnChunk>)> {
+        let mut scan = Scan::new(ScanTable::OfferColumns, OFFERS_PER_PAGE);
+        (scan.cursor.slot, scan.end_slot) = (Slot(slots.start as u16), Slot(slots.end as u16));
+        let mut all_chunks = Vec::new();
         loop {
-            let request = ReadRequest::Scan { scan, revision: Some(revision) };
-            read_core!(let ReadResponse::Scan { items: ScanItems::Offers(offers), next_cursor, .. } = self, request);
-            if !offers.is_empty() {
-                offers.iter().for_each(|offer| encoder.push_offer(offer));
-                let columns = Encodings::take_from(&mut encoder, |columns| columns);
-                chunks.push(Chunk { offer_count: offers.len() as u32, columns });
-                self.metrics.snapshot_offer_count.inc_by(offers.len() as u64);
-            }
-            let Some(cursor) = next_cursor else { return Ok(chunks.into()) };
+            let page = self.core.submit_page_read(PageKey { revision, scan }, is_shared).await?;
+            let ReadResponse::Scan { items: ScanItems::OfferColumns(chunks), next_cursor, .. } = page else {
+                unreachable!("a scan of OfferColumns returns column chunks")
+            };
+            all_chunks.extend(chunks);
+            let Some(cursor) = next_cursor else { return Ok((slots.len() as u32, all_chunks)) };
             scan.cursor = cursor;
         }
     }

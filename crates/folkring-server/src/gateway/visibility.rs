@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use folkring_api::columns::Encoder;
+use folkring_protocol::query::ColumnChunk;
 
 use super::auth::Caller;
 
@@ -18,6 +19,13 @@ impl Visibility {
             Self::WithReferences
         } else {
             Self::WithoutReferences
+        }
+    }
+
+    pub fn select_columns(self, chunk: ColumnChunk) -> Bytes {
+        match self {
+            Self::WithoutReferences => chunk.columns.slice(..chunk.public_length),
+            Self::WithReferences => chunk.columns,
         }
     }
 }

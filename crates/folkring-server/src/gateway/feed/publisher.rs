@@ -83,6 +83,7 @@ impl Publisher<'_> {
                 }
             });
         }
+        self.service.snapshots.observe_batch(&batch);
         let metrics = &self.service.metrics;
         metrics.transaction_count.inc_by(batch.position.revision.0 - batch.previous.revision.0);
         metrics.feed_change_count.inc_by(change_count);
