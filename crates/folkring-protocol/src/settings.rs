@@ -54,7 +54,7 @@ define_settings! {
     proxy_timeout_ms: u64 = 300 => proxy_timeout(from_millis);
     /// The longest time that a request stays in the cluster before it is `REFUSED` or `UNKNOWN`.
     request_timeout_ms: u64 = 5_000 => request_timeout(from_millis);
-    /// Admission shrinks the number of requests in flight while even the fastest takes longer than this.
+    /// In overload, admission steers the mean commit latency to this, or to 1.5 times that without a queue.
     target_latency_ms: u64 = 40 => target_latency(from_millis);
     min_in_flight_requests: usize = 1_024;
     max_in_flight_requests: usize = 32_768;

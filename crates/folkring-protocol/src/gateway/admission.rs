@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkring_book::{Operation, Subject};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::PreparedWrite;
+use super::window::Window;
 use crate::{Context, Instant, Settings};
 
 /// The priority classes, most urgent first.
@@ -130,28 +131,20 @@ const PROPOSALS: usize = WriteClass::Proposal as usize;
 pub(super) struct Admission {
     queues: [FairQueue; WriteClass::COUNT],
     last_class: usize,
-    window: usize,
-    period_end: Instant,
-    period_latency_sum: Duration,
-    period_commit_count: u32,
+    pub(super) window: Window,
+    /// Cancels in flight that have bypassed the window. No other write counts toward their limit.
+    cancel_tickets: FxHashSet<u64>,
 }
 
 impl Admission {
     pub(super) fn new(context: &Context) -> Self {
-        let window =
-            (context.settings.min_in_flight_requests * 4).min(context.settings.max_in_flight_requests);
+        let window = Window::new(&context.settings);
         Self {
             queues: Default::default(),
             last_class: PROPOSALS,
             window,
-            period_end: context.now,
-            period_latency_sum: Duration::ZERO,
-            period_commit_count: 0,
+            cancel_tickets: FxHashSet::default(),
         }
-    }
-
-    pub(super) fn window(&self) -> usize {
-        self.window
     }
 
     pub(super) fn get_queued_weight(&self) -> usize {
@@ -160,7 +153,7 @@ impl Admission {
 
     /// Whether a new write can skip the queues.
     pub(super) fn has_capacity(&self, in_flight_weight: usize) -> bool {
-        in_flight_weight < self.window && self.get_queued_weight() == 0
+        in_flight_weight < self.window.get_limit() && self.get_queued_weight() == 0
     }
 
     /// Returns false if the write must be refused.
@@ -174,12 +167,13 @@ impl Admission {
     pub(super) fn take_next(&mut self, context: &Context, in_flight_weight: usize) -> Option<QueuedWrite> {
         let settings = &context.settings;
         let cancel_reserve = (settings.min_in_flight_requests * 2).max(settings.max_in_flight_requests / 64);
-        if in_flight_weight < self.window + cancel_reserve
+        if self.cancel_tickets.len() < self.window.get_limit() + cancel_reserve
             && let Some(cancel) = self.queues[CANCELS].pop()
         {
+            self.cancel_tickets.insert(cancel.ticket);
             return Some(cancel);
         }
-        if in_flight_weight >= self.window {
+        if in_flight_weight >= self.window.get_limit() {
             return None;
         }
         (0..2).find_map(|_| {
@@ -195,22 +189,11 @@ impl Admission {
         tickets
     }
 
-    /// Records the time from admission to commit. The signal is a period's mean, because its minimum stays
-    /// low while only some shards are saturated.
+    pub(super) fn record_completion(&mut self, ticket: u64) {
+        self.cancel_tickets.remove(&ticket);
+    }
+
     pub(super) fn record_latency(&mut self, context: &Context, latency: Duration, in_flight_weight: usize) {
-        self.period_latency_sum += latency;
-        self.period_commit_count += 1;
-        if context.now < self.period_end {
-            return;
-        }
-        let settings = &context.settings;
-        if self.period_latency_sum / self.period_commit_count > settings.target_latency() {
-            self.window = self.window.min(in_flight_weight * 2) * 3 / 4;
-        } else if self.get_queued_weight() > 0 {
-            self.window += self.window.div_ceil(4);
-        }
-        self.window = self.window.max(settings.min_in_flight_requests).min(settings.max_in_flight_requests);
-        self.period_end = context.now + settings.target_latency();
-        (self.period_latency_sum, self.period_commit_count) = (Duration::ZERO, 0);
+        self.window.record_commit(context, latency, in_flight_weight, self.get_queued_weight() > 0);
     }
 }

@@ -13,6 +13,7 @@ mod request;
 mod stale_filter;
 #[cfg(test)]
 pub(crate) mod tests;
+mod window;
 
 use std::time::Duration;
 
@@ -150,6 +151,9 @@ impl Gateway {
         context: &mut Context,
         Completion { caller, response, latency }: Completion,
     ) {
+        if let Caller::Write { ticket } = caller {
+            self.admission.record_completion(ticket);
+        }
         let (ticket, result) = match (caller, response) {
             (Caller::Write { ticket }, Response::Write(result)) => (ticket, result),
             (Caller::Read { read_id }, response) => {
@@ -180,6 +184,7 @@ impl Gateway {
             match event {
                 StreamEvent::Batch(batch) => {
                     self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
+                    self.admission.window.observe_log_time(&context.settings, batch.log_time);
                     let summary = self.filter.apply_batch(&batch);
                     self.outputs.push(GatewayOutput::Batch(batch, summary));
                 }
@@ -274,7 +279,7 @@ impl RoleMachine for Gateway {
         context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
         context.set_gauge("stage_gateway_count", self.statistics.commit_count);
         context.set_gauge("stage_gateway_us_sum", self.statistics.commit_latency_sum.as_micros() as u64);
-        context.set_gauge("gateway_admission_window", self.admission.window() as u64);
+        context.set_gauge("gateway_admission_window", self.admission.window.get_limit() as u64);
         context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
     }
 

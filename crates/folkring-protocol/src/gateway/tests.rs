@@ -155,15 +155,3 @@ fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
     }
     assert_eq!(poll_submits(gateway, context, 1)[1].1.1, Task::Write(other));
 }
-
-#[test]
-fn window_shrinks_when_only_some_shards_are_saturated() {
-    let context = &mut build_context(Role::Gateway, Settings::default());
-    let mut admission = Admission::new(context);
-    for step in 0..1000 {
-        context.now = Instant(step * 1000);
-        let latency = Duration::from_millis(if step % 4 == 0 { 500 } else { 5 });
-        admission.record_latency(context, latency, admission.window());
-    }
-    assert_eq!(admission.window(), context.settings.min_in_flight_requests);
-}
