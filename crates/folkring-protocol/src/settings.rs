@@ -172,6 +172,8 @@ impl Settings {
             gather_timeout_us: interval_us / 2,
             hedge_delay_us: 2 * interval_us,
             min_in_flight_requests: 64,
+            // Solvers' snapshots are seconds old, and at scale 10 the default covers only 2 s of changes.
+            stale_filter_entries: if machine_count < 300 { 1 << 20 } else { 1 << 22 },
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
             target_latency_ms: if machine_count < 300 { 100 } else { 150 },

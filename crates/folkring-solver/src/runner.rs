@@ -40,6 +40,8 @@ pub struct SolverReport {
     pub win_rate: f64,
     /// Proposals that did not clear, by reason.
     pub reason_counts: BTreeMap<&'static str, u64>,
+    /// False until the first snapshot has been downloaded.
+    pub has_book: bool,
     pub open_offer_count: usize,
     /// The replica's revision.
     pub revision: u64,
@@ -105,6 +107,7 @@ impl Runner {
             let has_reservations =
                 !(self.proposals.is_empty() && self.cleared.is_empty() && self.rejected.is_empty());
             if stop == StopCondition::Idle
+                && self.report.has_book
                 && is_idle
                 && !has_reservations
                 && self.solver.book().revision() >= start_revision
@@ -136,7 +139,10 @@ impl Runner {
 
     fn handle_update(&mut self, update: Result<BookUpdate>, stop: StopCondition) -> Result<()> {
         match update {
-            Ok(BookUpdate::Snapshot(book)) => self.solver = Solver::new(*book, rand::random()),
+            Ok(BookUpdate::Snapshot(book)) => {
+                self.solver = Solver::new(*book, rand::random());
+                self.report.has_book = true;
+            }
             Ok(BookUpdate::Frame { changes, last_revision }) => {
                 self.solver.apply_frame(&changes, last_revision)
             }

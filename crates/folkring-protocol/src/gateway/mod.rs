@@ -26,7 +26,7 @@ pub use self::pages::{PageKey, exchanges_pages};
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
-use self::stale_filter::StaleFilter;
+pub use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
 use crate::proxy::{Response, Task};
 use crate::query::ShardQuery;

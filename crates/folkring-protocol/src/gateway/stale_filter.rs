@@ -33,7 +33,7 @@ const PAGE_ENTRY_COUNT: usize = 256;
 /// Changes are applied in groups of this size, so that their cache misses overlap.
 const PREFETCHED_CHANGE_COUNT: usize = 64;
 
-pub(super) struct StaleFilter {
+pub struct StaleFilter {
     /// Direct-mapped by offer id.
     pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
     /// Fingerprints of loop ids: the current generation and the previous one.
@@ -47,7 +47,7 @@ pub(super) struct StaleFilter {
 
 impl StaleFilter {
     /// The filter must see every batch after `start`. An `entry_count` of 0 disables it.
-    pub(super) fn new(entry_count: usize, start: Revision) -> Self {
+    pub fn new(entry_count: usize, start: Revision) -> Self {
         Self {
             pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
             loop_ids: Default::default(),
@@ -82,7 +82,7 @@ impl StaleFilter {
     }
 
     /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
-    pub(super) fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
+    pub fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
         let (mut summary, mut changes) =
             (BatchSummary::default(), std::mem::take(&mut self.prefetched_changes));
         batch.visit_transactions(|transaction| {

@@ -9,6 +9,7 @@ use folkring_api::v1::clearing_house_server::SERVICE_NAME;
 use folkring_api::v1::tagged_write::Operation;
 use futures::stream;
 use prost::Message;
+use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
@@ -47,7 +48,16 @@ impl Router {
     pub async fn route_call(self: Arc<Self>, request: Request, caller: ApiResult<Arc<Caller>>) -> Response {
         let uri = request.uri().clone();
         let (service_name, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
+        let encoding = request.headers().get("grpc-encoding");
         let result = match caller {
+            Ok(_) if let Some(encoding) = encoding.filter(|encoding| *encoding != "identity") => {
+                let mut status = tonic::Status::unimplemented(format!(
+                    "grpc-encoding {:.40} is not supported",
+                    format!("{encoding:?}")
+                ));
+                status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static("identity"));
+                Ok(status.into_http())
+            }
             Ok(caller) if service_name == SERVICE_NAME => {
                 let reader =
                     MessageReader::new(request.into_body(), BufferReservation::new(caller.fleet.clone()));

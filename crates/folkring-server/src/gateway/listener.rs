@@ -20,12 +20,13 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::metrics::GaugeGuard;
+use super::parse_errors::JsonErrorSocket;
 use super::{Service, grpc, http};
 
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 10_000;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
-const MAX_HEADER_BYTES: u32 = 128 << 10;
+pub const MAX_HEADER_BYTES: u32 = 128 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that presents no valid token within this time is closed.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -120,7 +121,8 @@ impl Server {
                 self.http_router.clone().oneshot(request).right_future()
             }
         });
-        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(socket), handler));
+        let mut connection =
+            pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));
         let result = match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
             Ok(result) => result,
             Err(_) if is_authenticated.load(Ordering::Relaxed) => connection.await,

@@ -26,6 +26,7 @@ mod metrics;
 #[cfg(test)]
 mod openapi;
 mod page_token;
+mod parse_errors;
 mod reads;
 mod result_queue;
 mod snapshot;

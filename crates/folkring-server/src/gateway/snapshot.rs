@@ -183,11 +183,7 @@ impl Service {
     async fn select_revision(&self, request: &v1::StreamSnapshotRequest) -> ApiResult<Revision> {
         match (request.revision.map(Revision), request.minimum_revision.map(Revision)) {
             (None, None) => self.read_revision().await,
-            (Some(revision), None)
-                if revision <= self.feed.get_last_revision() && self.core.view.borrow().is_ready =>
-            {
-                Ok(revision)
-            }
+            (Some(revision), None) if revision <= self.feed.get_last_revision() => Ok(revision),
             (Some(revision), None) => self.read_revision_from(revision).await.map(|_| revision),
             (None, Some(minimum_revision)) => self.select_shared_revision(minimum_revision).await,
             (Some(revision), Some(minimum_revision)) => Err(ApiError::invalid_argument(format!(

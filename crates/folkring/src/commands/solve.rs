@@ -15,7 +15,7 @@ pub struct Arguments {
     /// Stop when no loop remains, instead of following the book until Ctrl-C
     #[arg(long)]
     until_idle: bool,
-    /// Stop after this many seconds
+    /// Stop after this many seconds, including the download of the book
     #[arg(long, value_name = "N")]
     duration_s: Option<u64>,
 }
@@ -42,6 +42,9 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
 }
 
 fn format_report(report: &SolverReport) -> String {
+    if !report.has_book {
+        return "No search has started, because the download of the book has not finished.".into();
+    }
     let mut text = format!(
         "Cleared {} of {} proposed loops; {} offers are open.",
         report.cleared_count, report.proposal_count, report.open_offer_count

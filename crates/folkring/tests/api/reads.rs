@@ -1,5 +1,8 @@
 //! Historical reads, pagination and expiry of revisions.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -127,4 +130,20 @@ fn reads_many_ids_in_request_order() {
         .get(&format!("/v1/offers?offer_ids={first_id},{absent_ids}{last_id},{first_id}"))
         .expect_success();
     assert_eq!(list["offers"], json!([offers[2], offers[0]]));
+}
+
+#[test]
+fn rejects_oversized_and_malformed_request_heads_with_json() {
+    for (head, status, message_part) in [
+        (format!("GET /{} HTTP/1.1\r\n", "a".repeat(70_000)), 414, "URL"),
+        (format!("GET / HTTP/1.1\r\n{}", "a: b\r\n".repeat(101)), 431, "100 headers"),
+        ("GET / HTTP/1.1\r\nno colon\r\n".to_owned(), 400, "not valid"),
+    ] {
+        let mut socket = TcpStream::connect(Api::for_admin().endpoint.trim_start_matches("http://")).unwrap();
+        socket.write_all(format!("{head}\r\n").as_bytes()).unwrap();
+        let response = std::io::read_to_string(socket).unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{response}");
+        let body: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        assert!(body["message"].as_str().unwrap().contains(message_part), "{body}");
+    }
 }

@@ -1,0 +1,110 @@
+//! Measures what following the log costs one gateway at scale 10: 330,000 transactions/s.
+//!
+//! `cargo run --release -p folkring-protocol --example log_benchmark`
+//!
+//! Offers are drawn uniformly, so every filter update misses the cache. Receiving and sending are not included.
+
+use std::hint::black_box;
+
+use folkring_book::columns::Encoder;
+use folkring_book::{Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, Slot, Want};
+use folkring_protocol::Settings;
+use folkring_protocol::batch::{
+    Change, CommittedBatch, Detail, LoggedTerms, Position, RequestDigest, Transaction,
+};
+use folkring_protocol::codec::{append_value, encode_value};
+use folkring_protocol::gateway::StaleFilter;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TRANSACTIONS_PER_S: f64 = 330_000.0;
+/// One entry per 8 ms.
+const BATCH_SIZE: u64 = 2_640;
+const BATCH_COUNT: u64 = 500;
+const START: u64 = 100_000_000;
+
+fn append_transaction(buffer: &mut Vec<u8>, random: &mut ChaCha8Rng, revision: u64) {
+    let mut draw_below = |limit: u64| random.random_range(0..limit);
+    let identity = encode_value(&OfferIdentity {
+        member_id: MemberId(draw_below(30_000_000)),
+        give_good: Good(draw_below(100).pow(2) as u32),
+        ..Default::default()
+    });
+    let good = Good(draw_below(100).pow(2) as u32);
+    let wants =
+        encode_value(&vec![Want { good, limit_give: draw_below(40_000), limit_receive: draw_below(40_000) }]);
+    let terms =
+        LoggedTerms { lot_size: 0, minimum_fill: 0, expires_at: None, identity: &identity, wants: &wants };
+    let (kind, leg_count) = (draw_below(33), 3 + draw_below(6));
+    let (detail, change_count) = match kind {
+        0..19 => (Detail::Terms(terms), 1),
+        19..21 => (Detail::OwnerFill { quantity: 1000 }, 1),
+        21..25 => (Detail::Cancel { offer_id: OfferId(START << 12) }, 1),
+        _ => (Detail::Loop { body: &[1; 96][..28 + 8 * leg_count as usize] }, leg_count),
+    };
+    let is_post = kind < 13;
+    let [high, low, body_hash] = [u64::MAX; 3].map(&mut draw_below);
+    let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
+    let changes = (0..change_count).map(|_| {
+        let version = Revision(revision - if is_post { 0 } else { 1 + draw_below(60_000_000) });
+        Change {
+            offer_id: OfferId::new(version, Slot::from_hash(draw_below(u64::MAX))),
+            previous_version: if is_post { Revision(0) } else { version },
+            quantity: 10_000 + draw_below(20_000),
+            filled_quantity: if is_post { 0 } else { draw_below(10_000) },
+            status: [OfferStatus::Open, OfferStatus::Filled][draw_below(5) as usize / 4],
+        }
+    });
+    let (revision, request) = (Revision(revision), Some(RequestDigest { key, body_hash }));
+    append_value(buffer, &Transaction { revision, request, changes: changes.collect(), detail });
+}
+
+fn build_batch(index: u64) -> CommittedBatch {
+    let [previous, position] = [index, index + 1].map(|index| Position {
+        index,
+        revision: Revision(START + index * BATCH_SIZE),
+        hash: 0,
+    });
+    let (mut transactions, random) = (Vec::new(), &mut ChaCha8Rng::seed_from_u64(index));
+    (previous.revision.0 + 1..=position.revision.0)
+        .for_each(|revision| append_transaction(&mut transactions, random, revision));
+    CommittedBatch { previous, position, log_time: 0, control: None, transactions: transactions.into() }
+}
+
+fn get_cpu_time_ns() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
+}
+
+/// Prints the median and the range of five passes.
+fn measure_stage(name: &str, batches: &[CommittedBatch], mut handle_batch: impl FnMut(&CommittedBatch)) {
+    let mut durations_ns = [(); 5].map(|()| {
+        let start_ns = get_cpu_time_ns();
+        batches.iter().for_each(&mut handle_batch);
+        (get_cpu_time_ns() - start_ns) / (BATCH_COUNT * BATCH_SIZE) as f64
+    });
+    durations_ns.sort_by(f64::total_cmp);
+    let [min_ns, _, median_ns, _, max_ns] = durations_ns;
+    let core_count = median_ns * TRANSACTIONS_PER_S / 1e9;
+    println!("{name}: {median_ns:.0} ns per transaction ({min_ns:.0}-{max_ns:.0}), {core_count:.3} core");
+}
+
+fn main() {
+    let batches: Vec<_> = (0..BATCH_COUNT).map(build_batch).collect();
+    let byte_count: usize = batches.iter().map(|batch| batch.transactions.len()).sum();
+    println!("{} bytes per transaction", byte_count as u64 / (BATCH_COUNT * BATCH_SIZE));
+    measure_stage("decoding", &batches, |batch| {
+        batch.visit_transactions(|transaction| _ = black_box(transaction))
+    });
+    let mut filter = StaleFilter::new(Settings::for_network(1000).stale_filter_entries, Revision(START));
+    measure_stage("decoding and stale filter", &batches, |batch| _ = black_box(filter.apply_batch(batch)));
+    let encoder = &mut Encoder::default();
+    measure_stage("decoding and feed frames", &batches, |batch| {
+        batch.visit_transactions(|transaction| transaction.encode_changes(encoder));
+        black_box(encoder.take_columns());
+    });
+}
