@@ -61,6 +61,11 @@ impl Connector {
 
     /// Creates a connection that stubs with different tokens can share.
     pub fn create_channel(&self, url: &str) -> Result<Channel> {
+        Ok(self.create_endpoint(url)?.connect_lazy())
+    }
+
+    /// Returns the settings of a connection, for a caller that opens the socket itself.
+    pub fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
         let reject_url =
             |cause: &str| Error::new(Reason::InvalidArgument, format!("endpoint {url:?} {cause}"));
         let mut endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| reject_url("is not a URL"))?;
@@ -79,8 +84,7 @@ impl Connector {
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES)
-            .connect_lazy())
+            .max_frame_size(MAX_FRAME_BYTES))
     }
 
     /// Creates a stub that sends this connector's token over `channel`.

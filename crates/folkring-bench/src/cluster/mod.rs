@@ -5,6 +5,7 @@ mod endpoints;
 mod http;
 mod link;
 mod machines;
+mod socket;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,7 +129,10 @@ impl System for ClusterSystem {
             tokens.push(self.create_fleet_token(first_fleet_index + responses.worker_index() % fleet_count)?);
             first_fleet_index += fleet_count;
         }
-        let channel = self.create_connector(&tokens[0])?.create_channel(endpoint)?;
+        let channel = self
+            .create_connector(&tokens[0])?
+            .create_endpoint(endpoint)?
+            .connect_with_connector_lazy(tower::service_fn(socket::connect_socket));
         let stubs =
             tokens.iter().map(|token| Ok(self.create_connector(token)?.wrap_channel(channel.clone())));
         let link = GatewayLink::open(stubs.collect::<Result<_>>()?, &responses, self.api_options.text_ids);
