@@ -109,14 +109,14 @@ attributed by their settings only.
 
 The proxy's leader search did not fix this: three of the four seeds rerun at `0512cf5` failed. A publisher could evict
 a batch before it had sent it to a current subscriber, so one large commit made all subscribers fetch. It now keeps
-unsent batches for up to `stream_window_bytes` more. Then 12 of the 14 passed; **2680950 and 2870730 still fail.**
-Nothing yet guarantees that a subscriber that is already fetching reaches a buffer this small.
+unsent batches for up to `stream_window_bytes` more. Then 12 of the 14 passed; 2680950 and 2870730 still failed.
+Nothing guaranteed that a subscriber that was already fetching reached a buffer this small.
 
 **Fixed: a leader with a stalled disk kept its leadership.** Seed 2760405. One follower needed entries that only the
 leader's disk could supply, so nothing committed, and the handover waited for a commit beyond the leader's persisted
 index. The leader now also hands over when that index stays constant and below a voter's for one election timeout.
 
-**Not fixed:**
+**Not fixed then** (see [stalled recovery](stalled-recovery.md)):
 
 | Seeds | Cause | Possible fix |
 |---|---|---|
@@ -126,15 +126,8 @@ index. The leader now also hands over when that index stays constant and below a
 
 ## 122,936 seeds at `fc3ab08`
 
-No seed violated a promise or showed diverged replicas. 19 did not make progress in time, and none of them has been
-replayed yet:
-
-| Symptom | Seeds |
-|---|---|
-| No sequencer leads; most messages name a lost log or an unreachable voter, as in the double fault above | 4210534, 4230212, 4280801, 4410343, 4450292, 4631198, 4770409, 4880704, 5081655, 5083906, 5101034, 5113293 |
-| A shard replica does not become healthy | 4330340, 4680046, 4760867, 5100621 |
-| A gateway, or a sequencer, does not become healthy | 5082386, 4610726 |
-| A write times out after recovery | 4940798 |
+No seed violated a promise or showed diverged replicas. 19 did not make progress in time.
+[Stalled recovery](stalled-recovery.md) gives their five causes.
 
 ## Message budget
 
