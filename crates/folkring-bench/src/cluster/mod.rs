@@ -172,9 +172,13 @@ impl System for ClusterSystem {
     fn read_snapshot_part(
         &self,
         reader: Reader,
-        _partition: Partition,
+        partition: Partition,
         revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
-        self.stream_snapshot(reader, v1::StreamSnapshotRequest { revision, ..Default::default() })
+        let (first_slot, end_slot) = (partition.get_slots().start, Some(partition.get_slots().end));
+        self.stream_snapshot(
+            reader,
+            v1::StreamSnapshotRequest { revision, first_slot, end_slot, ..Default::default() },
+        )
     }
 }

@@ -77,10 +77,11 @@ impl SharedDownload<'_> {
             self.system,
             self.reader,
             request,
-            |attempt_index, chunk| {
+            |attempt_index, mut chunk| {
                 if std::mem::replace(&mut current_attempt, attempt_index) != attempt_index {
                     chunks.clear();
                 }
+                chunk.offers.shrink_to_fit();
                 chunks.push(chunk);
             },
         ))?;
