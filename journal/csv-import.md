@@ -23,3 +23,8 @@ itself). No CSV function reached 2%.
 end marker. `1.000` and `01/02/2030` have two readings and are errors. Of 68 generated variants of a sample, 44 gave
 the clean result and 17 an error with its cause; 6 differed because the text or the rows did; one, `3E+00`, was refused
 needlessly and is now accepted.
+
+**Two faults found by reading.** Two offers that differ only in `offer_id`, as an export can contain, had the same
+request id: the second was reported as imported but never posted. Adding `offer_id` to the hash would have made the
+import of an export duplicate every offer, so the second and later copies get a counter instead. And an expiry of
+`1970-01-01` passed the file's validation but not the gateway's, so that file was imported in part.

@@ -1,0 +1,63 @@
+# Assumptions about libraries and the kernel
+
+The simulator replaces sockets, TLS, gRPC, object storage and the disk, so it cannot find a wrong assumption about any
+of them. Each use was therefore read beside the source of the locked version, by a model that had not written the code.
+"Holds" below means read, not tested, unless a test is named.
+
+## object_store 0.14.3
+
+Most mismatches were here, in the only integration that had no automated test. It now runs against a scripted
+loopback server (`crates/folkring-backup/src/store/tests.rs`); Amazon S3 itself is still untested.
+
+| Assumption | The source | Change |
+|---|---|---|
+| The timeout detects a dead server | Its 30 s include the transfer. Four concurrent parts of up to 16 MiB need up to 18 Mbit/s, or every attempt fails. | Large transfers get 15 minutes |
+| Every temporary failure is `Error::Generic` | Status 409, with which S3 asks for a retry, becomes `AlreadyExists`. It ended `backup --follow`. | Retried |
+| Every `Error::Generic` is temporary | An expired session token has status 400. The keys come from the environment, so the command would retry forever while the log expired. | It exits, and a service manager restarts it |
+| `with_fsync` makes a local archive durable | Only for the directories that the library creates, not for the root that we created | The root's parents are synced |
+| Listings are complete; 503 is retried | Holds (tested) | |
+
+One long timeout for all requests was rejected: a hung connection would then stall the log for longer than the cluster
+retains it. So there are two clients, chosen by the object's size. A hung upload of more than 1 MiB of log can still
+force a new snapshot, which leaves a range of revisions that cannot be restored.
+
+## raft-rs 0.7.0
+
+We drive `Raft` directly, so its internal assertions are our contract. No mismatch was found.
+
+| The library | Why it holds |
+|---|---|
+| `become_leader` asserts that the whole log is persisted | Vote requests wait for the sync, and the call that releases them also reports the entries as persisted |
+| `maybe_commit_by_vote` and `hup` abort on `LogTemporarilyUnavailable` | They read only entries after the commit index, and the cache evicts only applied ones |
+| `handle_heartbeat` aborts if the commit index exceeds the log | A heartbeat for an earlier incarnation has its commit index cleared |
+| `on_persist_entries` unwraps the leader's own progress | A leader that is no longer a voter steps down when the membership is installed |
+| Election timeouts are unseeded | `tick` is never called |
+
+## tonic 0.14.11, hyper 1.13.1, h2 0.4.21 and rustls 0.23.49
+
+I expected a truncated snapshot to look complete, because the client trusts the end of the stream. It does not: this
+tonic reports a missing `grpc-status`, and an end inside a message, as errors.
+
+| Finding | Consequence |
+|---|---|
+| A compressed request got `INVALID_ARGUMENT` | The gRPC specification requires `UNIMPLEMENTED` and `grpc-accept-encoding` |
+| The connection window was four stream windows | Four write streams that the gateway had stopped reading blocked every call of their connection, cancels included |
+| `Endpoint::tls_config` builds a TLS configuration at once | A client built one for each advertised gateway, although it uses three |
+
+The TLS configurations were read against rustls's interface only. Links flush after writing, as its buffering requires.
+
+## Files and processes
+
+| Call | Finding |
+|---|---|
+| Short reads and writes, `EINTR` | Holds: storage uses only `read_exact_at` and `write_all_at` |
+| A failed write or `fdatasync`, `ENOSPC` included | Holds: the writer refuses later calls, and recovery rewrites the last group before it syncs |
+| `rename` | `folkring export` did not sync the directory, and left its temporary file after Ctrl-C. Both are fixed. |
+| `mkdir` | A process that is killed between it and the parent's sync does not repeat the sync. A power loss could then remove a new node's directory, which is the empty-disk case. Not changed. |
+| `PR_SET_PDEATHSIG` follows the parent *thread* | Holds: the supervisor starts nodes from its main thread |
+| Closing any descriptor of a file releases its `fcntl` lock | Holds: the supervisor opens its lock file once |
+
+## Advisories
+
+`cargo audit` with the RustSec database of 2027-01-01 reported two unmaintained crates that `deny.toml` lacked.
+`humantime` is replaced by `jiff`, which was already a dependency. `chrono` comes with object_store and is recorded.
