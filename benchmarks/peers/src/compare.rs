@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     folkring: PathBuf,
     /// Further arguments of `folkring bench`. The default is tuned for replicas that share one disk.
-    #[arg(long, allow_hyphen_values = true, default_value = "--shards=2 --set=sequencer_interval_us=1000")]
+    #[arg(long, allow_hyphen_values = true, default_value = "--shards=2 --set=batch_interval_us=1000")]
     folkring_arguments: String,
     /// The directory with the peers' server programs
     #[arg(long, value_name = "DIR")]

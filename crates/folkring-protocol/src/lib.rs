@@ -12,6 +12,7 @@ pub mod gateway;
 pub mod map;
 pub mod message;
 mod node;
+mod pacing;
 pub mod proxy;
 pub mod query;
 pub mod relay;

@@ -39,6 +39,7 @@ pub enum Message {
     Submit {
         origin: Origin,
         sequence: u64,
+        tick: u64,
         /// Only this process executes the submissions, since no other can recognize a duplicate.
         proxy_incarnation: Option<u64>,
         submissions: Bytes,
@@ -61,6 +62,7 @@ pub enum Message {
     Certify {
         name: BatchName,
         term: u64,
+        tick: u64,
         map_version: u64,
         candidates: Bytes,
     },

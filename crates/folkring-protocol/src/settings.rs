@@ -29,6 +29,10 @@ macro_rules! define_settings {
 
 define_settings! {
     // All roles.
+    /// Under load, each link carries one batch and the log gains one entry per interval.
+    batch_interval_us: u64 = 500 => batch_interval(from_micros);
+    /// How long a node waits for its slowest source of requests, replies or durable reports.
+    gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
     health_interval_ms: u64 = 500 => health_interval(from_millis);
     /// A node whose last report is older than this is not healthy.
     health_timeout_ms: u64 = 2_000 => health_timeout(from_millis);
@@ -48,8 +52,6 @@ define_settings! {
     catch_up_bytes_per_s: u64 = 256 << 20;
 
     // Gateway.
-    /// Minimum time between two batches to the proxy.
-    gateway_interval_us: u64 = 250 => gateway_interval(from_micros);
     /// After this time without a result the gateway resends its requests through another proxy.
     proxy_timeout_ms: u64 = 300 => proxy_timeout(from_millis);
     /// The longest time that a request stays in the cluster before it is `REFUSED` or `UNKNOWN`.
@@ -72,8 +74,6 @@ define_settings! {
     revocation_timeout_ms: u64 = 10_000 => revocation_timeout(from_millis);
 
     // Proxy.
-    /// Minimum time between two validation rounds.
-    proxy_interval_us: u64 = 0 => proxy_interval(from_micros);
     /// After this time a shard's part of a round is also sent to another replica.
     hedge_delay_us: u64 = 5_000 => hedge_delay(from_micros);
     /// After this time without verdicts the proxy validates and submits the candidates again.
@@ -84,15 +84,9 @@ define_settings! {
     /// Offers that one transaction of a cancel-all closes.
     cancel_all_chunk_size: u32 = 256;
 
-    // Relay.
-    /// How long a relay waits for its slowest child before it forwards replies or durable reports.
-    gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
-    /// Minimum time between two forwarded groups of client requests.
-    relay_interval_us: u64 = 0 => relay_interval(from_micros);
+
 
     // Sequencer.
-    /// Minimum time between two log entries.
-    sequencer_interval_us: u64 = 500 => sequencer_interval(from_micros);
     /// A follower that has not heard the leader for this long may campaign.
     election_timeout_ms: u64 = 400 => election_timeout(from_millis);
     /// How long the leader delays committed verdicts for their shards, to save the proxy a second round.
@@ -152,8 +146,8 @@ impl Settings {
     /// Defaults for a cluster on one host. Every replica syncs each log entry, and all share one disk, so more
     /// shards need fewer entries; see `journal/one-large-machine.md`.
     pub fn for_local_cluster(shard_count: usize) -> Self {
-        let sequencer_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
-        Self { sequencer_interval_us, gateway_interval_us: 500, ..Self::default() }
+        let batch_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
+        Self { batch_interval_us, ..Self::default() }
     }
 
     /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
@@ -163,10 +157,7 @@ impl Settings {
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
-            gateway_interval_us: interval_us,
-            proxy_interval_us: interval_us,
-            relay_interval_us: interval_us,
-            sequencer_interval_us: interval_us,
+            batch_interval_us: interval_us,
             verdict_hold_timeout_ms: 60,
             window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 19 },
             gather_timeout_us: interval_us / 2,

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::codec::append_value;
 use crate::message::Origin;
+use crate::pacing::TickPacer;
 use crate::proxy::{Response, Task};
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
@@ -64,7 +65,9 @@ pub(super) struct ProxyLink {
     last_progress: FxHashMap<NodeId, Instant>,
     /// The proxy process behind each target.
     proxy_incarnations: FxHashMap<NodeId, u64>,
-    send_pacer: Pacer,
+    pub(super) send_pacer: TickPacer,
+    /// The tick of the last paced batch.
+    tick: u64,
     timeout_pacer: Pacer,
     probe_pacer: Pacer,
 }
@@ -111,7 +114,13 @@ impl ProxyLink {
             let proxy_incarnation = self.proxy_incarnations.get(&target).copied();
             context.send_message(
                 target,
-                Message::Submit { origin, sequence: self.last_sequence, proxy_incarnation, submissions },
+                Message::Submit {
+                    origin,
+                    sequence: self.last_sequence,
+                    tick: self.tick,
+                    proxy_incarnation,
+                    submissions,
+                },
             );
         }
     }
@@ -207,11 +216,11 @@ impl ProxyLink {
     }
 
     pub(super) fn send_due_batch(&mut self, context: &mut Context) {
-        if self.unsent.is_empty()
-            || !self.send_pacer.try_acquire(context, context.settings.gateway_interval())
-        {
+        if self.unsent.is_empty() {
             return;
         }
+        let Some(tick) = self.send_pacer.try_acquire(context) else { return };
+        self.tick = tick;
         self.send_batch(context, self.target_index);
         context.request_poll(context.now + context.settings.proxy_timeout());
         if self.target_index != 0 && self.probe_pacer.try_acquire(context, context.settings.proxy_timeout()) {

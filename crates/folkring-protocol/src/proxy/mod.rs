@@ -156,11 +156,10 @@ impl Proxy {
             let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
             self.handle_verdict(context, request, verdict, reply.log_time);
         }
-        let (commit_revision, mut durable_revision) = (reply.commit_revision, None);
+        let (commit_revision, durable_revision) =
+            (reply.commit_revision, self.responder.compute_durable_revision());
         for mut request in batch.readers {
             if request.task == Task::ReadRevision {
-                let durable_revision =
-                    *durable_revision.get_or_insert_with(|| self.responder.compute_durable_revision());
                 self.responder.respond(
                     context,
                     request,
@@ -216,7 +215,8 @@ impl RoleMachine for Proxy {
                     Message::ProxyIncarnation { origin, incarnation: context.incarnation },
                 );
             }
-            Message::Submit { origin, sequence, submissions, .. } => {
+            Message::Submit { origin, sequence, tick, submissions, .. } => {
+                self.validator.barrier.record_arrival(context, from, tick);
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
             }
             Message::ExpiryDue(offer_ids) => {
@@ -225,12 +225,13 @@ impl RoleMachine for Proxy {
                 }
             }
             Message::Validated { round, replies } => {
-                let is_complete =
+                let completed_tick =
                     self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
                 for request in std::mem::take(&mut self.validator.validated) {
                     self.handle_validated(context, request);
                 }
-                if is_complete {
+                if let Some(tick) = completed_tick {
+                    self.submitter.tick = tick;
                     self.submitter.send_batch(context);
                 }
             }
@@ -258,6 +259,9 @@ impl RoleMachine for Proxy {
                 .try_acquire(context, self.responder.compute_durability_poll_interval(context))
         {
             self.submitter.open_batch(context);
+        }
+        if self.validator.is_idle() {
+            self.submitter.tick = self.validator.barrier.tick();
         }
         self.submitter.poll(context);
         for batch in std::mem::take(&mut self.submitter.abandoned) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkring_book::{Commit, Effect, Revision, SLOT_COUNT, Slot, UnknownCause, WriteResult};
+use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 
 use super::request::{ReplyRoute, Request, Response, Task};
 use crate::certification::Durability;
@@ -17,6 +17,8 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub(super) struct Responder {
     /// Durable revisions by shard, with the map whose slot owners they refer to.
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
+    /// One slot of each shard that owns any in that map.
+    representative_slots: Vec<Slot>,
     held: Vec<(Request, Commit)>,
     /// Since when results have been held without any being released.
     waiting_since: Option<Instant>,
@@ -40,6 +42,10 @@ impl Responder {
         if durability.map_version != context.map().version {
             return;
         }
+        if self.durability.as_ref().is_none_or(|(map, _)| map.version != durability.map_version) {
+            let slots: BTreeMap<_, _> = context.map().slot_owners.iter().zip((0..).map(Slot)).collect();
+            self.representative_slots = slots.into_values().collect();
+        }
         self.durability = Some((context.map().clone(), durability.shard_revisions));
         for (request, commit) in std::mem::take(&mut self.held) {
             self.respond(context, request, Response::Write(WriteResult::Committed(commit)));
@@ -48,7 +54,11 @@ impl Responder {
 
     /// The revision up to which every slot is durable.
     pub(super) fn compute_durable_revision(&self) -> Revision {
-        (0..SLOT_COUNT as u16).map(|slot| self.get_durable_revision(Slot(slot))).min().unwrap_or_default()
+        self.representative_slots
+            .iter()
+            .map(|&slot| self.get_durable_revision(slot))
+            .min()
+            .unwrap_or_default()
     }
 
     fn get_durable_revision(&self, slot: Slot) -> Revision {

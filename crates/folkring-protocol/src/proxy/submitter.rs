@@ -31,6 +31,8 @@ pub(super) struct Submitter {
     open_batch: Option<Batch>,
     sent_batches: BTreeMap<BatchName, Batch>,
     last_sequence: u64,
+    /// The last tick of which no request is still being validated.
+    pub(super) tick: u64,
     /// Batches that will get no verdict. Their requests start again.
     pub(super) abandoned: Vec<Batch>,
 }
@@ -82,6 +84,7 @@ impl Submitter {
                 Message::Certify {
                     name,
                     term: self.leader.term(),
+                    tick: self.tick,
                     map_version: context.map().version,
                     candidates,
                 },

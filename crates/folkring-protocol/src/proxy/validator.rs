@@ -11,9 +11,10 @@ use super::replicas::{ReplicaSelector, Suspicion};
 use super::request::{Observation, Request};
 use crate::codec::{append_value, decode_values};
 use crate::map::REPLICA_COUNT;
+use crate::pacing::TickBarrier;
 use crate::relay::send_parts;
 use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
-use crate::{Context, Instant, NodeId, Pacer, ShardId};
+use crate::{Context, Instant, NodeId, ShardId};
 
 /// Bounds the size of a reply and the time that a replica spends on one message.
 const MAX_ROUND_REQUESTS: usize = 1_024;
@@ -40,12 +41,13 @@ struct Round {
     requests: Vec<Option<(Request, usize)>>,
     parts: Vec<Part>,
     started_at: Instant,
+    tick: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Validator {
     queue: VecDeque<Request>,
-    pacer: Pacer,
+    pub(super) barrier: TickBarrier,
     rounds: BTreeMap<BatchName, Round>,
     last_sequence: u64,
     selector: ReplicaSelector,
@@ -60,6 +62,10 @@ impl Validator {
         self.queue.push_back(request);
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.rounds.is_empty()
+    }
+
     pub(super) fn handle_link_down(&mut self, context: &Context, peer: NodeId) {
         for part in self.rounds.values_mut().flat_map(|round| &mut round.parts) {
             if part.attempt_count == 1
@@ -70,17 +76,17 @@ impl Validator {
         }
     }
 
-    /// Returns whether the round is complete. A replica that is behind `lag_limit` is avoided afterwards.
+    /// Returns the tick of the round if it is complete. A replica behind `lag_limit` is avoided afterwards.
     pub(super) fn handle_replies(
         &mut self,
         context: &mut Context,
         name: BatchName,
         replies: Vec<ValidationReply>,
         lag_limit: Revision,
-    ) -> bool {
+    ) -> Option<u64> {
         let Some(round) = self.rounds.get_mut(&name) else {
             self.selector.handle_probe_replies(context, name, &replies);
-            return false;
+            return None;
         };
         let latency = context.now.duration_since(round.started_at);
         for reply in replies {
@@ -102,16 +108,15 @@ impl Validator {
             }
         }
         if !round.parts.is_empty() {
-            return false;
+            return None;
         }
-        self.rounds.remove(&name);
         self.selector.record_latency(latency);
         context.record_duration(["stage_validate_us_sum", "stage_validate_count"], latency);
-        true
+        self.rounds.remove(&name).map(|round| round.tick)
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, commit_revision: Revision) {
-        if !self.queue.is_empty() && self.pacer.try_acquire(context, context.settings.proxy_interval()) {
+        if self.barrier.try_release(context, !self.queue.is_empty()) {
             while !self.queue.is_empty() {
                 self.start_round(context);
             }
@@ -172,7 +177,8 @@ impl Validator {
             attempt_count: 0,
             next_attempt_at: context.now,
         });
-        let round = Round { parts: parts.collect(), requests, started_at: context.now };
+        let round =
+            Round { parts: parts.collect(), requests, started_at: context.now, tick: self.barrier.tick() };
         context.add_to_counter("proxy_validated_requests", round.requests.len() as u64);
         self.rounds.insert(allocate_batch_name(context, &mut self.last_sequence), round);
     }

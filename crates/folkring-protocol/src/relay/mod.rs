@@ -10,6 +10,7 @@ use folkring_book::Revision;
 use self::reports::ReportAggregator;
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::send_parts;
+use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{GapPolicy, Publisher, PublisherMessage, StreamEvent, Subscriber};
 use crate::{Context, Message, NodeId, Pacer, RoleMachine};
@@ -21,7 +22,7 @@ pub struct Relay {
     reports: ReportAggregator,
     scatter: ValidationScatter,
     submits: Vec<Message>,
-    submit_pacer: Pacer,
+    submit_barrier: TickBarrier,
     health: BTreeMap<NodeId, NodeHealth>,
     health_pacer: Pacer,
 }
@@ -35,7 +36,7 @@ impl Relay {
             reports: ReportAggregator::default(),
             scatter: ValidationScatter::default(),
             submits: Vec::new(),
-            submit_pacer: Pacer::default(),
+            submit_barrier: TickBarrier::default(),
             health: BTreeMap::new(),
             health_pacer: Pacer::default(),
         }
@@ -61,9 +62,7 @@ impl Relay {
 
     /// A relay uses only its preferred proxy. If that fails, its gateways switch to other relays.
     fn forward_submits(&mut self, context: &mut Context) {
-        if self.submits.is_empty()
-            || !self.submit_pacer.try_acquire(context, context.settings.relay_interval())
-        {
+        if !self.submit_barrier.try_release(context, !self.submits.is_empty()) {
             return;
         }
         let submits = std::mem::take(&mut self.submits);
@@ -84,7 +83,10 @@ impl RoleMachine for Relay {
             Message::Durable(reports) => self.reports.add_reports(context, from, reports),
             Message::Validate { round, parts } => self.scatter.forward_parts(context, from, round, parts),
             Message::Validated { round, replies } => self.scatter.add_replies(context, round, replies),
-            Message::Submit { .. } => self.submits.push(message),
+            Message::Submit { tick, .. } => {
+                self.submit_barrier.record_arrival(context, from, tick);
+                self.submits.push(message);
+            }
             Message::Responses { origin, .. } | Message::ProxyIncarnation { origin, .. } => {
                 context.send_message(origin.gateway, message)
             }

@@ -49,6 +49,8 @@ pub enum PublisherMessage {
         sent_index: u64,
         end: Position,
         depth: u8,
+        /// The publisher's estimate of the leader's clock.
+        clock_us: u64,
         map_version: u64,
     },
     /// The publisher no longer holds the next batch, and has dropped the subscription.

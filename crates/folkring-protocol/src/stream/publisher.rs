@@ -238,6 +238,7 @@ impl Subscription {
             batches,
             sent_index: *sent_index,
             depth,
+            clock_us: context.cluster_clock.read_us(context.now),
             end,
             map_version: context.map().version,
         })

@@ -177,7 +177,8 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
-        let PublisherMessage::Batches { batches, sent_index, end, map_version, .. } = message else {
+        let PublisherMessage::Batches { batches, sent_index, end, clock_us, map_version, .. } = message
+        else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
@@ -190,6 +191,7 @@ impl Subscriber {
         };
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
+        context.cluster_clock.record_sample(context.now, clock_us);
         self.catch_up_upstream = None;
         if self.position.is_none() {
             // The skipped log may hold a newer map, which the source sends in reply to the next health report.

@@ -120,6 +120,9 @@ async fn connect_tcp(host: &str, port: u16) -> io::Result<TcpStream> {
 
 fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
     stream.set_nodelay(true)?;
+    // BBR, the default of some hosts, spreads each batch over time. Reno is the one algorithm that every Linux
+    // kernel has and allows without privileges. See `journal/batch-ticks.md`.
+    sockopt::set_tcp_congestion(&stream, "reno")?;
     sockopt::set_tcp_user_timeout(&stream, ACKNOWLEDGEMENT_TIMEOUT.as_millis() as u32)?;
     sockopt::set_socket_keepalive(&stream, true)?;
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;

@@ -15,10 +15,11 @@ use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
 use crate::map::LogSource;
+use crate::pacing::TickBarrier;
 use crate::validation::BatchName;
-use crate::{Context, Message, NodeId, Pacer, Role};
+use crate::{Context, Message, NodeId, Role};
 
-/// An entry of this size is proposed without waiting for `sequencer_interval`.
+/// An entry of this size is proposed without waiting for the other proxies.
 const TARGET_ENTRY_BYTES: usize = 512 << 10;
 /// Further batches are dropped, and their proxies submit them again.
 const MAX_UNCOMMITTED_BATCH_COUNT: usize = 16_384;
@@ -34,7 +35,7 @@ pub(super) struct Leader {
     /// The transactions of the next entry, and the time at which they were certified.
     transactions: Vec<u8>,
     log_time: UnixMillis,
-    entry_pacer: Pacer,
+    entry_barrier: TickBarrier,
 }
 
 impl Leader {
@@ -57,7 +58,7 @@ impl Leader {
             maintenance: Maintenance::default(),
             transactions: Vec::new(),
             log_time: state.log_time,
-            entry_pacer: Pacer::default(),
+            entry_barrier: TickBarrier::default(),
         }
     }
 
@@ -74,7 +75,8 @@ impl Leader {
             Message::Certify { term, .. } if term != self.term => {
                 context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
             }
-            Message::Certify { name, map_version, candidates, .. } => {
+            Message::Certify { name, tick, map_version, candidates, .. } => {
+                self.entry_barrier.record_arrival(context, from, tick);
                 if map_version < state.map.version {
                     context.send_message(from, Message::Map(state.map.clone()));
                 }
@@ -177,9 +179,8 @@ impl Leader {
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
         self.durability.update_map(context, consensus.applied());
         if consensus.can_propose() {
-            if self.verdicts.needs_entry(consensus.log().get_last_index() + 1)
-                && self.entry_pacer.try_acquire(context, context.settings.sequencer_interval())
-            {
+            let needs_entry = self.verdicts.needs_entry(consensus.log().get_last_index() + 1);
+            if self.entry_barrier.try_release(context, needs_entry) {
                 self.propose_entry(context, consensus, EntryHeader::default());
             }
             self.run_maintenance(context, consensus);

@@ -1,0 +1,221 @@
+//! Paces a request once, at its gateway, instead of with a timer at every stage.
+//!
+//! Time is divided into ticks of `batch_interval` on a clock that the log stream spreads from the leader. All
+//! gateways send at the start of a tick, and label the batch with it. A later stage has no timer: its
+//! [`TickBarrier`] releases as soon as each source of the previous tick has delivered this one. Ticks affect only
+//! latency and message counts, never a result. See `journal/batch-ticks.md`.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Context, Instant, NodeId, Pacer};
+
+/// The clock takes the sample with the least network delay in each period of this length.
+const CLOCK_PERIOD: Duration = Duration::from_millis(500);
+/// A tick up to this far behind the last released one is late. Any other difference is a clock change.
+const MAX_LATE_TICKS: u64 = 8;
+
+/// An estimate of the leader's monotonic clock.
+#[derive(Default)]
+pub struct ClusterClock {
+    offset_us: i64,
+    max_sample_us: Option<i64>,
+    period_end: Instant,
+}
+
+impl ClusterClock {
+    pub fn read_us(&self, now: Instant) -> u64 {
+        now.0.wrapping_add_signed(self.offset_us)
+    }
+
+    pub fn record_sample(&mut self, now: Instant, sender_clock_us: u64) {
+        let sample_us = sender_clock_us.wrapping_sub(now.0) as i64;
+        self.max_sample_us = self.max_sample_us.max(Some(sample_us));
+        if let Some(offset_us) = self.max_sample_us.take_if(|_| now >= self.period_end) {
+            (self.offset_us, self.period_end) = (offset_us, now + CLOCK_PERIOD);
+        }
+    }
+}
+
+/// Allows a gateway one batch per tick.
+#[derive(Default)]
+pub struct TickPacer {
+    /// No batch is sent during this tick.
+    blocked_tick: Option<u64>,
+    is_waiting: bool,
+    busy_until: Instant,
+}
+
+impl TickPacer {
+    /// While log entries hold several transactions, a batch waits for the next tick. Otherwise it leaves at once.
+    pub fn observe_entry(&mut self, context: &Context, transaction_count: u64) {
+        if transaction_count > 1 {
+            self.busy_until = context.now + context.settings.batch_interval() * 4;
+        }
+    }
+
+    /// Returns the current tick if a batch may be sent now; otherwise requests a poll for the next tick.
+    pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
+        let interval_us = context.settings.batch_interval_us.max(1);
+        let clock_us = context.cluster_clock.read_us(context.now);
+        let tick = clock_us / interval_us;
+        if !self.is_waiting && context.now < self.busy_until {
+            self.blocked_tick = Some(tick);
+        }
+        self.is_waiting = self.blocked_tick.replace(tick) == Some(tick);
+        if self.is_waiting {
+            context.request_poll(context.now + Duration::from_micros(interval_us - clock_us % interval_us));
+        }
+        (!self.is_waiting).then_some(tick)
+    }
+}
+
+/// Decides when a relay, a proxy or the leader passes on what it has collected.
+#[derive(Default)]
+pub struct TickBarrier {
+    source_ticks: FxHashMap<NodeId, u64>,
+    /// The tick that a source last advanced to, and when.
+    tick: u64,
+    advanced_at: Instant,
+    /// When the first source advanced after the last release.
+    opened_at: Option<Instant>,
+    released_tick: u64,
+    /// Bounds the rate while the sources' clocks disagree.
+    tick_pacer: Pacer,
+    late_pacer: Pacer,
+}
+
+impl TickBarrier {
+    pub fn tick(&self) -> u64 {
+        self.tick
+    }
+
+    pub fn record_arrival(&mut self, context: &Context, source: NodeId, tick: u64) {
+        let is_collecting = self.opened_at.is_some() && !self.is_late(self.tick);
+        if self.source_ticks.insert(source, tick) == Some(tick) || (is_collecting && self.is_late(tick)) {
+            return;
+        }
+        (self.tick, self.advanced_at) = (tick, context.now);
+        if !is_collecting {
+            self.opened_at = Some(context.now);
+        }
+    }
+
+    fn is_late(&self, tick: u64) -> bool {
+        self.released_tick.wrapping_sub(tick) <= MAX_LATE_TICKS
+    }
+
+    /// Returns whether to release the collected work now. Call it on every poll.
+    pub fn try_release(&mut self, context: &mut Context, has_work: bool) -> bool {
+        let is_released = has_work && self.is_complete(context) && self.try_acquire(context);
+        if is_released || !has_work {
+            self.opened_at = None;
+        }
+        is_released
+    }
+
+    fn is_complete(&self, context: &mut Context) -> bool {
+        // Work that no tick brought, such as a repeated validation, joins the next tick if one is expected.
+        let Some(opened_at) = self.opened_at else {
+            return context.is_due(self.advanced_at + context.settings.batch_interval() * 3 / 2);
+        };
+        !self.source_ticks.values().any(|tick| tick.wrapping_add(1) == self.tick)
+            || context.is_due(opened_at + context.settings.gather_timeout())
+    }
+
+    /// A late source gets a release of its own, but not in every tick: that would double the messages.
+    fn try_acquire(&mut self, context: &mut Context) -> bool {
+        let interval = context.settings.batch_interval();
+        if self.is_late(self.tick) {
+            return self.late_pacer.try_acquire(context, interval * 3 / 2);
+        }
+        let is_acquired = self.tick_pacer.try_acquire(context, interval / 2);
+        if is_acquired {
+            self.released_tick = self.tick;
+        }
+        is_acquired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::tests::build_context;
+    use crate::{Role, Settings};
+
+    fn build_network_context() -> Context {
+        let settings = Settings { batch_interval_us: 8_000, gather_timeout_us: 3_000, ..Settings::default() };
+        build_context(Role::Gateway, settings)
+    }
+
+    /// Each arrival is `(time_ms, source, tick)`. Returns the time of each release.
+    fn list_release_times(arrivals: &[(u64, u32, u64)]) -> Vec<u64> {
+        let (context, mut barrier) = (&mut build_network_context(), TickBarrier::default());
+        let mut has_work = false;
+        let is_release_time = |&time_ms: &u64| {
+            context.now = Instant(time_ms * 1_000);
+            for &(_, source, tick) in arrivals.iter().filter(|arrival| arrival.0 == time_ms) {
+                barrier.record_arrival(context, NodeId(source), tick);
+                has_work = true;
+            }
+            let is_released = barrier.try_release(context, has_work);
+            has_work &= !is_released;
+            is_released
+        };
+        (0..100).filter(is_release_time).collect()
+    }
+
+    #[test]
+    fn barrier_releases_when_the_last_source_of_the_previous_tick_arrives() {
+        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (10, 2, 101)]), [0, 10]);
+    }
+
+    #[test]
+    fn barrier_waits_for_a_silent_source_only_once() {
+        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 11, 16]);
+    }
+
+    #[test]
+    fn late_source_gets_its_own_release_but_not_in_consecutive_ticks() {
+        let arrivals =
+            [(0, 1, 100), (0, 2, 100), (8, 1, 101), (13, 2, 101), (16, 1, 102), (21, 2, 102), (24, 1, 103)];
+        assert_eq!(list_release_times(&arrivals), [0, 11, 13, 19, 27]);
+    }
+
+    #[test]
+    fn work_without_a_new_tick_is_released_when_no_tick_follows() {
+        assert_eq!(list_release_times(&[(0, 1, 100), (2, 1, 100)]), [0, 12]);
+    }
+
+    #[test]
+    fn sources_with_unrelated_clocks_get_two_releases_per_interval() {
+        let arrivals: Vec<_> = (0..16).map(|index| (index, index as u32, 1_000 * (index + 1))).collect();
+        assert_eq!(list_release_times(&arrivals), [0, 4, 8, 12, 16]);
+    }
+
+    #[test]
+    fn pacer_sends_at_once_when_idle_and_at_the_next_tick_when_busy() {
+        let (context, mut pacer) = (&mut build_network_context(), TickPacer::default());
+        context.cluster_clock.record_sample(context.now, 83_000);
+        assert_eq!(pacer.try_acquire(context), Some(10));
+        assert_eq!(pacer.try_acquire(context), None);
+        context.now = std::mem::replace(&mut context.next_poll, Instant::NEVER);
+        assert_eq!((context.now, pacer.try_acquire(context)), (Instant(5_000), Some(11)));
+
+        context.now = Instant(30_000);
+        pacer.observe_entry(context, 50);
+        assert_eq!((pacer.try_acquire(context), context.next_poll), (None, Instant(37_000)));
+    }
+
+    #[test]
+    fn clock_ignores_delayed_samples_and_follows_a_new_leader() {
+        let mut clock = ClusterClock::default();
+        for (now_us, sender_clock_us) in [(0, 900_000), (100_000, 1_100_000), (500_000, 1_450_000)] {
+            clock.record_sample(Instant(now_us), sender_clock_us);
+        }
+        assert_eq!(clock.read_us(Instant(600_000)), 1_600_000);
+        clock.record_sample(Instant(1_000_000), 7);
+        assert_eq!(clock.read_us(Instant(1_000_001)), 8);
+    }
+}
