@@ -50,7 +50,7 @@ pub enum Retirement {
     Remove,
 }
 
-/// A relay's level in the distribution tree, from the leader downward.
+/// A relay's level in the distribution tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RelayTier {
     /// The leader's only subscriber in a very large cluster.
@@ -65,6 +65,8 @@ pub enum RelayTier {
     FeedGroup,
     /// Above several gateways.
     Feed,
+    /// Above several `FeedGroup` and `StorageGroup` relays in a very large cluster.
+    Trunk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

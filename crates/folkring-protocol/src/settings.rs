@@ -153,13 +153,14 @@ impl Settings {
     /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
     pub fn for_network(machine_count: usize) -> Self {
         // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
-        let interval_us = 8_000;
+        let is_large = machine_count >= crate::topology::LARGE_MACHINE_COUNT;
+        let interval_us = if is_large { 16_000 } else { 8_000 };
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
             batch_interval_us: interval_us,
             verdict_hold_timeout_ms: 60,
-            window_entries: if machine_count < 300 { 1 << 18 } else { 1 << 19 },
+            window_entries: if is_large { 1 << 19 } else { 1 << 18 },
             gather_timeout_us: interval_us / 2,
             hedge_delay_us: 2 * interval_us,
             min_in_flight_requests: 64,
@@ -167,7 +168,7 @@ impl Settings {
             stale_filter_entries: if machine_count < 300 { 1 << 20 } else { 1 << 22 },
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
-            target_latency_ms: if machine_count < 300 { 100 } else { 150 },
+            target_latency_ms: if is_large { 150 } else { 100 },
             ..Self::default()
         }
     }

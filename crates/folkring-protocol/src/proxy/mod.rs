@@ -276,7 +276,7 @@ impl RoleMachine for Proxy {
         for request in std::mem::take(&mut self.validator.failed) {
             self.refuse_request(context, request, Refusal::Unavailable);
         }
-        self.responder.poll(context);
+        self.responder.poll(context, !self.submitter.is_idle());
     }
 
     fn get_status(&self, context: &Context) -> RoleStatus {

@@ -24,6 +24,7 @@ pub(super) struct Responder {
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
     buffers: BTreeMap<ReplyRoute, Vec<u8>>,
+    send_at: Option<Instant>,
     pub(super) finished_count: usize,
 }
 
@@ -39,6 +40,7 @@ impl Responder {
     }
 
     pub(super) fn update_durability(&mut self, context: &mut Context, durability: Durability) {
+        self.send_at = Some(context.now);
         if durability.map_version != context.map().version {
             return;
         }
@@ -91,6 +93,7 @@ impl Responder {
         }
         self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };
+        self.send_at.get_or_insert(context.now + context.settings.batch_interval());
         let buffer = self.buffers.entry(route).or_insert_with(|| Vec::with_capacity(4096));
         append_value(buffer, &(ticket, response));
         if buffer.len() >= MAX_MESSAGE_BYTES {
@@ -99,6 +102,7 @@ impl Responder {
     }
 
     fn send_buffers(&mut self, context: &mut Context) {
+        self.send_at = None;
         for (route, buffer) in std::mem::take(&mut self.buffers) {
             context.send_message(
                 route.hop,
@@ -107,7 +111,8 @@ impl Responder {
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
+    /// While `expects_verdicts`, early responses wait up to one interval to share a message with those verdicts.
+    pub(super) fn poll(&mut self, context: &mut Context, expects_verdicts: bool) {
         if self.is_holding_results()
             && self.timeout_pacer.poll_periodic(context, context.settings.stream_heartbeat())
         {
@@ -119,6 +124,8 @@ impl Responder {
                 self.respond(context, request, Response::Write(WriteResult::Unknown(UnknownCause::Timeout)));
             }
         }
-        self.send_buffers(context);
+        if self.send_at.is_some_and(|time| !expects_verdicts || context.is_due(time)) {
+            self.send_buffers(context);
+        }
     }
 }

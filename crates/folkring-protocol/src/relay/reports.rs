@@ -7,15 +7,18 @@ use crate::{Context, Instant, NodeId};
 
 struct Child {
     durable_index: u64,
+
     last_heard: Instant,
 }
 
 #[derive(Default)]
 pub(super) struct ReportAggregator {
     children: BTreeMap<NodeId, Child>,
+    replica_indexes: BTreeMap<NodeId, u64>,
     /// The newest unsent report of each replica.
     pending: BTreeMap<NodeId, DurableReport>,
-    pending_since: Instant,
+    /// When they are sent even if the slowest child has not advanced.
+    deadline: Option<Instant>,
     /// The slowest child's index at the last send.
     sent_index: u64,
 }
@@ -24,26 +27,31 @@ impl ReportAggregator {
     pub(super) fn add_reports(&mut self, context: &Context, from: NodeId, reports: Vec<DurableReport>) {
         let Some(durable_index) = reports.iter().map(|report| report.durable_index).min() else { return };
         self.children.insert(from, Child { durable_index, last_heard: context.now });
-        if self.pending.is_empty() {
-            self.pending_since = context.now;
+        // No request waits for a periodic repetition, so it can travel with the next entry's reports.
+        let mut is_repetition = true;
+        for report in &reports {
+            is_repetition &= self.replica_indexes.insert(report.replica, report.durable_index)
+                == Some(report.durable_index);
         }
+        let delay = if is_repetition {
+            context.settings.batch_interval() * 2
+        } else {
+            context.settings.gather_timeout()
+        };
+        self.deadline = Some(self.deadline.unwrap_or(Instant::NEVER).min(context.now + delay));
         self.pending.extend(reports.into_iter().map(|report| (report.replica, report)));
     }
 
     /// Reports are due when the slowest child has advanced, or after `gather_timeout`.
     pub(super) fn take_due_reports(&mut self, context: &mut Context) -> Option<Vec<DurableReport>> {
-        if self.pending.is_empty() {
-            return None;
-        }
+        let deadline = self.deadline?;
         self.children
             .retain(|_, child| context.now < child.last_heard + context.settings.stream_timeout() * 2);
         let slowest_index = self.children.values().map(|child| child.durable_index).min().unwrap_or(0);
-        if slowest_index <= self.sent_index
-            && !context.is_due(self.pending_since + context.settings.gather_timeout())
-        {
+        if slowest_index <= self.sent_index && !context.is_due(deadline) {
             return None;
         }
-        self.sent_index = slowest_index;
+        (self.sent_index, self.deadline) = (slowest_index, None);
         Some(std::mem::take(&mut self.pending).into_values().collect())
     }
 }

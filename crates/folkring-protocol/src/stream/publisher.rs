@@ -35,6 +35,7 @@ struct Subscription {
     acknowledged_index: u64,
     last_heard: Instant,
     needs_heartbeat: bool,
+    last_batch_at: Option<Instant>,
     /// Log bytes that may be sent now. The last batch can overdraw it.
     credit_bytes: i64,
 }
@@ -131,6 +132,7 @@ impl Publisher {
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
                     needs_heartbeat: false,
+                    last_batch_at: None,
                     credit_bytes: compute_interval_budget(context) * INITIAL_INTERVAL_COUNT,
                 };
                 self.subscriptions.insert(from, subscription);
@@ -232,7 +234,14 @@ impl Subscription {
             batches.push(batch);
         }
         self.credit_bytes = self.credit_bytes.min(context.settings.stream_window_bytes as i64);
-        let is_needed = std::mem::take(&mut self.needs_heartbeat) || !batches.is_empty();
+        // Under load the batches serve as heartbeats.
+        let is_quiet = self
+            .last_batch_at
+            .is_none_or(|time| context.now >= time + context.settings.stream_heartbeat() / 2);
+        let is_needed = (std::mem::take(&mut self.needs_heartbeat) && is_quiet) || !batches.is_empty();
+        if !batches.is_empty() {
+            self.last_batch_at = Some(context.now);
+        }
         is_needed.then_some(PublisherMessage::Batches {
             subscription_id,
             batches,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::FAN_OUT;
-use crate::map::RelayTier::{Feed, FeedGroup, Machine, Root, StorageGroup, Zone};
+use crate::map::RelayTier::{Feed, FeedGroup, Machine, Root, StorageGroup, Trunk, Zone};
 use crate::map::{LogSource, REPLICA_COUNT, RelayTier};
 use crate::{ClusterMap, NodeId, Role};
 
@@ -18,8 +18,9 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
         Role::Shard(_) => &[Machine],
         Role::Gateway => &[Feed, Zone, Machine],
         Role::Relay(Feed) => &[FeedGroup, Zone, Machine],
-        Role::Relay(StorageGroup) => &[FeedGroup, Zone],
-        Role::Relay(FeedGroup) => &[Zone],
+        Role::Relay(StorageGroup) => &[Trunk, FeedGroup, Zone],
+        Role::Relay(FeedGroup) => &[Trunk, Zone],
+        Role::Relay(Trunk) => &[Zone],
         Role::Relay(Machine) => &[StorageGroup, Zone],
         Role::Relay(Zone) => &[Root],
         Role::Relay(Root) | Role::Proxy | Role::Sequencer => &[],

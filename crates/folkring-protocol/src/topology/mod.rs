@@ -17,6 +17,9 @@ use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 pub const DEDICATED_MACHINE_COUNT: usize = 20;
 pub const FAN_OUT: usize = 8;
+/// From this size on, the cluster is laid out for a log of 20 MB/s, where bytes rather than messages limit a relay.
+pub const LARGE_MACHINE_COUNT: usize = 300;
+const LARGE_FAN_OUT: usize = 4;
 /// A `StorageGroup` relay also exchanges every proxy's validation rounds with each child.
 const STORAGE_FAN_OUT: usize = 3;
 pub const MAX_MACHINE_COUNT: usize = 2_000;
@@ -70,8 +73,10 @@ impl RoleCounts {
         let storage_group_count =
             options.storage_group_count.unwrap_or((machine_count / 25).clamp(2, 24)).max(1);
         let proxy_count = options.proxy_count.unwrap_or((machine_count / 50).clamp(1, 4) * 3).max(1);
+        let is_large = machine_count >= LARGE_MACHINE_COUNT;
+        let fan_out = if is_large { LARGE_FAN_OUT } else { FAN_OUT };
         let count_parents =
-            |child_count: usize| child_count.div_ceil(FAN_OUT * REPLICA_COUNT) * REPLICA_COUNT;
+            |child_count: usize| child_count.div_ceil(fan_out * REPLICA_COUNT) * REPLICA_COUNT;
         let storage_machine_count = storage_group_count * REPLICA_COUNT;
         let storage_relay_count = if storage_group_count > FAN_OUT {
             storage_group_count.div_ceil(STORAGE_FAN_OUT) * REPLICA_COUNT
@@ -79,7 +84,7 @@ impl RoleCounts {
             0
         };
         let mut relay_counts = vec![
-            (RelayTier::Root, usize::from(machine_count >= 300)),
+            (RelayTier::Root, usize::from(is_large)),
             (RelayTier::Zone, REPLICA_COUNT),
             (RelayTier::StorageGroup, storage_relay_count),
         ];
@@ -87,9 +92,13 @@ impl RoleCounts {
         let edge_count =
             machine_count.saturating_sub(sequencer_count + storage_machine_count + proxy_count + relay_count);
         if edge_count + storage_machine_count > FAN_OUT * REPLICA_COUNT {
-            let feed_relay_count = count_parents(edge_count * FAN_OUT / (FAN_OUT + 1));
+            let feed_relay_count = count_parents(edge_count * (fan_out - 1) / fan_out);
             relay_counts.push((RelayTier::Feed, feed_relay_count));
-            if feed_relay_count > FAN_OUT * REPLICA_COUNT / 2 {
+            if is_large {
+                let group_count = count_parents(feed_relay_count);
+                relay_counts.push((RelayTier::FeedGroup, group_count));
+                relay_counts.insert(2, (RelayTier::Trunk, count_parents(group_count + storage_relay_count)));
+            } else if feed_relay_count > FAN_OUT * REPLICA_COUNT / 2 {
                 relay_counts
                     .push((RelayTier::FeedGroup, count_parents(feed_relay_count + storage_relay_count)));
             }

@@ -4,6 +4,7 @@
 //! index and each new message after every step. `collect_output` is the only place where they leave the
 //! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
 
+mod forwarding;
 mod peers;
 mod recovery;
 mod replication;
@@ -23,7 +24,7 @@ use self::recovery::Recovery;
 use self::storage::{RaftStorage, build_tracker};
 use self::timers::{ELECTION_TICKS, Timers};
 pub use self::wire::SequencerMessage;
-use self::wire::{Body, RaftMessage, Sender};
+use self::wire::{Body, RaftMessage, Route, Sender};
 use super::entry::{AppliedState, EntryHeader};
 use super::log::{EntryLog, Vote, WrittenRecord};
 use super::membership::{Membership, RaftId};
@@ -138,8 +139,13 @@ impl Consensus {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: SequencerMessage) {
-        let SequencerMessage { epoch, sender, recipient_incarnation, body } = message;
-        if epoch != self.applied().position.revision.epoch() || sender.raft_id.node_id() != from {
+        if let Some((next, forwarded)) = message.build_forwarded() {
+            context.count_event("sequencer_forwarded_appends");
+            context.send_message(next, Message::Sequencer(forwarded));
+        }
+        let SequencerMessage { epoch, sender, recipient_incarnation, route, body } = message;
+        let is_from_sender = sender.raft_id.node_id() == from || route == Route::Forwarded;
+        if epoch != self.applied().position.revision.epoch() || !is_from_sender {
             return context.count_event("sequencer_foreign_messages_dropped");
         }
         self.observe_peer(context, sender);
@@ -201,7 +207,7 @@ impl Consensus {
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.recovery.observe_persisted_index(context, self.raft.raft_log.persisted);
         let mut messages = std::mem::take(&mut self.raft.msgs);
-        messages.drain(..).for_each(|message| self.route_message(context, message));
+        self.route_messages(context, &mut messages);
         self.raft.msgs = messages;
         if !Arc::ptr_eq(&self.membership, &self.applied().membership) {
             self.install_membership();
@@ -244,12 +250,13 @@ impl Consensus {
         self.raft.post_conf_change();
     }
 
-    fn route_message(&mut self, context: &mut Context, message: raft::eraftpb::Message) {
+    fn route_message(&mut self, context: &mut Context, message: raft::eraftpb::Message, route: Route) {
         let (to, message_type) = (RaftId(message.to).node_id(), message.msg_type);
         // A leader's term is already durable, and a heartbeat response promises nothing. A slow disk
         // therefore never makes a follower look dead.
         let needs_sync = !self.is_leader() && message_type != MessageType::MsgHeartbeatResponse;
-        let message = self.build_message(context, to, Body::Raft(Box::new(RaftMessage::encode(message))));
+        let body = Body::Raft(Box::new(RaftMessage::encode(message)));
+        let message = SequencerMessage { route, ..self.build_message(context, to, body) };
         let required_write_count = self.log().count_required_writes();
         if !needs_sync || required_write_count == self.log().completed_write_count() {
             return context.send_message(to, Message::Sequencer(message));
@@ -273,6 +280,7 @@ impl Consensus {
                 wall_clock: context.wall_clock,
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
+            route: Route::Direct,
             body,
         }
     }

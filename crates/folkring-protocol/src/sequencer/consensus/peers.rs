@@ -20,6 +20,8 @@ pub(super) struct Peer {
     /// The tick of that response.
     pub response_tick: usize,
     pub is_loading_entries: bool,
+    /// Before this tick the peer takes no part in forwarding.
+    pub direct_until_tick: usize,
 }
 
 impl Consensus {
@@ -37,6 +39,7 @@ impl Consensus {
             is_response_recovering: true,
             response_tick: heard_tick,
             is_loading_entries: false,
+            direct_until_tick: 0,
         };
         self.peers.insert(sender.raft_id.node_id(), peer);
         // The new process may have lost entries that the previous one acknowledged.

@@ -111,6 +111,7 @@ impl Consensus {
         }
         let tick_count = self.timers.tick_count;
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+            self.exclude_lagging_followers(self.timers.heartbeat_last_index);
             self.send_heartbeats(context, self.timers.heartbeat_last_index);
             self.timers.heartbeat_last_index = self.log().get_last_index();
         }

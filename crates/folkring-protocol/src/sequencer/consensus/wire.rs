@@ -31,10 +31,32 @@ pub struct SequencerMessage {
     pub(super) sender: Sender,
     /// The recipient's incarnation, as the sender last saw it.
     pub(super) recipient_incarnation: Option<u64>,
+    pub(super) route: Route,
     pub(super) body: Body,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Route {
+    Direct,
+    /// The recipient passes a copy to this process of another follower.
+    AlsoFor {
+        follower: RaftId,
+        incarnation: u64,
+    },
+    Forwarded,
+}
+
 impl SequencerMessage {
+    /// The copy that [`Route::AlsoFor`] asks for, with its recipient.
+    pub(super) fn build_forwarded(&self) -> Option<(crate::NodeId, Self)> {
+        let (Route::AlsoFor { follower, incarnation }, Body::Raft(append)) = (self.route, &self.body) else {
+            return None;
+        };
+        let body = Body::Raft(Box::new(RaftMessage { to: follower, ..(**append).clone() }));
+        let copy = Self { recipient_incarnation: Some(incarnation), route: Route::Forwarded, body, ..*self };
+        Some((follower.node_id(), copy))
+    }
+
     pub fn channel(&self) -> crate::Channel {
         match &self.body {
             Body::Raft(message) if message.snapshot.is_some() => crate::Channel::Bulk,
