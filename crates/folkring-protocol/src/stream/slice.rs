@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use folkring_book::Slot;
 
-use crate::batch::{CommittedBatch, Transaction};
-use crate::codec::take_value;
+use crate::batch::{CommittedBatch, take_transaction};
 use crate::map::SlotSet;
 
 /// Each touched slot of a batch with its transaction's byte range, so that several slices share one decoding.
@@ -17,7 +16,7 @@ impl SliceIndex {
         let mut rest = &batch.transactions[..];
         while !rest.is_empty() {
             let start = (batch.transactions.len() - rest.len()) as u32;
-            let transaction: Transaction = take_value(&mut rest);
+            let transaction = take_transaction(&mut rest);
             let end = (batch.transactions.len() - rest.len()) as u32;
             entries.extend(transaction.list_slots().map(|slot| (slot, start..end)));
         }
