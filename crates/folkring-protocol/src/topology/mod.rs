@@ -184,6 +184,7 @@ impl MachinePool {
     }
 }
 
+/// The roles on the commit path come first, so a host list sorted by speed gives them the fastest machines.
 fn place_nodes(map: &mut ClusterMap, counts: &RoleCounts, shard_count: usize) -> Option<()> {
     let reuses_machines = map.machines.len() < DEDICATED_MACHINE_COUNT;
     let mut pool = MachinePool { zones: Default::default(), next_zone: 0, reuses_machines };
@@ -200,7 +201,7 @@ fn place_nodes(map: &mut ClusterMap, counts: &RoleCounts, shard_count: usize) ->
         add_storage_group(map, machine_ids, group_shard_count);
     }
     let relay_roles = counts.relay_counts.iter().map(|&(tier, count)| (Role::Relay(tier), count));
-    for (role, count) in relay_roles.chain([(Role::Proxy, counts.proxy_count)]) {
+    for (role, count) in [(Role::Proxy, counts.proxy_count)].into_iter().chain(relay_roles) {
         for _ in 0..count {
             add_node(map, pool.take_machine()?, role);
         }
