@@ -1,7 +1,7 @@
 # Five causes of stalled recovery
 
 Of 122,936 simulator seeds at `fc3ab08`, 19 made no progress in time. They had been attributed to extreme settings and
-to a double fault that needs an operator. Their traces showed five defects instead, four of which do not depend on a
+to a double fault that needs an operator. Their traces showed five defects instead, three of which do not depend on a
 small setting. Each has a scenario that was run against the old code and fails there. The seeds themselves replay only
 at `fc3ab08`.
 

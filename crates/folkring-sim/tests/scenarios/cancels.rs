@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use folkring_book::{MemberId, OfferStatus, Operation, RejectionReason, WriteRequest, WriteResult};
+use folkring_book::{MemberId, Offer, OfferStatus, Operation, RejectionReason, WriteRequest, WriteResult};
 use folkring_protocol::{Message, Role};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 
@@ -174,6 +174,35 @@ fn raised_retention_does_not_restore_an_offer_that_replicas_may_have_deleted() {
         }
         // The history is verified against the retention under which the offer expired.
         enable_fill_retention(&mut fixture.cluster.config);
+    });
+}
+
+#[test]
+fn cancels_repeat_their_results_while_machines_have_different_retentions() {
+    run_retention_scenario(|fixture| {
+        for (gateway, retention_ms) in fixture.gateways.clone().into_iter().zip([6_000, 0, 60_000]) {
+            fixture.cluster.config.settings.fill_retention_ms = retention_ms;
+            fixture.cycle_power(fixture.cluster.list_machine_nodes(fixture.get_machine(gateway)));
+            fixture.wait_until_healthy();
+        }
+        enable_fill_retention(&mut fixture.cluster.config);
+        let offers = fixture.post_offers(45);
+        for &Offer { member_id, offer_id, quantity, .. } in &offers {
+            fixture.commit_operation(Operation::Fill { member_id, offer_id, quantity });
+        }
+        let mut results = Vec::new();
+        for &Offer { member_id, offer_id, .. } in offers.iter().step_by(3) {
+            post_offers_for(fixture, 2);
+            let cancel = fixture.workload.create_request(Operation::Cancel { member_id, offer_id });
+            results.push((fixture.execute_write(&cancel, None), cancel));
+            fixture.change_leader();
+        }
+        post_offers_for(fixture, 10);
+        for gateway in fixture.gateways.clone() {
+            for (expected, cancel) in &results {
+                assert_eq!(fixture.execute_write(cancel, Some(gateway)), *expected);
+            }
+        }
     });
 }
 
