@@ -30,6 +30,8 @@ pub struct TrafficReport {
     /// Storage machines are listed under `Role::Shard(ShardId(0))`.
     pub loads: BTreeMap<Role, MachineLoad>,
     pub transactions_per_second: u64,
+    /// Of the requests that got their result during the measurement, in ascending order.
+    pub latencies: Vec<Microseconds>,
 }
 
 pub struct BudgetRun {
@@ -107,8 +109,17 @@ impl BudgetRun {
             load.bytes_per_second = load.bytes_per_second.max(convert_to_rate(traffic.byte_count));
             load.peer_count = load.peer_count.max(traffic.peers.len());
         }
+        let attempts = self.simulation.clients.requests.iter().flat_map(|request| &request.attempts);
+        let mut latencies: Vec<_> = attempts
+            .filter_map(|attempt| {
+                let (_, received_at) = attempt.result.as_ref()?;
+                (received_at + duration > cluster.now).then(|| received_at - attempt.sent_at)
+            })
+            .collect();
+        latencies.sort_unstable();
         TrafficReport {
             loads,
+            latencies,
             transactions_per_second: convert_to_rate(cluster.log.get_last_revision().0 - first_revision.0),
         }
     }
@@ -175,10 +186,15 @@ impl BudgetRun {
 
 impl fmt::Display for TrafficReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99] = [50, 99].map(|percent| {
+            self.latencies
+                .get(self.latencies.len() * percent / 100)
+                .map_or(0, |latency| latency / MILLISECOND)
+        });
+        let rate = self.transactions_per_second;
         writeln!(
             formatter,
-            "{} transactions/s; the busiest machine of each role:",
-            self.transactions_per_second
+            "{rate} transactions/s, p50 {p50} ms, p99 {p99} ms; the busiest machine of each role:"
         )?;
         writeln!(formatter, "role                 machines  messages/s    MB/s  peers  most frequent")?;
         for (

@@ -13,6 +13,9 @@ struct Arguments {
     /// Fault kinds to skip, separated by commas.
     #[arg(long, global = true, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
+    /// Uses the production topology of this size. By default a seed selects 3 to 36 machines, and `budget` has 100.
+    #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(3..=2_000))]
+    machines: Option<u16>,
 }
 
 #[derive(Subcommand)]
@@ -37,8 +40,6 @@ enum Command {
     Replay { seed: u64 },
     /// Prints each role's traffic in a large cluster, before and after the leader and 5% of machines fail.
     Budget {
-        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(3..=2_000))]
-        machines: u16,
         #[arg(long, default_value_t = 1.0)]
         scale: f64,
     },
@@ -57,19 +58,20 @@ fn print_failures(summary: &Summary) {
         println!("{} failures, seeds {seeds:?}: {first_line:.400}", failures.len());
     }
     if let Some(failure) = summary.failures.first() {
-        println!("replay with: {}", failure.format_replay_command());
+        println!("replay with the same options: {}", failure.format_replay_command());
     }
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, exclude: excluded_faults } = Arguments::parse();
+    let Arguments { command, exclude: excluded_faults, machines } = Arguments::parse();
+    let options = RunOptions { is_traced: false, excluded_faults, machine_count: machines.map(usize::from) };
     match command {
         Command::Replay { seed } => {
-            println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, excluded_faults }));
+            println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, ..options }));
             ExitCode::SUCCESS
         }
-        Command::Budget { machines, scale } => {
-            let mut run = BudgetRun::new(machines.into(), scale);
+        Command::Budget { scale } => {
+            let mut run = BudgetRun::new(options.machine_count.unwrap_or(100), scale);
             println!("steady state: {}", run.measure_traffic(SECOND));
             run.crash_machines();
             println!("first second after the failures: {}", run.measure_traffic(SECOND));
@@ -90,7 +92,7 @@ fn main() -> ExitCode {
             let start = Instant::now();
             let seeds = (first_seed..first_seed.saturating_add(seed_count))
                 .take_while(|_| duration_s.is_none_or(|limit| start.elapsed().as_secs() < limit));
-            let summary = run_seeds(seeds, thread_count, &RunOptions { is_traced: false, excluded_faults });
+            let summary = run_seeds(seeds, thread_count, &options);
             for (name, total) in summary.counters.iter().filter(|_| coverage) {
                 println!("{name:44} {total:>16} in {:>7} seeds", summary.reaching_seed_counts[name]);
             }

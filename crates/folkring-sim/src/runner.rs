@@ -20,6 +20,8 @@ pub struct RunOptions {
     pub is_traced: bool,
     /// Faults of these kinds are skipped, which helps to isolate a failure.
     pub excluded_faults: Vec<FaultKind>,
+    /// Replaces the random cluster with the production topology of this size.
+    pub machine_count: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -44,7 +46,10 @@ pub struct Summary {
 /// If a check fails or a node panics.
 pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> {
     let random = &mut Random::seed_from_u64(seed);
-    let config = SimulationConfig { is_traced: options.is_traced, ..SimulationConfig::generate(random) };
+    let mut config = SimulationConfig { is_traced: options.is_traced, ..SimulationConfig::generate(random) };
+    if let Some(machine_count) = options.machine_count {
+        (config.machine_count, config.topology) = (machine_count, Default::default());
+    }
     // A few kinds at a high rate reach deeper states than all kinds at once.
     let kind_count = random.random_range(1..=6);
     let fault_kinds: Vec<FaultKind> =

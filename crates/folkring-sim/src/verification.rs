@@ -1,12 +1,15 @@
 //! Checks of a finished run. The independent checker verifies the five promises; the rest of this module
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
+use std::collections::BTreeMap;
+
 use folkring_book::{
     Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot, WriteResult,
 };
 use folkring_checker::{check_events, event::Header};
 use folkring_protocol::{
     Message, NodeId,
+    codec::encode_value,
     gateway::{ReadRequest, ReadResponse},
     query::{ScanItems, ScanTable, ShardQuery, ShardReply},
 };
@@ -73,12 +76,13 @@ impl Simulation {
         let first_kind = report.violations.first().map(|violation| violation.kind);
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");
         // A rejection is final for its id and body, so its cause need only have held for their first attempt.
+        let mut first_send_times = BTreeMap::new();
         for state in &self.clients.requests {
-            let duplicates = self.clients.requests.iter().filter(|other| other.request == state.request);
-            let send_times = duplicates.flat_map(|other| &other.attempts).map(|attempt| attempt.sent_at);
+            let Some(first_attempt) = state.attempts.first() else { continue };
+            let sent_at =
+                *first_send_times.entry(encode_value(&state.request)).or_insert(first_attempt.sent_at);
             for attempt in &state.attempts {
                 if let Some((WriteResult::Rejected(rejection), received_at)) = &attempt.result {
-                    let sent_at = send_times.clone().fold(attempt.sent_at, Ord::min);
                     let is_justified = is_rejection_justified(log, rejection, sent_at)
                         || self.is_caused_by_retention(rejection, *received_at);
                     assert!(
