@@ -22,4 +22,4 @@ pub use request::{Edit, Leg, Operation, Proposal, VersionCheck, WriteRequest};
 pub use request_id::{RequestId, RequestKey, Subject};
 pub use result::{Commit, Effect, Fill, MemberFill, Receipt, Refusal, UnknownCause, WriteResult};
 pub use ring::{LegTerms, check_ring};
-pub use state::{OfferState, StateEdit, StateOperation};
+pub use state::{OfferState, StateEdit, StateOperation, append_constraints};

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::varint::append_varints;
 use crate::{OfferStatus, OfferTerms, RejectionCause, Revision, UnixMillis, VersionCheck};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,7 +52,36 @@ pub enum StateOperation {
     Expire,
 }
 
+/// Appends the postcard encoding of the three values. Most offers need one byte for each.
+#[inline]
+pub fn append_constraints(
+    buffer: &mut Vec<u8>,
+    lot_size: u64,
+    minimum_fill: u64,
+    expires_at: Option<UnixMillis>,
+) {
+    if (lot_size | minimum_fill) < 0x80 {
+        buffer.extend_from_slice(&[lot_size as u8, minimum_fill as u8, expires_at.is_some().into()]);
+    } else {
+        append_varints(buffer, [lot_size, minimum_fill, expires_at.is_some().into()]);
+    }
+    append_varints(buffer, expires_at);
+}
+
 impl OfferState {
+    /// Appends the postcard encoding, several times faster than `Serialize`.
+    #[inline]
+    pub fn append_to(&self, buffer: &mut Vec<u8>) {
+        append_varints(buffer, [self.version.0, self.terms_version.0, self.quantity, self.filled_quantity]);
+        self.append_constraints(buffer);
+        buffer.push(self.status as u8);
+    }
+
+    #[inline]
+    pub(crate) fn append_constraints(&self, buffer: &mut Vec<u8>) {
+        append_constraints(buffer, self.lot_size, self.minimum_fill, self.expires_at);
+    }
+
     /// The state of an offer whose post has no revision yet.
     pub fn from_terms(terms: &OfferTerms) -> Self {
         Self {

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
     Fill, Good, MemberId, Offer, OfferChange, OfferId, OfferState, OfferStatus, Receipt, Rejection,
-    RequestId, RequestKey, Revision, Slot, Subject, UnixMillis,
+    RequestId, RequestKey, Revision, Slot, Subject, UnixMillis, append_constraints,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::decoding::take_transaction;
 use crate::ClusterMap;
-use crate::codec::{append_value, append_varints, decode_value};
+use crate::codec::{append_value, append_varints, decode_value, take_value, take_varint};
 
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +113,24 @@ pub fn append_transaction(
         append_varints(buffer, [offer_id.0, previous_version.0, quantity, filled_quantity]);
         buffer.push(status as u8);
     }
-    append_value(buffer, detail);
+    let append_bytes = |buffer: &mut Vec<u8>, bytes: &[u8]| {
+        append_varints(buffer, [bytes.len() as u64]);
+        buffer.extend_from_slice(bytes);
+    };
+    // The first byte is the index of the variant.
+    match *detail {
+        Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants }) => {
+            buffer.push(0);
+            append_constraints(buffer, lot_size, minimum_fill, expires_at);
+            append_bytes(buffer, identity);
+            append_bytes(buffer, wants);
+        }
+        Detail::Loop { body } => {
+            buffer.push(4);
+            append_bytes(buffer, body);
+        }
+        _ => append_value(buffer, detail),
+    }
 }
 
 /// An offer after a transaction. Its new version is the transaction's revision.
@@ -219,6 +236,42 @@ pub struct LoopLeg {
     pub quantity: u64,
 }
 
+/// A [`LoopBody`] of which only the legs are decoded.
+pub struct EncodedLoop<'a> {
+    /// An encoded `RequestId`.
+    pub proposal_id: &'a [u8],
+    pub legs: SmallVec<[LoopLeg; MAX_LEG_COUNT]>,
+}
+
+impl<'a> EncodedLoop<'a> {
+    pub fn new(body: &'a [u8]) -> Self {
+        let rest = &mut &body[..];
+        take_value::<RequestId>(rest);
+        let proposal_id = &body[..body.len() - rest.len()];
+        let _solver: &[u8] = take_value(rest);
+        let legs = (0..take_varint(rest)).map(|_| LoopLeg {
+            member_id: MemberId(take_varint(rest)),
+            give_good: Good(take_varint(rest) as u32),
+            quantity: take_varint(rest),
+        });
+        Self { proposal_id, legs: legs.collect() }
+    }
+}
+
+/// The fill of the leg at `leg_index`, which receives what the previous leg gives.
+pub fn build_fill(legs: &[LoopLeg], leg_index: usize, (offer_id, version): (OfferId, Revision)) -> Fill {
+    let (leg, giver) = (legs[leg_index], legs[leg_index.checked_sub(1).unwrap_or(legs.len() - 1)]);
+    Fill {
+        offer_id,
+        version,
+        member_id: leg.member_id,
+        give_good: leg.give_good,
+        give_quantity: leg.quantity,
+        receive_good: giver.give_good,
+        receive_quantity: giver.quantity,
+    }
+}
+
 impl LoopBody {
     /// `spent_versions` gives each leg's offer and the version that it committed against.
     pub fn into_receipt(
@@ -227,19 +280,8 @@ impl LoopBody {
         committed_at: UnixMillis,
         spent_versions: impl Iterator<Item = (OfferId, Revision)>,
     ) -> Receipt {
-        let givers = self.legs.last().into_iter().chain(&self.legs);
         let fills =
-            self.legs.iter().zip(givers).zip(spent_versions).map(|((leg, giver), (offer_id, version))| {
-                Fill {
-                    offer_id,
-                    version,
-                    member_id: leg.member_id,
-                    give_good: leg.give_good,
-                    give_quantity: leg.quantity,
-                    receive_good: giver.give_good,
-                    receive_quantity: giver.quantity,
-                }
-            });
+            spent_versions.zip(0..self.legs.len()).map(|(spent, index)| build_fill(&self.legs, index, spent));
         Receipt {
             fills: fills.collect(),
             proposal_id: self.proposal_id,

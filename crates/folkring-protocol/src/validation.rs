@@ -1,6 +1,7 @@
 //! Read-only questions from a proxy to shard replicas. The replica reports facts; the proxy applies rules.
 
 use bytes::Bytes;
+use folkring_book::store::OfferRecord;
 use folkring_book::{
     Effect, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, Rejection, RequestKey, Revision,
     UnixMillis, Wants,
@@ -8,6 +9,7 @@ use folkring_book::{
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+use crate::codec::append_varints;
 
 /// Names a proxy's validation round or candidate batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,6 +81,26 @@ pub enum Answer {
     Loading,
 }
 
+/// Appends the encoding of `Answer::Leg`, or of `Answer::Offer` with a `closed_at` of 0, without building it.
+#[inline]
+pub fn append_offer_answer(answers: &mut Vec<u8>, check: Check, record: &OfferRecord) {
+    const LEG_VARIANT_INDEX: u8 = 6;
+    const OFFER_VARIANT_INDEX: u8 = 7;
+    answers.push(if matches!(check, Check::Leg { .. }) { LEG_VARIANT_INDEX } else { OFFER_VARIANT_INDEX });
+    record.append_state(answers);
+    if let Check::Leg { want_index, .. } = check {
+        let LegTerms { member_id, give_good, want } = record.to_leg_terms(want_index);
+        append_varints(answers, [member_id.0, give_good.0.into()]);
+        answers.push(want.is_some().into());
+        if let Some(want) = want {
+            append_varints(answers, [want.good.0.into(), want.limit_give, want.limit_receive]);
+        }
+    } else {
+        answers.extend_from_slice(record.get_encoded_terms());
+        answers.push(0);
+    }
+}
+
 /// What was committed under a request id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredResult {
@@ -93,6 +115,41 @@ impl Check {
             Self::Id(key) => key.slot,
             Self::Leg { offer_id, .. } | Self::Offer(offer_id) => offer_id.slot(),
             Self::OpenOffers { member_id, .. } => member_id.slot(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::store::StoredOffer;
+    use folkring_book::{Good, Want};
+
+    use super::*;
+    use crate::codec::encode_value;
+
+    #[test]
+    fn offer_answers_equal_their_serialized_form() {
+        let (offer_id, state) = (OfferId(70_000), OfferState { quantity: 300, ..OfferState::default() });
+        let identity =
+            OfferIdentity { member_id: MemberId(900), give_good: Good(4), client_reference: "a".into() };
+        let wants = Wants::from_buf([Want { good: Good(500), limit_give: 2, limit_receive: 3 }]);
+        let record = OfferRecord::new(StoredOffer {
+            offer_id,
+            state,
+            identity: identity.clone(),
+            wants: wants.clone(),
+        });
+        let build_leg = |want_index| {
+            (
+                Check::Leg { offer_id, want_index },
+                Answer::Leg { state, terms: record.to_leg_terms(want_index) },
+            )
+        };
+        let whole = (Check::Offer(offer_id), Answer::Offer { state, identity, wants, closed_at: 0 });
+        for (check, expected) in [build_leg(0), build_leg(1), whole] {
+            let mut encoded = Vec::new();
+            append_offer_answer(&mut encoded, check, &record);
+            assert_eq!(encoded, encode_value(&expected));
         }
     }
 }

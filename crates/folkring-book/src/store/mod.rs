@@ -119,10 +119,10 @@ impl OfferStore {
     }
 
     /// Adds an open offer from a post, a checkpoint or another replica.
-    pub fn insert_offer(&mut self, offer: StoredOffer) -> Result<(), InvariantError> {
-        let record = OfferRecord::new(offer);
+    pub fn insert_offer(&mut self, offer: impl Into<OfferRecord>) -> Result<(), InvariantError> {
+        let record = offer.into();
         let offer_id = record.offer_id;
-        check_update(&record, record.version, record.filled_quantity, record.quantity)?;
+        check_update(&record, record.version, record.filled_quantity, record.quantity())?;
         let table = &mut self.tables[offer_id.slot().index()];
         if offer_id <= table.last_id {
             return Err(InvariantError::IdNotAscending { offer_id, last_id: table.last_id });
@@ -136,14 +136,14 @@ impl OfferStore {
     pub fn apply_edit(
         &mut self,
         previous_version: Revision,
-        offer: StoredOffer,
+        offer: impl Into<OfferRecord>,
     ) -> Result<&OfferRecord, InvariantError> {
-        let edited = OfferRecord::new(offer);
+        let edited = offer.into();
         let offer_id = edited.offer_id;
         let table = &mut self.tables[offer_id.slot().index()];
         let (record, hash) =
             table.begin_update(offer_id, !edited.is_open()).ok_or(InvariantError::NotOpen { offer_id })?;
-        check_update(record, previous_version, edited.filled_quantity, edited.quantity)?;
+        check_update(record, previous_version, edited.filled_quantity, edited.quantity())?;
         *hash = hash.wrapping_sub(record.compute_hash());
         if let Some(key) = get_expiry_key(record) {
             self.expiries.remove(&key);
@@ -169,7 +169,7 @@ impl OfferStore {
         let table = &mut self.tables[offer_id.slot().index()];
         let (record, hash) =
             table.begin_update(offer_id, is_closing).ok_or(InvariantError::NotOpen { offer_id })?;
-        check_update(record, previous_version, filled_quantity, record.quantity)?;
+        check_update(record, previous_version, filled_quantity, record.quantity())?;
         *hash = hash.wrapping_sub(if is_closing {
             record.compute_hash()
         } else {

@@ -1,10 +1,13 @@
-//! One version of an offer in 96 bytes.
+//! One version of an offer in 72 bytes.
+//!
+//! Only the fields that a fill changes have a fixed width. The terms stay in the encoding that the log, checkpoints
+//! and validation answers share, so those paths copy them without decoding.
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::varint::{append_varints, take_varint};
 use crate::{
     Good, LegTerms, MemberId, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Revision, UnixMillis,
     Want, Wants,
@@ -25,75 +28,33 @@ impl StoredOffer {
     }
 }
 
-/// The terms that most offers leave at their defaults.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct OptionalTerms<'a> {
-    lot_size: u64,
-    minimum_fill: u64,
-    expires_at: Option<UnixMillis>,
-    client_reference: &'a [u8],
-}
+const INLINE_BYTES: usize = 38;
+const VARINTS_PER_WANT: usize = 3;
 
-/// Encoded [`OptionalTerms`], padded with zeros. Fixed sizes keep the pointers to 8 bytes.
+/// The postcard encoding of `terms_version` minus the post's revision, `quantity`, the constraints (`lot_size`,
+/// `minimum_fill`, `expires_at`), the [`OfferIdentity`] and the [`Wants`].
 #[derive(Clone, Debug)]
-enum PackedTerms {
-    Default,
-    Inline([u8; 15]),
-    Small(Box<[u8; 32]>),
-    Medium(Box<[u8; 48]>),
-    Large(Box<[u8; 80]>),
-    /// Also holds the wants after the first.
-    General(Box<(Vec<u8>, Vec<Want>)>),
+enum EncodedTerms {
+    Inline { length: u8, bytes: [u8; INLINE_BYTES] },
+    Boxed(Box<[u8]>),
 }
 
-fn pad_bytes<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    let mut padded = [0; N];
-    padded[..bytes.len()].copy_from_slice(bytes);
-    padded
-}
-
-impl PackedTerms {
-    fn new(terms: OptionalTerms, other_wants: &[Want]) -> Self {
-        if terms == OptionalTerms::default() && other_wants.is_empty() {
-            return Self::Default;
-        }
-        let bytes = postcard::to_extend(&terms, SmallVec::<[u8; 96]>::new()).expect("a SmallVec can grow");
-        match (bytes.len(), other_wants) {
-            (..=15, []) => Self::Inline(pad_bytes(&bytes)),
-            (..=32, []) => Self::Small(Box::new(pad_bytes(&bytes))),
-            (..=48, []) => Self::Medium(Box::new(pad_bytes(&bytes))),
-            (..=80, []) => Self::Large(Box::new(pad_bytes(&bytes))),
-            _ => Self::General(Box::new((bytes.to_vec(), other_wants.to_vec()))),
-        }
-    }
-
+impl EncodedTerms {
     #[inline]
-    fn as_bytes(&self) -> Option<&[u8]> {
+    fn as_bytes(&self) -> &[u8] {
         match self {
-            Self::Default => None,
-            Self::Inline(bytes) => Some(bytes),
-            Self::Small(bytes) => Some(&**bytes),
-            Self::Medium(bytes) => Some(&**bytes),
-            Self::Large(bytes) => Some(&**bytes),
-            Self::General(general) => Some(&general.0),
+            Self::Inline { length, bytes } => &bytes[..usize::from(*length)],
+            Self::Boxed(bytes) => bytes,
         }
     }
 
+    /// The bytes from `offset` on. They include the padding, which keeps [`take_varint`] on its fast path.
     #[inline]
-    fn decode_terms(&self) -> OptionalTerms<'_> {
-        self.as_bytes()
-            .map(|bytes| postcard::from_bytes(bytes).expect("`new` encoded the bytes"))
-            .unwrap_or_default()
-    }
-
-    fn get_other_wants(&self) -> &[Want] {
-        if let Self::General(general) = self { &general.1 } else { &[] }
-    }
-
-    fn compute_hash(&self) -> u64 {
-        let add_want =
-            |hash, want: &Want| hash_words([hash, want.good.0.into(), want.limit_give, want.limit_receive]);
-        self.get_other_wants().iter().fold(self.as_bytes().map_or(0, xxh3_64), add_want)
+    fn read_from(&self, offset: u8) -> &[u8] {
+        match self {
+            Self::Inline { bytes, .. } => &bytes[usize::from(offset)..],
+            Self::Boxed(bytes) => &bytes[usize::from(offset)..],
+        }
     }
 }
 
@@ -101,51 +62,100 @@ impl PackedTerms {
 pub struct OfferRecord {
     pub(super) offer_id: OfferId,
     pub(super) version: Revision,
-    terms_version: Revision,
-    pub(super) quantity: u64,
     pub(super) filled_quantity: u64,
-    member_id: MemberId,
-    give_good: Good,
-    want_good: Good,
-    limit_give: u64,
-    limit_receive: u64,
-    optional_terms: PackedTerms,
     /// The previous version's sequence number in the undo log. Unused in the version that the post created.
     pub(super) undo_sequence: u32,
     pub(super) status: OfferStatus,
+    quantity_offset: u8,
+    constraints_offset: u8,
+    identity_offset: u8,
+    terms: EncodedTerms,
 }
 
-const _: () = assert!(size_of::<OfferRecord>() <= 96);
+const _: () = assert!(size_of::<OfferRecord>() <= 72);
 
-fn hash_words<const N: usize>(words: [u64; N]) -> u64 {
-    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+/// Returns the member, the good and the client reference.
+#[inline(always)]
+fn take_identity<'a>(bytes: &mut &'a [u8]) -> (MemberId, Good, &'a [u8]) {
+    let (member_id, give_good) = (MemberId(take_varint(bytes)), Good(take_varint(bytes) as u32));
+    let reference_length = take_varint(bytes) as usize;
+    (member_id, give_good, bytes.split_off(..reference_length).expect("the identity contains its reference"))
+}
+
+#[inline(always)]
+fn take_want(bytes: &mut &[u8]) -> Want {
+    Want {
+        good: Good(take_varint(bytes) as u32),
+        limit_give: take_varint(bytes),
+        limit_receive: take_varint(bytes),
+    }
+}
+
+/// Skips whole words by counting the last bytes of varints, because an offer can have 1,024 wants.
+#[inline]
+fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
+    while varint_count > 8
+        && let Some((word, rest)) = bytes.split_first_chunk()
+    {
+        varint_count -= (!u64::from_le_bytes(*word) & 0x8080_8080_8080_8080).count_ones() as usize;
+        *bytes = rest;
+    }
+    for _ in 0..varint_count {
+        take_varint(bytes);
+    }
+}
+
+impl From<StoredOffer> for OfferRecord {
+    fn from(offer: StoredOffer) -> Self {
+        Self::new(offer)
+    }
 }
 
 impl OfferRecord {
     pub fn new(StoredOffer { offer_id, state, identity, wants }: StoredOffer) -> Self {
-        let (want, other_wants) = wants.split_first().expect("an offer has at least one want");
+        Self::from_encoded(offer_id, &state, &mut Vec::with_capacity(128), |buffer| {
+            *buffer =
+                postcard::to_extend(&(identity, wants), std::mem::take(buffer)).expect("a Vec can grow");
+        })
+    }
+
+    /// `append_terms` appends the encoded [`OfferIdentity`] and [`Wants`]. `buffer` is scratch space.
+    #[inline]
+    pub fn from_encoded(
+        offer_id: OfferId,
+        state: &OfferState,
+        buffer: &mut Vec<u8>,
+        append_terms: impl FnOnce(&mut Vec<u8>),
+    ) -> Self {
+        buffer.clear();
+        append_varints(buffer, [state.terms_version.0.wrapping_sub(offer_id.post_revision().0)]);
+        let quantity_offset = buffer.len() as u8;
+        append_varints(buffer, [state.quantity]);
+        let constraints_offset = buffer.len() as u8;
+        state.append_constraints(buffer);
+        let identity_offset = buffer.len() as u8;
+        append_terms(buffer);
+        let length = buffer.len();
+        let terms = if length <= INLINE_BYTES {
+            buffer.extend_from_slice(&[0; INLINE_BYTES]);
+            EncodedTerms::Inline {
+                length: length as u8,
+                bytes: *buffer.first_chunk().expect("the buffer is padded"),
+            }
+        } else {
+            EncodedTerms::Boxed(buffer[..].into())
+        };
+        let &OfferState { version, filled_quantity, status, .. } = state;
         Self {
             offer_id,
-            version: state.version,
-            terms_version: state.terms_version,
-            quantity: state.quantity,
-            filled_quantity: state.filled_quantity,
-            member_id: identity.member_id,
-            give_good: identity.give_good,
-            want_good: want.good,
-            limit_give: want.limit_give,
-            limit_receive: want.limit_receive,
-            optional_terms: PackedTerms::new(
-                OptionalTerms {
-                    lot_size: state.lot_size,
-                    minimum_fill: state.minimum_fill,
-                    expires_at: state.expires_at,
-                    client_reference: identity.client_reference.as_bytes(),
-                },
-                other_wants,
-            ),
+            version,
+            filled_quantity,
             undo_sequence: 0,
-            status: state.status,
+            status,
+            quantity_offset,
+            constraints_offset,
+            identity_offset,
+            terms,
         }
     }
 
@@ -153,12 +163,23 @@ impl OfferRecord {
         self.offer_id
     }
 
+    #[inline]
     pub fn member_id(&self) -> MemberId {
-        self.member_id
+        MemberId(take_varint(&mut self.terms.read_from(self.identity_offset)))
     }
 
     pub fn give_good(&self) -> Good {
-        self.give_good
+        take_identity(&mut self.terms.read_from(self.identity_offset)).1
+    }
+
+    #[inline]
+    pub(super) fn quantity(&self) -> u64 {
+        take_varint(&mut self.terms.read_from(self.quantity_offset))
+    }
+
+    #[inline]
+    fn terms_version(&self) -> Revision {
+        Revision(take_varint(&mut self.terms.read_from(0)).wrapping_add(self.offer_id.post_revision().0))
     }
 
     pub fn is_open(&self) -> bool {
@@ -167,73 +188,99 @@ impl OfferRecord {
 
     /// Whether a post or an edit created this version.
     pub(super) fn has_new_terms(&self) -> bool {
-        self.version == self.terms_version
+        self.version == self.terms_version()
+    }
+
+    /// Returns `lot_size`, `minimum_fill` and `expires_at`.
+    #[inline]
+    fn decode_constraints(&self) -> (u64, u64, Option<UnixMillis>) {
+        match self.terms.read_from(self.constraints_offset) {
+            &[lot_size @ ..0x80, minimum_fill @ ..0x80, 0, ..] => {
+                (lot_size.into(), minimum_fill.into(), None)
+            }
+            mut bytes => {
+                let bytes = &mut bytes;
+                (
+                    take_varint(bytes),
+                    take_varint(bytes),
+                    (take_varint(bytes) != 0).then(|| take_varint(bytes)),
+                )
+            }
+        }
     }
 
     pub(super) fn get_expiry(&self) -> Option<UnixMillis> {
-        self.optional_terms.decode_terms().expires_at
+        self.decode_constraints().2
     }
 
     #[inline]
     pub fn to_state(&self) -> OfferState {
-        let terms = self.optional_terms.decode_terms();
+        let (lot_size, minimum_fill, expires_at) = self.decode_constraints();
         OfferState {
             version: self.version,
-            terms_version: self.terms_version,
-            quantity: self.quantity,
+            terms_version: self.terms_version(),
+            quantity: self.quantity(),
             filled_quantity: self.filled_quantity,
-            lot_size: terms.lot_size,
-            minimum_fill: terms.minimum_fill,
-            expires_at: terms.expires_at,
+            lot_size,
+            minimum_fill,
+            expires_at,
             status: self.status,
         }
     }
 
-    fn get_first_want(&self) -> Want {
-        Want { good: self.want_good, limit_give: self.limit_give, limit_receive: self.limit_receive }
-    }
-
     #[inline]
     pub fn to_leg_terms(&self, want_index: u32) -> LegTerms {
-        let want = match (want_index as usize).checked_sub(1) {
-            None => Some(self.get_first_want()),
-            Some(index) => self.optional_terms.get_other_wants().get(index).copied(),
-        };
-        LegTerms { member_id: self.member_id, give_good: self.give_good, want }
+        let bytes = &mut self.terms.read_from(self.identity_offset);
+        let (member_id, give_good, _) = take_identity(bytes);
+        let want = (u64::from(want_index) < take_varint(bytes)).then(|| {
+            skip_varints(bytes, VARINTS_PER_WANT * want_index as usize);
+            take_want(bytes)
+        });
+        LegTerms { member_id, give_good, want }
     }
 
     #[inline]
     pub fn to_stored_offer(&self) -> StoredOffer {
-        let mut wants = Wants::from_buf([self.get_first_want()]);
-        if let other_wants @ [_, ..] = self.optional_terms.get_other_wants() {
-            wants.extend_from_slice(other_wants);
-        }
-        let client_reference = match self.optional_terms.decode_terms().client_reference {
+        let bytes = &mut self.terms.read_from(self.identity_offset);
+        let (member_id, give_good, client_reference) = take_identity(bytes);
+        let client_reference = match client_reference {
             [] => CompactString::default(),
-            bytes => CompactString::from_utf8(bytes).expect("`new` encoded a string"),
+            text => CompactString::from_utf8(text).expect("the client reference was encoded from a string"),
         };
-        let identity =
-            OfferIdentity { member_id: self.member_id, give_good: self.give_good, client_reference };
+        let wants = match take_varint(bytes) {
+            1 => Wants::from_buf([take_want(bytes)]),
+            want_count => (0..want_count).map(|_| take_want(bytes)).collect(),
+        };
+        let identity = OfferIdentity { member_id, give_good, client_reference };
         StoredOffer { offer_id: self.offer_id, state: self.to_state(), identity, wants }
+    }
+
+    /// Appends the postcard encoding of [`Self::to_state`].
+    #[inline]
+    pub fn append_state(&self, buffer: &mut Vec<u8>) {
+        self.to_state().append_to(buffer);
+    }
+
+    /// The postcard encoding of the [`OfferIdentity`] and the [`Wants`].
+    #[inline]
+    pub fn get_encoded_terms(&self) -> &[u8] {
+        &self.terms.as_bytes()[usize::from(self.identity_offset)..]
+    }
+
+    /// Appends the postcard encoding of [`Self::to_stored_offer`].
+    pub fn append_stored_offer(&self, buffer: &mut Vec<u8>) {
+        append_varints(buffer, [self.offer_id.0]);
+        self.append_state(buffer);
+        buffer.extend_from_slice(self.get_encoded_terms());
     }
 
     /// An open offer's summand of the state hash.
     pub fn compute_hash(&self) -> u64 {
-        let terms_hash = hash_words([
-            self.offer_id.0,
-            self.terms_version.0,
-            self.quantity,
-            self.member_id.0,
-            u64::from(self.give_good.0) << 32 | u64::from(self.want_good.0),
-            self.limit_give,
-            self.limit_receive,
-            self.optional_terms.compute_hash(),
-        ]);
-        terms_hash.wrapping_add(self.compute_progress_hash())
+        xxh3_64_with_seed(self.terms.as_bytes(), self.offer_id.0).wrapping_add(self.compute_progress_hash())
     }
 
     /// The part of [`Self::compute_hash`] that a fill changes.
     pub(super) fn compute_progress_hash(&self) -> u64 {
-        hash_words([self.offer_id.0, self.version.0, self.filled_quantity])
+        xxh3_64([self.offer_id.0, self.version.0, self.filled_quantity].map(u64::to_le_bytes).as_flattened())
     }
 }

@@ -187,3 +187,37 @@ fn refuses_changes_that_break_an_invariant() {
     store.apply_progress(Revision(2), cancel).unwrap();
     assert!(matches!(store.apply_progress(Revision(3), fill), Err(InvariantError::NotOpen { .. })));
 }
+
+#[test]
+fn record_preserves_values_of_every_length() {
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    for index in 0..2_000 {
+        let mut draw = || random.random::<u64>().unbounded_shr(random.random_range(0..80));
+        let state = OfferState {
+            version: Revision(draw()),
+            terms_version: Revision(draw()),
+            quantity: draw(),
+            filled_quantity: draw(),
+            lot_size: draw(),
+            minimum_fill: draw(),
+            expires_at: (index % 3 == 0).then(&mut draw),
+            status: OfferStatus::Expired,
+        };
+        let client_reference = "é".repeat(draw() as usize % 33).into();
+        let identity =
+            OfferIdentity { member_id: MemberId(draw()), give_good: Good(draw() as u32), client_reference };
+        let wants = (0..=draw() % 40).map(|_| Want {
+            good: Good(draw() as u32),
+            limit_give: draw(),
+            limit_receive: draw(),
+        });
+        let offer = StoredOffer { wants: wants.collect(), offer_id: OfferId(draw()), state, identity };
+        let (record, mut encoded) = (OfferRecord::new(offer.clone()), Vec::new());
+        record.append_stored_offer(&mut encoded);
+        assert_eq!(encoded, postcard::to_stdvec(&offer).unwrap());
+        assert_eq!(record.to_stored_offer(), offer);
+        for want_index in 0..=offer.wants.len() {
+            assert_eq!(record.to_leg_terms(want_index as u32).want.as_ref(), offer.wants.get(want_index));
+        }
+    }
+}

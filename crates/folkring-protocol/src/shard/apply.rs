@@ -1,23 +1,36 @@
 //! Applies committed transactions. The certifier has decided them, so this only stores their effects.
 
-use folkring_book::store::{InvariantError, OfferRecord, Progress, StoredOffer};
-use folkring_book::{Fill, RequestId, Revision, UnixMillis};
+use folkring_book::store::{InvariantError, OfferRecord, Progress};
+use folkring_book::{Fill, Revision, UnixMillis};
 use folkring_storage::{HistoryStore, Indexing};
 
-use super::history::{
-    EntryStamp, build_closed_offer_key, build_fill_key, build_receipt, build_result_key, get_id_time,
-};
+use super::history::{EntryStamp, build_closed_offer_key, build_fill_key, build_result_key, get_id_time};
 use super::state::ShardState;
-use crate::batch::{Change, CommittedBatch, Control, Detail, LoggedTerms, Transaction};
-use crate::codec::{append_value, decode_value, take_value};
+use crate::batch::{
+    Change, CommittedBatch, Control, Detail, EncodedLoop, LoggedTerms, Transaction, build_fill,
+    take_transaction,
+};
+use crate::codec::append_varints;
 use crate::map::SlotSet;
 
 /// Transactions whose offers are prefetched together.
 const PREFETCH_GROUP_SIZE: usize = 16;
 
-fn build_stored_offer(revision: Revision, change: &Change, terms: &LoggedTerms) -> StoredOffer {
-    let (identity, wants) = (decode_value(terms.identity), decode_value(terms.wants));
-    StoredOffer { offer_id: change.offer_id, state: terms.build_state(revision, change), identity, wants }
+fn build_record(
+    revision: Revision,
+    change: &Change,
+    terms: &LoggedTerms,
+    buffer: &mut Vec<u8>,
+) -> OfferRecord {
+    OfferRecord::from_encoded(change.offer_id, &terms.build_state(revision, change), buffer, |buffer| {
+        buffer.extend_from_slice(terms.identity);
+        buffer.extend_from_slice(terms.wants);
+    })
+}
+
+fn begin_value(buffer: &mut Vec<u8>, stamp: EntryStamp) {
+    buffer.clear();
+    append_varints(buffer, [stamp.log_time, stamp.revision.0]);
 }
 
 fn insert_fill(
@@ -25,10 +38,14 @@ fn insert_fill(
     buffer: &mut Vec<u8>,
     stamp: EntryStamp,
     fill: &Fill,
-    proposal_id: Option<&RequestId>,
+    proposal_id: Option<&[u8]>,
 ) {
-    buffer.clear();
-    append_value(buffer, &(stamp, fill, proposal_id));
+    begin_value(buffer, stamp);
+    let &Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity } =
+        fill;
+    append_varints(buffer, [offer_id.0, version.0, member_id.0, give_good.0.into(), give_quantity]);
+    append_varints(buffer, [receive_good.0.into(), receive_quantity, proposal_id.is_some().into()]);
+    buffer.extend_from_slice(proposal_id.unwrap_or_default());
     history.insert(
         build_fill_key(fill.offer_id.slot(), fill.member_id, stamp.revision),
         Indexing::Scan,
@@ -78,7 +95,7 @@ impl ShardState {
             group.clear();
             while !rest.is_empty() && group.len() < PREFETCH_GROUP_SIZE {
                 let start = rest;
-                group.push((take_value::<Transaction>(&mut rest), &start[..start.len() - rest.len()]));
+                group.push((take_transaction(&mut rest), &start[..start.len() - rest.len()]));
             }
             let changes = group.iter().flat_map(|(transaction, _)| &transaction.changes);
             let offer_ids = changes.map(|change| change.offer_id);
@@ -101,7 +118,10 @@ impl ShardState {
     ) -> Result<(), InvariantError> {
         let revision = transaction.revision;
         let stamp = EntryStamp { log_time, revision };
-        let mut receipt = None;
+        let cleared_loop = match transaction.detail {
+            Detail::Loop { body } => Some(EncodedLoop::new(body)),
+            _ => None,
+        };
         for (leg_index, change) in transaction.changes.iter().enumerate() {
             let &Change { offer_id, previous_version, filled_quantity, status, .. } = change;
             if !slots.contains(offer_id.slot()) {
@@ -109,10 +129,10 @@ impl ShardState {
             }
             let record = match &transaction.detail {
                 Detail::Terms(terms) if offer_id.post_revision() == revision => {
-                    return self.offers.insert_offer(build_stored_offer(revision, change, terms));
+                    return self.offers.insert_offer(build_record(revision, change, terms, buffer));
                 }
                 Detail::Terms(terms) => {
-                    self.offers.apply_edit(previous_version, build_stored_offer(revision, change, terms))?
+                    self.offers.apply_edit(previous_version, build_record(revision, change, terms, buffer))?
                 }
                 _ => {
                     let progress = Progress { offer_id, version: revision, filled_quantity, status };
@@ -120,8 +140,8 @@ impl ShardState {
                 }
             };
             if !record.is_open() {
-                buffer.clear();
-                append_value(buffer, &(stamp, record.to_stored_offer()));
+                begin_value(buffer, stamp);
+                record.append_stored_offer(buffer);
                 self.history.insert(build_closed_offer_key(offer_id), Indexing::Point, buffer);
             }
             if let Detail::OwnerFill { quantity } = transaction.detail {
@@ -134,15 +154,9 @@ impl ShardState {
                     ..Fill::default()
                 };
                 insert_fill(&mut self.history, buffer, stamp, &fill, None);
-            } else if let Some(receipt) = receipt.get_or_insert_with(|| build_receipt(log_time, transaction))
-            {
-                insert_fill(
-                    &mut self.history,
-                    buffer,
-                    stamp,
-                    &receipt.fills[leg_index],
-                    Some(&receipt.proposal_id),
-                );
+            } else if let Some(cleared_loop) = &cleared_loop {
+                let fill = build_fill(&cleared_loop.legs, leg_index, (offer_id, previous_version));
+                insert_fill(&mut self.history, buffer, stamp, &fill, Some(cleared_loop.proposal_id));
             }
         }
         Ok(())
@@ -162,12 +176,11 @@ impl ShardState {
             return;
         };
         buffer.clear();
-        append_value(buffer, &log_time);
+        append_varints(buffer, [log_time]);
         buffer.extend_from_slice(encoded);
         if let Detail::OwnerFill { .. } = transaction.detail {
-            let offer =
-                self.offers.get_offer(transaction.changes[0].offer_id).map(OfferRecord::to_stored_offer);
-            append_value(buffer, &offer.expect("an owner's request id is in the slot of its offer"));
+            let record = self.offers.get_offer(transaction.changes[0].offer_id);
+            record.expect("an owner's request id is in the slot of its offer").append_stored_offer(buffer);
         }
         let is_loop = matches!(transaction.detail, Detail::Loop { .. });
         self.insert_result(build_result_key(&request.key), get_id_time(&request.key), is_loop, buffer);

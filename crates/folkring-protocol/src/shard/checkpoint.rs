@@ -7,20 +7,21 @@
 use std::sync::Arc;
 
 use folkring_book::store::{OfferStore, StoredOffer};
-use folkring_book::{Revision, Slot};
+use folkring_book::{OfferId, Revision, SLOT_COUNT, Slot};
 use folkring_storage::{
     CheckpointReader, CheckpointWriter, FileSystem, HistoryManifest, LogPosition, Result, StorageError,
 };
 use serde::{Deserialize, Serialize};
 
 use super::state::{ShardState, StateMetadata};
-use crate::codec::{append_value, decode_values, encode_value};
-use crate::query::{Scan, ScanTable};
+use crate::codec::{decode_values, encode_value};
 
 const CHECKPOINT_NAME: &str = "checkpoint";
 /// The first byte of each record: any number of offer records, then one summary.
 const OFFERS_RECORD: u8 = 0;
 const SUMMARY_RECORD: u8 = 1;
+/// A step ends early if its offers are larger than this on average.
+const STEP_BYTES_PER_OFFER: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CheckpointSummary {
@@ -59,7 +60,8 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
 #[derive(Debug)]
 pub struct CheckpointScan {
     pub summary: CheckpointSummary,
-    scan: Scan,
+    /// Where the scan continues, or `None` at its end.
+    next_id: Option<OfferId>,
 }
 
 impl CheckpointScan {
@@ -71,7 +73,7 @@ impl CheckpointScan {
             manifest: state.history.get_manifest(),
             log_position,
         };
-        Self { summary, scan: Scan::new(ScanTable::Offers, u32::MAX) }
+        Self { summary, next_id: Some(OfferId(0)) }
     }
 
     pub fn revision(&self) -> Revision {
@@ -79,22 +81,35 @@ impl CheckpointScan {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.scan.cursor.slot == self.scan.end_slot
+        self.next_id.is_none()
     }
 
     /// The state must still hold every slot that it held at the start.
     pub fn encode_next_record(&mut self, state: &ShardState, step_count: usize) -> Vec<u8> {
-        let is_held = |slot: &Slot| self.summary.metadata.slots.held.contains(*slot);
-        let mut slots = (self.scan.cursor.slot.0..self.scan.end_slot.0).map(Slot);
-        // A slot that is being copied has offers, but not at this revision.
-        self.scan.cursor.slot = slots.find(is_held).unwrap_or(self.scan.end_slot);
-        let end_slot = slots.find(|slot| !is_held(slot) && state.slots().required.contains(*slot));
-        let scan = Scan { end_slot: end_slot.unwrap_or(self.scan.end_slot), ..self.scan };
-        let mut record = Vec::with_capacity(48 * step_count.min(state.offers.open_count()));
-        record.push(OFFERS_RECORD);
-        self.scan.cursor = state
-            .visit_open_offers(self.revision(), &scan, step_count, |offer| append_value(&mut record, &offer));
-        record
+        let mut encoded =
+            Vec::with_capacity(STEP_BYTES_PER_OFFER * step_count.min(state.offers.open_count()));
+        encoded.push(OFFERS_RECORD);
+        let mut visited_count = 0;
+        while let Some(first_id) = self.next_id {
+            let slot = first_id.slot();
+            self.next_id =
+                (slot.index() + 1 < SLOT_COUNT).then(|| OfferId::new(Revision(0), Slot(slot.0 + 1)));
+            // A slot that is being copied has offers, but not at this revision.
+            if !self.summary.metadata.slots.held.contains(slot) {
+                continue;
+            }
+            for record in state.offers.scan_offers(first_id, None, self.revision()) {
+                if visited_count >= step_count || encoded.len() > STEP_BYTES_PER_OFFER * step_count {
+                    self.next_id = Some(record.offer_id());
+                    return encoded;
+                }
+                visited_count += 1;
+                if record.is_open() {
+                    record.append_stored_offer(&mut encoded);
+                }
+            }
+        }
+        encoded
     }
 }
 

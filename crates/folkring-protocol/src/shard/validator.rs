@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use folkring_book::store::{OfferRecord, StoredOffer};
-use folkring_book::{OfferId, RequestKey, UnixMillis};
+use folkring_book::{OfferId, RequestKey, Slot, UnixMillis};
 use folkring_storage::{Indexing, Lookup};
 use smallvec::SmallVec;
 
@@ -16,7 +16,7 @@ use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
 use crate::codec::{append_value, decode_value, decode_values};
-use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
+use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply, append_offer_answer};
 use crate::{Context, DiskLane, Instant, Message, NodeId, Settings};
 
 const LOADS_PER_JOB: usize = 8;
@@ -113,14 +113,30 @@ impl ShardState {
                 Check::Id(_) | Check::OpenOffers { .. } => None,
             }));
             for &check in &group {
-                append_value(&mut answers, &self.answer_check(settings, check));
+                match self.find_record(check) {
+                    Some(record) => append_offer_answer(&mut answers, check, record),
+                    None => append_value(&mut answers, &self.answer_check(settings, check)),
+                }
             }
         }
     }
 
+    /// The offer of `check`, if the record in memory answers it.
+    #[inline]
+    fn find_record(&self, check: Check) -> Option<&OfferRecord> {
+        let (Check::Leg { offer_id, .. } | Check::Offer(offer_id)) = check else { return None };
+        let record = self.offers.get_offer(offer_id).filter(|_| self.is_serving_slot(offer_id.slot()))?;
+        // A cancel must not see an offer that closed before the fill horizon, and only the history has that time.
+        (self.metadata.horizons.fill_time == 0 || record.is_open() || matches!(check, Check::Leg { .. }))
+            .then_some(record)
+    }
+
+    fn is_serving_slot(&self, slot: Slot) -> bool {
+        self.slots().owned.contains(slot) && self.slots().held.contains(slot)
+    }
+
     fn answer_check(&mut self, settings: &Settings, check: Check) -> Answer {
-        let slot = check.slot();
-        if !self.slots().owned.contains(slot) || !self.slots().held.contains(slot) {
+        if !self.is_serving_slot(check.slot()) {
             return Answer::SlotNotOwned;
         }
         match check {
@@ -135,12 +151,6 @@ impl ShardState {
 
     fn answer_offer_check(&mut self, check: Check, offer_id: OfferId) -> Answer {
         let horizon = self.metadata.horizons.fill_time;
-        // A cancel must not see an offer that closed before `horizon`, and only the history has that time.
-        if let Some(record) = self.offers.get_offer(offer_id)
-            && (horizon == 0 || record.is_open() || matches!(check, Check::Leg { .. }))
-        {
-            return build_offer_answer(check, record, 0);
-        }
         if offer_id.post_revision() > self.revision() {
             return Answer::OfferMissing;
         }

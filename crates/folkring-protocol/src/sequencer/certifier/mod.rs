@@ -15,7 +15,7 @@ use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
 use crate::batch::{Change, Detail, LoggedTerms, append_transaction};
 use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms, Patch, Verdict};
-use crate::codec::{append_value, decode_value};
+use crate::codec::{append_value, append_varints, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 48;
@@ -174,10 +174,7 @@ impl Certifier {
             decode_value(&terms_buffer)
         });
         self.log_transaction(header, offers, &build_detail(header, offers, terms)?, conditions, output)?;
-        append_value(
-            output.verdicts,
-            &Verdict::Committed { revision: self.revision, patch: build_patch(header, offers, terms) },
-        );
+        append_committed_verdict(output.verdicts, self.revision, build_patch(header, offers, terms));
         self.terms_buffer = terms_buffer;
         Ok(())
     }
@@ -369,6 +366,22 @@ fn build_patch<'a>(
         }
         CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,
         _ => Patch::Offer { state: offers[0].candidate.state, terms },
+    }
+}
+
+/// Encodes the common patches directly. The constants are the indexes of the variants.
+#[inline]
+fn append_committed_verdict(verdicts: &mut Vec<u8>, revision: Revision, patch: Patch) {
+    verdicts.push(0);
+    append_varints(verdicts, [revision.0]);
+    match patch {
+        Patch::None => verdicts.push(0),
+        Patch::Offer { state, terms: None } => {
+            verdicts.push(1);
+            state.append_to(verdicts);
+            verdicts.push(0);
+        }
+        patch => append_value(verdicts, &patch),
     }
 }
 
