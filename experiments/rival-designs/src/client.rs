@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use async_stream::try_stream;
-use folkring_bench::system::{FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System};
+use folkring_bench::system::{
+    FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
+};
 use folkring_checker::event::{OfferState, Operation, Outcome};
 use folkring_peers::processes::REPLICA_COUNT;
 use folkring_peers::verdict::create_response;
@@ -55,7 +57,9 @@ impl System for Cluster {
                 async {}
             };
             tokio::spawn(async move {
-                let exchange = async { exchange_frames(open_connection(address.clone()).await?, outgoing, handle_frame).await };
+                let exchange = async {
+                    exchange_frames(open_connection(address.clone()).await?, outgoing, handle_frame).await
+                };
                 let error = exchange.await.err().unwrap_or_else(|| anyhow!("the leader closed it"));
                 errors.try_send(error.context(format!("the connection to {address} ended")))
             });
@@ -127,7 +131,11 @@ impl Link for LeaderLink {
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
         let mut batches: Vec<Vec<Write>> = self.leaders.iter().map(|_| Vec::new()).collect();
         let (admitted, refused) = batch.split_at(self.window.forget_permits(batch.len()));
-        if !refused.is_empty() { self.responses.send_responses(refused.iter().map(|request| Response::new(request.tag, Outcome::Refused, "OVERLOADED"))); }
+        if !refused.is_empty() {
+            self.responses.send_responses(
+                refused.iter().map(|request| Response::new(request.tag, Outcome::Refused, "OVERLOADED")),
+            );
+        }
         for &Request { tag, id, operation, .. } in admitted {
             let offer_id =
                 list_offer_ids(operation).next().filter(|_| !matches!(operation, Operation::Propose { .. }));
