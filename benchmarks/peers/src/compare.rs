@@ -24,16 +24,20 @@ pub struct Arguments {
     /// The `folkring` executable
     #[arg(long, value_name = "FILE")]
     folkring: PathBuf,
-    /// Further arguments of `folkring bench`. The default is tuned for replicas that share one disk.
-    #[arg(long, allow_hyphen_values = true, default_value = "--shards=2 --set=batch_interval_us=1000")]
-    folkring_arguments: String,
+    /// Further arguments of `folkring bench` for folkring-tuned. The default suits replicas that share one disk.
+    #[arg(long, allow_hyphen_values = true, default_value = "--shards=2")]
+    tuned_arguments: String,
     /// The directory with the peers' server programs
     #[arg(long, value_name = "DIR")]
     program_directory: PathBuf,
     /// Receives results.csv and latency.svg. An existing results.csv is continued.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    #[arg(long, value_delimiter = ',', default_value = "folkring,postgresql,redis,etcd,serial,two-phase")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "folkring,folkring-tuned,postgresql,redis,etcd,serial,two-phase"
+    )]
     systems: Vec<SystemName>,
     #[arg(long, value_delimiter = ',', default_value = "batched,unbatched")]
     modes: Vec<Mode>,
@@ -76,12 +80,12 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
 /// Affects only how many rounds the search needs.
 fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
     let [batched, unbatched] = match system {
-        SystemName::Folkring => [300_000, 200_000],
-        SystemName::Postgresql => [120_000, 17_000],
-        SystemName::Redis => [50_000, 25_000],
-        SystemName::Etcd => [13_000, 4_500],
-        SystemName::Serial => [600_000, 400_000],
-        SystemName::TwoPhase => [350_000, 200_000],
+        SystemName::Folkring | SystemName::FolkringTuned => [400_000, 400_000],
+        SystemName::Postgresql => [125_000, 22_000],
+        SystemName::Redis => [65_000, 28_000],
+        SystemName::Etcd => [27_000, 12_000],
+        SystemName::Serial => [450_000, 400_000],
+        SystemName::TwoPhase => [350_000, 300_000],
     };
     if mode == Mode::Batched { batched } else { unbatched }
 }
@@ -89,14 +93,15 @@ fn get_initial_rate(system: SystemName, mode: Mode) -> u64 {
 fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u64) -> Result<Command> {
     let base_rate = Workload::load(&arguments.workload, &[])?.get_requests_per_s();
     let offer_count = (base_rate * arguments.book_size_s) as u64;
+    let is_folkring = matches!(system, SystemName::Folkring | SystemName::FolkringTuned);
     let is_rival = matches!(system, SystemName::Serial | SystemName::TwoPhase);
     let mut command = Command::new(match system {
-        SystemName::Folkring => arguments.folkring.clone(),
+        _ if is_folkring => arguments.folkring.clone(),
         _ if is_rival => std::env::current_exe()?.with_file_name("folkring-rivals"),
         _ => std::env::current_exe()?,
     });
     command.arg("bench");
-    if system != SystemName::Folkring {
+    if !is_folkring {
         command.arg(system.get_title().to_lowercase());
         if !is_rival {
             command.arg("--program-directory").arg(&arguments.program_directory);
@@ -112,7 +117,7 @@ fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u
         format!("--warmup-s={}", arguments.warmup_s),
     ]);
     match system {
-        SystemName::Folkring => command.args(arguments.folkring_arguments.split_whitespace()),
+        SystemName::FolkringTuned => command.args(arguments.tuned_arguments.split_whitespace()),
         _ => command.args(is_rival.then_some("--shard-count=3")),
     };
     command.args((mode == Mode::Unbatched).then_some("--max-batch-size=1"));

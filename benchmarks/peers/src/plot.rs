@@ -11,8 +11,9 @@ use crate::results::{Mode, P99_LIMIT_MS, Point, SystemName, select_series};
 /// Higher latencies are drawn at the upper edge.
 const LATENCY_RANGE_MS: Range<f64> = 1.0..1000.0;
 /// Indexed by [`SystemName`].
-const COLORS: [RGBColor; 6] = [
+const COLORS: [RGBColor; 7] = [
     RGBColor(0, 158, 115),
+    RGBColor(70, 70, 70),
     RGBColor(0, 114, 178),
     RGBColor(213, 94, 0),
     RGBColor(204, 121, 167),

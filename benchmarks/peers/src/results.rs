@@ -14,6 +14,8 @@ const MIN_STEP: f64 = 1.1;
 #[serde(rename_all = "kebab-case")]
 pub enum SystemName {
     Folkring,
+    /// Folkring with `--tuned-arguments`.
+    FolkringTuned,
     Postgresql,
     Redis,
     Etcd,
@@ -27,6 +29,7 @@ impl SystemName {
     pub fn get_title(self) -> &'static str {
         match self {
             Self::Folkring => "Folkring",
+            Self::FolkringTuned => "Folkring, tuned",
             Self::Postgresql => "PostgreSQL",
             Self::Redis => "Redis",
             Self::Etcd => "etcd",

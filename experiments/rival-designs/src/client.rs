@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use async_stream::try_stream;
 use folkring_bench::system::{
     FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
@@ -60,8 +60,9 @@ impl System for Cluster {
                 let exchange = async {
                     exchange_frames(open_connection(address.clone()).await?, outgoing, handle_frame).await
                 };
-                let error = exchange.await.err().unwrap_or_else(|| anyhow!("the leader closed it"));
-                errors.try_send(error.context(format!("the connection to {address} ended")))
+                exchange
+                    .await
+                    .or_else(|error| errors.try_send(error.context(format!("lost the leader at {address}"))))
             });
             sender
         };

@@ -80,7 +80,8 @@ pub async fn call_server(connection: &mut Connection, frame: Frame) -> Result<Fr
     Ok(postcard::from_bytes(&connection.next().await.context("the connection closed")??)?)
 }
 
-/// Sends `outgoing` frames and passes incoming ones to `handle_frame`, until either direction ends.
+/// Sends `outgoing` frames and passes incoming ones to `handle_frame`, until `outgoing` ends or the
+/// connection fails.
 pub async fn exchange_frames<F: Future>(
     connection: Connection,
     mut outgoing: mpsc::UnboundedReceiver<Frame>,
@@ -101,7 +102,7 @@ pub async fn exchange_frames<F: Future>(
         while let Some(bytes) = stream.next().await {
             handle_frame(postcard::from_bytes(&bytes?)?).await;
         }
-        Ok(())
+        anyhow::bail!("the peer closed the connection")
     };
     tokio::select! {
         result = send_frames => result,

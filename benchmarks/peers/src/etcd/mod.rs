@@ -1,5 +1,5 @@
 //! etcd as a clearing house: three members with their default durability, which is fsync on a majority.
-//! The feed is a watch on the request keys.
+//! One watch on the request keys feeds a cache, which serves validation and the feed.
 
 mod cache;
 mod executor;
@@ -9,11 +9,11 @@ mod api {
     tonic::include_proto!("etcdserverpb");
 }
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail, ensure};
 use api::kv_client::KvClient;
 use api::maintenance_client::MaintenanceClient;
 use api::watch_client::WatchClient;
-use api::{KeyValue, RangeRequest, StatusRequest, WatchCreateRequest, WatchRequest};
+use api::{RangeRequest, StatusRequest, WatchCreateRequest, WatchRequest};
 use async_stream::try_stream;
 use cache::Cache;
 use executor::OptimisticExecutor;
@@ -27,15 +27,12 @@ use tonic::transport::Channel;
 
 use crate::driver::{BookReader, Queues};
 
-const SETTINGS: &[&str] = &[
-    "--max-txn-ops=10000",
-    "--backend-batch-limit=500",
-    "--quota-backend-bytes=8589934592",
-    "--logger=zap",
-    "--log-level=error",
-];
+const SETTINGS: &[&str] =
+    &["--max-txn-ops=10000", "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=error"];
 /// Executors share this many HTTP/2 connections to the leader.
 const CHANNEL_COUNT: usize = 4;
+/// Every update of the cache wakes every waiting executor, so one update takes all responses that are ready.
+const MAX_RESPONSES_PER_UPDATE: usize = 1024;
 const SNAPSHOT_PAGE_SIZE: u64 = 10_000;
 
 pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Box<dyn BookReader>> {
@@ -51,8 +48,9 @@ pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Bo
             queue.spawn_executor(OptimisticExecutor { cache, leader, retry_queue: queue.clone() });
         }
     }
+    let reader = Reader { channel: channels[0].clone(), cache: cache.subscribe() };
     queues.batched.spawn_task(update_cache(leader_url.clone(), cache));
-    Ok(Box::new(Reader { url: urls[(leader_index + 1) % REPLICA_COUNT].clone() }))
+    Ok(Box::new(reader))
 }
 
 /// Returns the client URL of each member.
@@ -88,72 +86,65 @@ async fn find_leader(urls: &[String]) -> Result<usize> {
     bail!("no member is the leader")
 }
 
-/// Streams the entries of the request keys. Each item holds whole etcd revisions.
-fn watch_requests(url: String, after_revision: u64) -> BoxStream<'static, Result<Vec<KeyValue>>> {
-    let [key, range_end] = REQUEST_KEYS.map(Vec::from);
-    let start_revision = compute_etcd_revision(after_revision + 1);
-    let request =
-        WatchRequest { create_request: Some(WatchCreateRequest { key, range_end, start_revision }) };
-    Box::pin(try_stream! {
-        let mut client = WatchClient::new(open_channel(&url).await?).max_decoding_message_size(usize::MAX);
-        let mut responses = client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
-        while let Some(response) = responses.message().await? {
-            if response.canceled {
-                Err(anyhow!("etcd cancelled the watch that started after revision {after_revision}"))?;
-            }
-            yield response.events.into_iter().filter_map(|event| event.kv).collect();
-        }
-    })
-}
-
+/// Applies a watch on the request keys to `cache`. A watch response holds whole etcd revisions.
 async fn update_cache(url: String, cache: watch::Sender<Cache>) -> Result<()> {
-    let mut responses = watch_requests(url, 0);
-    let mut result = Ok(());
-    while result.is_ok() {
-        let entries = responses.next().await.context("the watch of the cache ended")??;
-        cache.send_modify(|cache| result = entries.iter().try_for_each(|entry| cache.apply_entry(entry)));
+    let [key, range_end] = REQUEST_KEYS.map(Vec::from);
+    let request =
+        WatchRequest { create_request: Some(WatchCreateRequest { key, range_end, start_revision: 2 }) };
+    let mut client = WatchClient::new(open_channel(&url).await?).max_decoding_message_size(usize::MAX);
+    let responses = client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
+    let mut chunks = responses.ready_chunks(MAX_RESPONSES_PER_UPDATE);
+    loop {
+        let responses: Vec<_> =
+            chunks.next().await.context("the watch ended")?.into_iter().collect::<Result<_, _>>()?;
+        ensure!(responses.iter().all(|response| !response.canceled), "etcd cancelled the watch");
+        let mut entries = responses.iter().flat_map(|response| &response.events).flat_map(|event| &event.kv);
+        let mut result = Ok(());
+        cache.send_modify(|cache| result = entries.try_for_each(|entry| cache.apply_entry(entry)));
+        result?;
     }
-    result
 }
 
 struct Reader {
-    url: String,
+    channel: Channel,
+    cache: watch::Receiver<Cache>,
 }
 
 impl BookReader for Reader {
     fn follow_feed(&self, mut after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
-        Box::pin(watch_requests(self.url.clone(), after_revision).map(move |entries| {
-            let mut frame = FeedFrame { after_revision, last_revision: after_revision, offers: Vec::new() };
-            for entry in &entries? {
-                frame.last_revision = compute_last_revision(entry.mod_revision);
-                frame.offers.extend(decode_request(entry)?.1.list_changed_offers().map(OfferState::from));
+        let mut receiver = self.cache.clone();
+        Box::pin(try_stream! {
+            loop {
+                let start = after_revision as usize;
+                let frame = receiver.wait_for(|cache| cache.changes.len() > start).await.map(|cache| {
+                    let offers = cache.changes[start..].iter().flat_map(|change| change.list_changed_offers());
+                    let last_revision = cache.changes.len() as u64;
+                    FeedFrame { after_revision, last_revision, offers: offers.map(OfferState::from).collect() }
+                })?;
+                after_revision = frame.last_revision;
+                yield frame;
             }
-            after_revision = frame.last_revision;
-            Ok(frame)
-        }))
+        })
     }
 
+    /// Reads etcd itself, and fails if a write intervenes. The generator reads an idle book.
     fn read_snapshot(&self, max_offer_id: u64) -> BoxStream<'static, Result<SnapshotChunk>> {
-        let url = self.url.clone();
+        let (mut client, cache) = (KvClient::new(self.channel.clone()), self.cache.clone());
         Box::pin(stream::once(async move {
-            let mut client = KvClient::new(open_channel(&url).await?);
-            let (mut revision, mut offers) = (0, Vec::new());
+            let (revision, mut offers) = (cache.borrow().changes.len(), Vec::new());
             for first_offer_id in (0..=max_offer_id).step_by(SNAPSHOT_PAGE_SIZE as usize) {
                 let [key, range_end] =
                     [first_offer_id, first_offer_id + SNAPSHOT_PAGE_SIZE].map(encode_offer_key);
-                let page = client
-                    .range(RangeRequest { key, range_end, revision, serializable: false })
-                    .await?
-                    .into_inner();
-                if revision == 0 {
-                    revision = page.header.context("the response has no header")?.revision;
-                }
-                for entry in &page.kvs {
-                    let offer = decode_offer(entry)?;
+                for entry in client.range(RangeRequest { key, range_end }).await?.into_inner().kvs {
+                    let offer = cache.borrow().decode_offer(&entry)?;
                     offers.extend((offer.status == Status::Open).then(|| offer.into()));
                 }
             }
-            Ok(SnapshotChunk { revision: compute_last_revision(revision), offers })
+            ensure!(
+                revision == cache.borrow().changes.len(),
+                "a write followed revision {revision} during the snapshot"
+            );
+            Ok(SnapshotChunk { revision: revision as u64, offers })
         }))
     }
 }

@@ -6,8 +6,9 @@
 -- offer most likely to be stale, and the others are read only if it is not.
 --
 -- A request is: kind (1 byte), offer count (1), length (2), id key (16), offer key (8), the version that a
--- proposal names for that offer (8), body hash (8) and payload. The reply is one result code (1 byte) for each
--- request, then each change after its offer count (1 byte). Numbers are doubles, exact below 2^53.
+-- proposal names for that offer (8), body hash (8) and payload. The reply has two strings: one result code
+-- (1 byte) for each request, and each change after its offer count (1 byte).
+-- Numbers are doubles, exact below 2^53.
 
 local POST, EDIT, FILL, CANCEL, PROPOSE = 0, 1, 2, 3, 4
 local OPEN, FILLED, CANCELLED = 0, 1, 2
@@ -116,11 +117,12 @@ local function apply_requests(_, arguments)
     end
     codes[index], position = code, position + length
   end
+  local reply = table.concat(results)
   if write_count > 0 then
     redis.call('MSET', 'revision', encode('>i8', revision), unpack(writes))
-    redis.call('XADD', 'changes', revision, '', table.concat(changes))
+    redis.call('XADD', 'changes', revision, '', #changes == #results and reply or table.concat(changes))
   end
-  return encode_bytes(unpack(codes)) .. table.concat(results)
+  return {encode_bytes(unpack(codes)), reply}
 end
 
 redis.register_function('apply_requests', apply_requests)

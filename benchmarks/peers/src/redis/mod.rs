@@ -34,7 +34,8 @@ const SETTINGS: &[[&str; 2]] = &[
 const SNAPSHOT_PAGE_SIZE: usize = 10_000;
 
 pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Box<dyn BookReader>> {
-    let port = start_servers(processes).await?;
+    let ports = start_servers(processes).await?;
+    let port = ports[0];
     let mut connection = open_connection(port).await?;
     cmd("FUNCTION").arg("LOAD").arg(include_str!("clearing.lua")).exec_async(&mut connection).await?;
     let synced: (u8, u8) = cmd("WAITAOF").arg(&[1, 2, 30_000]).query_async(&mut connection).await?;
@@ -47,16 +48,18 @@ pub async fn start_peer(processes: &mut Processes, queues: &Queues) -> Result<Bo
                 .spawn_executor(PipelineExecutor { connection: open_connection(port).await?, jobs_per_call });
         }
     }
-    Ok(Box::new(Reader { port }))
+    Ok(Box::new(Reader { port, feed_port: ports[1] }))
 }
 
-/// Returns the port of the primary.
-async fn start_servers(processes: &mut Processes) -> Result<u16> {
+/// Returns each replica's port, the primary's first.
+async fn start_servers(processes: &mut Processes) -> Result<Vec<u16>> {
     let ports = find_free_ports(REPLICA_COUNT)?;
     for (index, &port) in ports.iter().enumerate() {
         let directory = format!("replica-{index}");
         std::fs::create_dir(processes.directory().join(&directory))?;
         let mut command = processes.create_command("redis-server")?;
+        // Most kernels give huge pages only to a process that asks for them.
+        command.env("JE_MALLOC_CONF", "thp:always");
         command.args(SETTINGS.as_flattened()).args(["--dir", &directory, "--port", &port.to_string()]);
         if index > 0 {
             command.args(["--replicaof", "127.0.0.1", &ports[0].to_string()]);
@@ -65,7 +68,7 @@ async fn start_servers(processes: &mut Processes) -> Result<u16> {
         retry_until_started(async || Ok(cmd("PING").exec_async(&mut open_connection(port).await?).await?))
             .await?;
     }
-    Ok(ports[0])
+    Ok(ports)
 }
 
 async fn open_connection(port: u16) -> Result<MultiplexedConnection> {
@@ -143,10 +146,10 @@ impl Executor for PipelineExecutor {
         let synced: (u8, u8) = redis::from_redis_value(replies.pop().unwrap_or_default())?;
         ensure!(matches!(synced, (1, 1..)), "WAITAOF returned {synced:?}");
         let mut verdicts = Vec::with_capacity(jobs.len());
-        for (jobs, reply) in jobs.chunks(self.jobs_per_call).zip(replies) {
-            let reply: Vec<u8> = redis::from_redis_value(reply)?;
-            let (codes, mut changes) = reply.split_at(jobs.len());
-            for &code in codes {
+        for reply in replies {
+            let (codes, changes): (Vec<u8>, Vec<u8>) = redis::from_redis_value(reply)?;
+            let mut changes = &changes[..];
+            for code in codes {
                 verdicts.push(match code {
                     0 => Verdict::Committed(decode_change(&mut changes)?),
                     _ => Verdict::from_code(code, &[])?,
@@ -183,11 +186,13 @@ async fn read_revision(connection: &mut MultiplexedConnection) -> Result<u64> {
 
 struct Reader {
     port: u16,
+    /// A replica serves the feed, because the primary's thread is the bottleneck.
+    feed_port: u16,
 }
 
 impl BookReader for Reader {
     fn follow_feed(&self, mut after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
-        let port = self.port;
+        let port = self.feed_port;
         Box::pin(try_stream! {
             let mut connection = open_connection(port).await?;
             loop {
