@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -302,8 +303,10 @@ pub struct Excerpt {
     pub last_revision: u64,
     /// Covers all transactions of the range, so that machines can compare their feeds.
     pub digest: u64,
-    /// Whole transactions, in the order of their revision, which is the `version` of their entries.
-    pub offers: Vec<OfferState>,
+    /// Whether the versions of all entries were in the range and in order.
+    pub is_ordered: bool,
+    /// The [`OfferState`]s of whole transactions. They stay encoded, because only one pass of the check needs them.
+    pub encoded_entries: Bytes,
 }
 
 /// What a subscriber received. One subscriber's events must be recorded in order, through one writer.

@@ -5,6 +5,7 @@
 
 use crate::event::{Excerpt, OfferState, Partition};
 use crate::feed::{CHUNK_REVISION_COUNT, compute_digest};
+use crate::writer::append_encoded;
 
 /// Every change in `after_revision + 1..=last_revision`, as a subscriber received it.
 #[derive(Clone, Copy, Debug)]
@@ -35,15 +36,19 @@ impl ReceivedFrame<'_> {
             let is_in_excerpt = |entries: &&[OfferState]| {
                 entries[0].version <= last_revision || last_revision == self.last_revision
             };
-            let (mut digest, mut offers) = (0, Vec::with_capacity(self.offers.len()));
+            let (mut digest, mut is_ordered, mut previous_revision) = (0, true, first_revision - 1);
+            let (mut encoded, is_own_chunk) = (Vec::new(), partition.contains_revision(first_revision));
             while let Some(entries) = transactions.next_if(is_in_excerpt) {
-                digest = compute_digest(entries[0].version, entries).wrapping_add(digest);
-                let mut is_kept = partition.contains_revision(first_revision);
+                let revision = entries[0].version;
+                digest = compute_digest(revision, entries).wrapping_add(digest);
+                is_ordered &= std::mem::replace(&mut previous_revision, revision) < revision
+                    && revision <= last_revision;
+                let mut is_kept = is_own_chunk;
                 for entry in entries {
                     is_kept |= may_be_named(entry) | partition.contains_offer(entry.offer_id);
                 }
                 if is_kept {
-                    offers.extend_from_slice(entries);
+                    entries.iter().for_each(|entry| append_encoded(&mut encoded, entry));
                 }
             }
             excerpts.push(Excerpt {
@@ -52,7 +57,8 @@ impl ReceivedFrame<'_> {
                 first_revision,
                 last_revision,
                 digest,
-                offers,
+                is_ordered,
+                encoded_entries: encoded.into(),
             });
             first_revision = last_revision + 1;
         }

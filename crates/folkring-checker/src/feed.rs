@@ -44,11 +44,15 @@ impl ReferenceFeed<'_> {
                 visit_transaction(transaction);
             }
         };
+        let mut result = Ok(());
         self.visit_events(|event| match event {
             FeedEvent::Transaction(transaction) => visit_if_new(&transaction),
-            FeedEvent::Excerpt(excerpt) => expand_excerpt(excerpt, &mut visit_if_new),
+            FeedEvent::Excerpt(excerpt) if result.is_ok() => {
+                result = expand_excerpt(&excerpt, &mut visit_if_new)
+            }
             _ => {}
-        })
+        })?;
+        result
     }
 
     fn visit_events(&self, mut visit_event: impl FnMut(FeedEvent)) -> Result<(), Error> {
@@ -113,29 +117,27 @@ impl ReferenceFeed<'_> {
 }
 
 /// Visits a transaction for each revision of `excerpt`, which ends with its chunk at the latest.
-fn expand_excerpt(excerpt: Excerpt, mut visit_transaction: impl FnMut(&Transaction)) {
-    let Excerpt { subscriber_id, received_at_us, first_revision, last_revision, offers, .. } = excerpt;
+fn expand_excerpt(excerpt: &Excerpt, mut visit_transaction: impl FnMut(&Transaction)) -> Result<(), Error> {
+    let &Excerpt { subscriber_id, received_at_us, first_revision, last_revision, .. } = excerpt;
+    let end_revision = last_revision.min(first_revision | (CHUNK_REVISION_COUNT - 1)).saturating_add(1);
     let mut transaction =
-        Transaction { subscriber_id, received_at_us, revision: 0, offers: Default::default() };
-    let mut entries = offers.into_iter();
-    for revision in first_revision..=last_revision.min(first_revision | (CHUNK_REVISION_COUNT - 1)) {
-        let entry_count = entries.as_slice().iter().take_while(|entry| entry.version <= revision).count();
-        transaction.revision = revision;
-        transaction.offers.clear();
-        entries.by_ref().take(entry_count).for_each(|entry| transaction.offers.push(entry));
-        visit_transaction(&transaction);
+        Transaction { subscriber_id, received_at_us, revision: first_revision, offers: Default::default() };
+    let mut visit_until = |transaction: &mut Transaction, revision: u64| {
+        while transaction.revision < revision.min(end_revision) {
+            visit_transaction(transaction);
+            transaction.offers.clear();
+            transaction.revision += 1;
+        }
+    };
+    let mut remainder = &excerpt.encoded_entries[..];
+    while !remainder.is_empty() {
+        let entry: OfferState;
+        (entry, remainder) = postcard::take_from_bytes(remainder)?;
+        visit_until(&mut transaction, entry.version);
+        transaction.offers.push(entry);
     }
-}
-
-fn check_entry_order(excerpt: &Excerpt, report: &mut Report) {
-    let &Excerpt { subscriber_id, first_revision: first, last_revision: last, .. } = excerpt;
-    let versions = excerpt.offers.iter().map(|entry| entry.version);
-    if ![first].into_iter().chain(versions).chain([last]).is_sorted() {
-        let message = format!(
-            "subscriber {subscriber_id} received versions out of order in revisions {first} to {last}"
-        );
-        report.add_violation(ViolationKind::VersionRegression, message);
-    }
+    visit_until(&mut transaction, end_revision);
+    Ok(())
 }
 
 /// Covers the fields that every feed encoding carries, in any order of the offers.
@@ -177,9 +179,21 @@ pub(crate) fn check_subscribers<'a>(
             FeedEvent::Transaction(Transaction { subscriber_id, received_at_us, revision, .. }) => {
                 (subscriber_id, received_at_us, revision, revision)
             }
-            FeedEvent::Excerpt(ref excerpt) => {
-                check_entry_order(excerpt, report);
-                (excerpt.subscriber_id, excerpt.received_at_us, excerpt.first_revision, excerpt.last_revision)
+            FeedEvent::Excerpt(Excerpt {
+                subscriber_id,
+                received_at_us,
+                first_revision: first,
+                last_revision: last,
+                is_ordered,
+                ..
+            }) => {
+                if !is_ordered {
+                    let message = format!(
+                        "subscriber {subscriber_id} received revisions {first} to {last} out of order"
+                    );
+                    report.add_violation(ViolationKind::VersionRegression, message);
+                }
+                (subscriber_id, received_at_us, first, last)
             }
         };
         timelines[history_index].add_observation(received_at_us, last);

@@ -79,8 +79,7 @@ impl<W: Write> HistoryWriter<W> {
 
     fn append_value(&mut self, kind: BlockKind, value: &impl Serialize) {
         let buffer = &mut self.buffers[kind as usize];
-        *buffer =
-            postcard::to_extend(value, std::mem::take(buffer)).expect("encoding into a vector cannot fail");
+        append_encoded(buffer, value);
         if buffer.len() >= BLOCK_LENGTH {
             self.write_block(kind);
         }
@@ -98,6 +97,10 @@ impl<W: Write> HistoryWriter<W> {
         }
         payload.clear();
     }
+}
+
+pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("encoding into a vector cannot fail");
 }
 
 fn lock_output<W>(output: &Mutex<Output<W>>) -> MutexGuard<'_, Output<W>> {

@@ -6,7 +6,7 @@
 //!
 //! Only commits count: a gateway that is cut off from its cluster still rejects stale proposals, and quickly.
 
-/// A cluster with at most this many gateways has no spare, and every client uses all of them.
+/// In a cluster with at most this many gateways, latency moves no client: that would only overload another gateway.
 pub const SMALL_CLUSTER_GATEWAY_COUNT: usize = 4;
 const SPARE_COUNT: usize = 2;
 /// A gateway that commits nothing for this long after a write is unresponsive. It is also the probe interval.
@@ -142,7 +142,7 @@ impl GatewaySelector {
             candidate.failing_since_us.is_some_and(|since_us| now_us >= since_us + REPLACEMENT_DELAY_US)
         };
         if let Some(index) = self.candidates.iter().position(has_failed)
-            && self.candidates.len() < self.gateway_count
+            && self.candidates.len().max(SMALL_CLUSTER_GATEWAY_COUNT) < self.gateway_count
         {
             self.replace_candidate(index);
         } else if let Some(spare) = self.candidates.get(self.active_count) {
@@ -191,10 +191,7 @@ impl GatewaySelector {
     }
 
     fn add_candidates(&mut self) {
-        self.active_count = match self.gateway_count {
-            gateway_count @ ..=SMALL_CLUSTER_GATEWAY_COUNT => gateway_count,
-            gateway_count => self.requested_active_count.min(gateway_count),
-        };
+        self.active_count = self.requested_active_count.min(self.gateway_count);
         while self.candidates.len() < self.active_count + SPARE_COUNT
             && let Some(candidate) = self.create_candidate()
         {
@@ -219,6 +216,7 @@ impl GatewaySelector {
         self.batches_since_trial = self.batches_since_trial.saturating_add(1);
         if let Some(spare) = self.candidates.get(self.active_count)
             && expects_commit
+            && self.gateway_count > SMALL_CLUSTER_GATEWAY_COUNT
             && spare.is_responsive(now_us)
             && self.batches_since_trial >= TRIAL_INTERVAL_BATCH_COUNT
             && now_us >= self.last_trial_us + TRIAL_INTERVAL_US
@@ -360,7 +358,7 @@ mod tests {
     }
 
     #[test]
-    fn uses_all_gateways_of_a_small_cluster() {
-        assert_eq!(send_writes(&mut GatewaySelector::new(3, 1, 1), 0..300, |_| Some(1)), [100; 3]);
+    fn tries_no_spare_in_a_small_cluster() {
+        assert_eq!(send_writes(&mut GatewaySelector::new(3, 1, 2), 0..300, |_| Some(1)), [0, 150, 150]);
     }
 }

@@ -220,7 +220,7 @@ impl Dispatcher {
             request.previous_endpoint = Some(endpoint_index as u16);
             observer.handle_attempt(request, now_us);
             if let Operation::Post(terms) = &request.operation {
-                self.context.own_posts.iter().for_each(|filter| filter.insert_post(terms));
+                self.context.remember_post(terms);
                 self.router.selector.handle_write(endpoint_index, now_us);
             }
             if let Some((duplicate, delay_us)) = request.duplicate.take() {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use folkring_checker::event::OfferState;
 
+use super::bloom_filter::BloomFilter;
 use super::market::Change;
-use super::sharded_map::ShardedMap;
 use super::{ChangeBatch, Context};
 
 /// A worker applies a batch without interruption, so it must take a small part of a send interval.
@@ -16,8 +16,8 @@ const MAX_BATCH_LENGTH: usize = 128;
 
 pub(crate) struct ChangeDistributor {
     context: Arc<Context>,
-    /// The open offers that have or had a hot rank.
-    hot_offer_ids: ShardedMap<()>,
+    /// The offers that have or had a hot rank.
+    hot_offer_ids: BloomFilter,
     /// The pending changes of each worker of this generator.
     worker_changes: Vec<Vec<Change>>,
     entry_count: u64,
@@ -26,22 +26,26 @@ pub(crate) struct ChangeDistributor {
 impl ChangeDistributor {
     pub fn new(context: Arc<Context>) -> Self {
         let worker_changes = vec![Vec::new(); context.list_local_workers().len()];
-        Self { context, hot_offer_ids: ShardedMap::default(), worker_changes, entry_count: 0 }
+        // In the headline workload, a third of the posts take a vacant rank.
+        let hot_offer_ids = BloomFilter::new(
+            u64::from(context.market.hot_rank_count()) + context.workload.estimate_post_count() / 3,
+        );
+        Self { context, hot_offer_ids, worker_changes, entry_count: 0 }
     }
 
-    /// Returns whether a worker of this generator retains the offer.
+    /// Makes [`Self::add_entry`] faster for `offers`.
+    pub fn prefetch_entries(&self, offers: &[OfferState]) {
+        self.hot_offer_ids.prefetch_keys(offers.iter().map(|offer| offer.offer_id));
+    }
+
+    /// Returns whether a worker of this generator may retain the offer.
     pub fn add_entry(&mut self, offer: &OfferState) -> bool {
         self.entry_count += 1;
         let change = self.context.market.parse_offer(offer);
-        let is_hot = if !change.is_open {
-            self.hot_offer_ids.remove(offer.offer_id).is_some()
-        } else if change.claims_hot_rank() {
-            self.hot_offer_ids.insert(offer.offer_id, ());
-            true
-        } else {
-            self.hot_offer_ids.get(offer.offer_id).is_some()
-        };
-        if is_hot {
+        if change.claims_hot_rank() {
+            self.hot_offer_ids.insert(offer.offer_id);
+        }
+        if self.hot_offer_ids.may_contain(offer.offer_id) {
             self.worker_changes.iter_mut().for_each(|changes| changes.push(change));
             return true;
         }

@@ -6,6 +6,7 @@
 //! [`Worker::handle_responses`] once per send interval: first after [`Worker::start_loading`], then after
 //! [`Worker::start_workload`], each time until [`Worker::is_idle`].
 
+mod bloom_filter;
 mod bulk;
 mod dispatcher;
 mod distributor;
@@ -14,7 +15,6 @@ mod fleets;
 mod loader;
 mod loops;
 mod market;
-mod post_filter;
 mod progress;
 mod recorder;
 mod replica;
@@ -30,16 +30,17 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail};
 pub(crate) use distributor::ChangeDistributor;
+use folkring_checker::event::Terms;
 pub use progress::OfferFilter;
 pub(crate) use replica::ChangeBatch;
 pub(crate) use request::ProposalTraits;
 
+use self::bloom_filter::BloomFilter;
 use self::bulk::BulkChange;
 use self::dispatcher::{Dispatcher, Observer};
 use self::fleets::Fleets;
 use self::loader::Loader;
 use self::market::Market;
-use self::post_filter::PostFilter;
 use self::progress::Progress;
 use self::recorder::{Recorder, Records};
 use self::replica::{Partition, Replica};
@@ -64,8 +65,8 @@ pub(crate) struct Context {
     /// The number of workers of all generators.
     pub worker_count: usize,
     pub progress: Progress,
-    /// `None` for the only generator of a run, which records the whole feed.
-    pub own_posts: Option<PostFilter>,
+    /// The terms that this generator has posted. `None` for the only generator, which records the whole feed.
+    own_posts: Option<BloomFilter>,
     /// The number of partitions of the non-hot offers. Those from `worker_count` on are not sampled.
     partition_count: u64,
 }
@@ -77,9 +78,8 @@ impl Context {
         let (offer_count, generator_count) = (workload.book.offer_count, options.generator_count as u64);
         let partition_count =
             worker_count as u64 * offer_count.div_ceil(options.max_replica_offers * generator_count);
-        let post_count = offer_count + (workload.traders.operations_per_s * workload.duration_s / 2.0) as u64;
-        let own_posts =
-            (generator_count > 1).then(|| PostFilter::new((post_count / generator_count) as usize));
+        let post_count = offer_count + workload.estimate_post_count();
+        let own_posts = (generator_count > 1).then(|| BloomFilter::new(post_count / generator_count));
         Arc::new(Self {
             workload,
             options,
@@ -103,10 +103,24 @@ impl Context {
         Partition::find_index(offer_id, self.partition_count) as usize
     }
 
+    fn remember_post(&self, terms: &Terms) {
+        self.own_posts.iter().for_each(|posts| posts.insert(get_post_key(terms)));
+    }
+
+    /// Recognizes this generator's posts in the feed, so that its history keeps them. Their offer ids cannot serve,
+    /// because an acknowledgement may arrive after the feed entry, or never.
+    pub fn may_have_posted(&self, terms: &Terms) -> bool {
+        self.own_posts.as_ref().is_none_or(|posts| posts.may_contain(get_post_key(terms)))
+    }
+
     /// The hot ranks that a worker keeps occupied.
     fn list_owned_ranks(&self, worker_index: usize) -> impl DoubleEndedIterator<Item = u32> + use<> {
         (worker_index as u32..self.market.hot_rank_count()).step_by(self.worker_count)
     }
+}
+
+fn get_post_key(terms: &Terms) -> u64 {
+    terms.member_id.rotate_left(32) ^ terms.wants.last().map_or(0, |want| want.limit_receive)
 }
 
 struct Sources {

@@ -4,6 +4,7 @@
 //! a hash of the offer id, which is independent of shard placement. Workers therefore share no state, and
 //! each offer is drawn at the same rate whatever the number of workers.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use rand::RngExt;
@@ -89,6 +90,9 @@ pub(crate) struct Replica {
     locations: ShardedMap<Location>,
     lists: Vec<Vec<Entry>>,
     hot_offers: Vec<Option<Entry>>,
+    /// One bit per rank, set if the current version of its offer was read. A worker of a large run reads few of
+    /// the versions, and only those can be the subject of [`Self::find_supersession`].
+    read_ranks: Vec<Cell<u64>>,
     /// Arrival time and offer id of recent posts, by [`Shape::to_index`].
     recent_posts: [VecDeque<(u64, u64)>; Shape::COUNT],
     recent_window_us: u64,
@@ -106,6 +110,7 @@ impl Replica {
             locations: ShardedMap::default(),
             lists: vec![Vec::new(); market.count_pairs()],
             hot_offers: vec![None; market.hot_rank_count() as usize],
+            read_ranks: vec![Cell::new(0); market.hot_rank_count().div_ceil(64) as usize],
             recent_posts: Default::default(),
             recent_window_us,
             supersessions: ExpiringMap::new(SUPERSESSION_RETENTION_US),
@@ -116,6 +121,7 @@ impl Replica {
     pub fn apply_batch(&mut self, batch: &ChangeBatch) {
         self.received_at_us = batch.received_at_us;
         self.revision = self.revision.max(batch.last_revision);
+        self.prefetch_entries(&batch.changes);
         for change in &batch.changes {
             match self.locations.get(change.offer_id) {
                 Some(location) => self.update_offer(location, change),
@@ -123,6 +129,14 @@ impl Replica {
             }
         }
         self.expire_recent_posts(batch.received_at_us.saturating_sub(self.recent_window_us));
+    }
+
+    /// Reads the changed entries in two short loops, so that their cache misses overlap.
+    fn prefetch_entries(&self, changes: &[Change]) {
+        let mut locations = Vec::with_capacity(changes.len());
+        locations.extend(changes.iter().filter_map(|change| self.locations.get(change.offer_id)));
+        let entries = locations.into_iter().filter_map(|location| self.get_entry_at(location));
+        std::hint::black_box(entries.fold(0, |sum, entry| sum ^ entry.version));
     }
 
     pub fn expire_recent_posts(&mut self, before_us: u64) {
@@ -158,12 +172,13 @@ impl Replica {
             }
             list => &mut self.lists[list as usize][location.index as usize],
         };
-        let supersession = Supersession { revision: change.version, received_at_us: self.received_at_us };
-        self.supersessions.insert(
-            self.received_at_us,
-            hash_offer_version(entry.offer_id, entry.version),
-            supersession,
-        );
+        let mask = 1 << (location.index % 64);
+        let clear_read_bit = |word: &Cell<u64>| word.replace(word.get() & !mask) & mask != 0;
+        if location.list != HOT_LIST || clear_read_bit(&self.read_ranks[location.index as usize / 64]) {
+            let supersession = Supersession { revision: change.version, received_at_us: self.received_at_us };
+            let key = hash_offer_version(entry.offer_id, entry.version);
+            self.supersessions.insert(self.received_at_us, key, supersession);
+        }
         entry.version = change.version;
         entry.total_lots = change.listing.map_or(entry.total_lots, |listing| listing.total_lots);
         entry.remaining_lots = entry.total_lots.saturating_sub(change.filled_lots);
@@ -223,14 +238,18 @@ impl Replica {
     }
 
     pub fn get_entry(&self, offer_id: u64) -> Option<Entry> {
-        let location = self.locations.get(offer_id)?;
+        self.get_entry_at(self.locations.get(offer_id)?)
+    }
+
+    fn get_entry_at(&self, location: Location) -> Option<Entry> {
         match location.list {
-            HOT_LIST => self.get_hot_offer(location.index),
+            HOT_LIST => self.hot_offers[location.index as usize],
             list => Some(self.lists[list as usize][location.index as usize]),
         }
     }
 
     pub fn get_hot_offer(&self, rank: u32) -> Option<Entry> {
+        self.read_ranks.get(rank as usize / 64)?.update(|word| word | 1 << (rank % 64));
         *self.hot_offers.get(rank as usize)?
     }
 

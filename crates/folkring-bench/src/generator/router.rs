@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use folkring_client_core::selection::GatewaySelector;
+use folkring_client_core::selection::{GatewaySelector, SMALL_CLUSTER_GATEWAY_COUNT};
 
 use super::Context;
 use crate::system::{Link, Request, ResponseSender, System};
@@ -28,8 +28,11 @@ impl Router {
         ensure!(endpoint_count > 0, "the system under test has no endpoint");
         let peak_rate = context.workload.find_peak_requests_per_s() / worker_count as f64;
         let required_count = (peak_rate / REQUESTS_PER_SERVER_S).ceil() as usize;
-        let active_count = (context.options.gateways_per_worker)
-            .unwrap_or(required_count.min(endpoint_count.div_ceil(worker_count).max(2)));
+        let active_count = context.options.gateways_per_worker.unwrap_or(match endpoint_count {
+            ..=SMALL_CLUSTER_GATEWAY_COUNT if worker_count.is_multiple_of(endpoint_count) => 1,
+            ..=SMALL_CLUSTER_GATEWAY_COUNT => endpoint_count,
+            _ => required_count.min(endpoint_count.div_ceil(worker_count).max(2)),
+        });
         let first_endpoint = responses.worker_index() * endpoint_count / worker_count;
         let selector = GatewaySelector::new(endpoint_count, first_endpoint, active_count);
         let mut router = Self { selector, system, responses, links: Vec::new() };

@@ -24,8 +24,8 @@ impl<V: Copy> ShardedMap<V> {
         self.0[get_shard_index(key)].insert(key, value);
     }
 
-    pub fn remove(&mut self, key: u64) -> Option<V> {
-        self.0[get_shard_index(key)].remove(&key)
+    pub fn remove(&mut self, key: u64) {
+        self.0[get_shard_index(key)].remove(&key);
     }
 
     pub fn clear(&mut self) {

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use folkring_checker::{merge_summaries, summarize_files};
+use folkring_client_core::selection::SMALL_CLUSTER_GATEWAY_COUNT;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::coordination::Generators;
@@ -35,8 +36,8 @@ use crate::system::System;
 use crate::workload::Workload;
 
 /// One worker thread is started for each of these base and peak request rates.
-const BASE_REQUESTS_PER_WORKER_S: f64 = 25_000.0;
-const PEAK_REQUESTS_PER_WORKER_S: f64 = 60_000.0;
+const BASE_REQUESTS_PER_WORKER_S: f64 = 50_000.0;
+const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
 /// A reference run of a larger book uses this size, and its result is extrapolated.
 const MAX_REFERENCE_OFFER_COUNT: f64 = 6e6;
 
@@ -76,7 +77,10 @@ pub fn run_benchmark(
         evidence.ignored_keys.push("faults".into());
     }
 
-    let local_count = generators.agree_on_maximum(choose_worker_count(&resolved, options) as u64)? as usize;
+    let local_count =
+        generators
+            .agree_on_maximum(choose_worker_count(&resolved, options, system.get_endpoint_count()) as u64)?
+            as usize;
     let context = Context::new(
         resolved,
         options.clone(),
@@ -146,12 +150,17 @@ fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn choose_worker_count(workload: &Workload, options: &RunOptions) -> usize {
+fn choose_worker_count(workload: &Workload, options: &RunOptions, endpoint_count: usize) -> usize {
     let base_rate = workload.get_requests_per_s() / options.generator_count as f64;
     let peak_rate = workload.find_peak_requests_per_s() / options.generator_count as f64;
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
-    options.worker_count.unwrap_or((required_count as usize).clamp(1, count_cores().div_ceil(3)))
+    let count = (required_count as usize).clamp(1, count_cores().div_ceil(3));
+    // With equally many workers for each server, each needs only one, which saves messages on both sides.
+    let balanced_count = count.next_multiple_of(endpoint_count.max(1));
+    let can_balance =
+        count > 1 && endpoint_count <= SMALL_CLUSTER_GATEWAY_COUNT && balanced_count * 2 <= count_cores();
+    options.worker_count.unwrap_or(if can_balance { balanced_count } else { count })
 }
 
 fn find_ideal_rate(

@@ -309,13 +309,11 @@ impl Subscriber {
         let subscriber_id = self.get_subscriber_id();
         let Some(workers) = &mut self.workers else { return };
         let FeedFrame { after_revision, last_revision, ref offers } = *frame;
-        let own_posts = self.feeds.context.own_posts.as_ref();
+        workers.distributor.prefetch_entries(offers);
         let frame = ReceivedFrame { subscriber_id, received_at_us, after_revision, last_revision, offers };
         let excerpts = frame.extract_excerpts(self.feeds.partition, |offer| {
             workers.distributor.add_entry(offer)
-                || own_posts
-                    .zip(offer.terms.as_ref())
-                    .is_some_and(|(posts, terms)| posts.may_contain_post(terms))
+                || offer.terms.as_ref().is_some_and(|terms| self.feeds.context.may_have_posted(terms))
         });
         workers.send_changes(last_revision, false);
         self.feeds.forwarded_revision.store(last_revision, Ordering::Release);

@@ -304,6 +304,12 @@ impl Workload {
         self.traders.operations_per_s + self.proposals.proposals_per_s
     }
 
+    /// The posts of the warmup and the measured time, without bursts and events.
+    pub(crate) fn estimate_post_count(&self) -> u64 {
+        (self.traders.operations_per_s * self.traders.operation_mix.post * (self.warmup_s + self.duration_s))
+            as u64
+    }
+
     pub fn count_fleets(&self) -> usize {
         self.fleet_classes.iter().map(|class| class.fleet_count).sum()
     }

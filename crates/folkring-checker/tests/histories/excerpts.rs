@@ -8,9 +8,9 @@ use crate::builder::HistoryBuilder;
 use crate::{MACHINE_COUNT, check_machines, split_events};
 
 /// Replaces each machine's feed by the excerpts of one frame, which `alter_frame` may change first. Returns the
-/// check and the number of recorded entries.
-fn check_excerpts(events: &[Event], alter_frame: impl Fn(u32, &mut [OfferState])) -> (Report, usize) {
-    let (mut machine_events, mut entry_count) = (split_events(events), 0);
+/// check and the size of each machine's entries.
+fn check_excerpts(events: &[Event], alter_frame: impl Fn(u32, &mut [OfferState])) -> (Report, Vec<usize>) {
+    let (mut machine_events, mut byte_counts) = (split_events(events), Vec::new());
     for (index, events) in (0..).zip(&mut machine_events) {
         let (mut offers, mut named_ids, mut last_revision) = (Vec::new(), Vec::new(), 0);
         for event in events.iter() {
@@ -37,11 +37,11 @@ fn check_excerpts(events: &[Event], alter_frame: impl Fn(u32, &mut [OfferState])
         };
         let partition = Partition { index, count: MACHINE_COUNT };
         for excerpt in frame.extract_excerpts(partition, |offer| named_ids.contains(&offer.offer_id)) {
-            entry_count += excerpt.offers.len();
+            byte_counts.push(excerpt.encoded_entries.len());
             events.push(Event::Feed(FeedEvent::Excerpt(excerpt)));
         }
     }
-    (check_machines(&machine_events), entry_count)
+    (check_machines(&machine_events), byte_counts)
 }
 
 /// 30 posts and one loop, which are 33 feed entries.
@@ -57,10 +57,11 @@ fn list_kinds(report: &Report) -> Vec<ViolationKind> {
 
 #[test]
 fn accepts_a_valid_run_with_fewer_entries() {
-    let (report, entry_count) = check_excerpts(&build_history().events, |_, _| {});
+    let (report, byte_counts) = check_excerpts(&build_history().events, |_, _| {});
     assert!(report.is_passed(), "{report}");
     assert_eq!((report.counts.transaction_count, report.counts.cleared_count), (31, 1));
-    assert!(entry_count < 33 * MACHINE_COUNT as usize - 15, "{entry_count}");
+    // Machine 0 verifies the causes of these revisions, so it keeps every entry.
+    assert!(byte_counts[1] + byte_counts[2] < byte_counts[0] * 3 / 2, "{byte_counts:?}");
 }
 
 #[test]
