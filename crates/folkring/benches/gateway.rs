@@ -34,7 +34,7 @@ impl Benchmark {
         usage.iter().find(|node| node.role == "gateway").unwrap().cpu_seconds * 1e6
     }
 
-    async fn measure_case(&self, name: &str, unit_count: usize, case: impl Future<Output = ()>) {
+    async fn measure_case(&self, name: &str, unit_count: usize, case: impl Future) {
         if !name.contains(&self.filter) {
             return;
         }
@@ -48,16 +48,16 @@ impl Benchmark {
         );
     }
 
-    /// Keeps `window` batches in flight on one stream.
+    /// Keeps `window` batches in flight on one stream. Returns the offers in the results.
     async fn stream_writes(
         &self,
         [write_count, batch_size, window]: [usize; 3],
         expected: Outcome,
-        create_operation: impl Fn() -> Operation,
-    ) {
+        mut create_operation: impl FnMut() -> Operation,
+    ) -> Vec<v1::Offer> {
         let (sender, batches) = futures::channel::mpsc::unbounded();
         let mut results = self.api.create_stub().stream_writes(batches).await.unwrap().into_inner();
-        let (mut sent_count, mut result_count) = (0, 0);
+        let (mut sent_count, mut result_count, mut offers) = (0, 0, Vec::new());
         while result_count < write_count.max(sent_count) {
             while sent_count < write_count && sent_count - result_count < window * batch_size {
                 let writes = (0..batch_size as u64)
@@ -67,8 +67,51 @@ impl Benchmark {
             }
             let batch = results.message().await.unwrap().unwrap();
             result_count += batch.results.len();
+            offers.extend(
+                batch.results.iter().filter_map(|tagged| tagged.result.as_ref()?.offer.as_deref().cloned()),
+            );
             assert_outcomes(batch, expected);
         }
+        offers
+    }
+
+    /// Only the last of five random legs is stale, so the filter reads five scattered entries.
+    async fn measure_scattered_rejections(&self) {
+        let name = "stale proposal, scattered offers, batches of 256";
+        if !name.contains(&self.filter) {
+            return;
+        }
+        let mut offers = self.stream_writes([600_064, 256, 8], Outcome::Committed, create_post).await;
+        offers.sort_by_key(|offer| offer.member_id);
+        offers.dedup_by_key(|offer| offer.member_id);
+        let (stale_offers, current_offers) = offers.split_at(16_384);
+        let (mut stale_offers, mut current_offers) =
+            (stale_offers.iter().cycle(), current_offers.iter().cycle());
+        let create_cancel = || {
+            let v1::Offer { offer_id, member_id, .. } = *stale_offers.next().unwrap();
+            Operation::Cancel(v1::CancelOfferRequest {
+                request_id: generate_request_id(),
+                member_id,
+                offer_id,
+            })
+        };
+        self.stream_writes([16_384, 256, 8], Outcome::Committed, create_cancel).await;
+        let create_stale_proposal = || {
+            let legs = current_offers.by_ref().take(4).chain(stale_offers.next());
+            let legs = legs.map(|offer| v1::Leg {
+                offer_id: offer.offer_id,
+                version: offer.version,
+                quantity: 1,
+                want_index: 0,
+            });
+            Operation::Propose(v1::Proposal {
+                proposal_id: generate_request_id(),
+                legs: legs.collect(),
+                ..Default::default()
+            })
+        };
+        let case = self.stream_writes([2_048_000, 256, 4], Outcome::Rejected, create_stale_proposal);
+        self.measure_case(name, 2_048_000, case).await;
     }
 
     async fn measure_stale_rejections(&self) {
@@ -210,6 +253,7 @@ async fn main() {
     let benchmark = Benchmark { api: Api::for_gateway(&cluster, 0), cluster, filter };
 
     benchmark.measure_stale_rejections().await;
+    benchmark.measure_scattered_rejections().await;
     for subscriber_count in [0, 1, FLEET_COUNT] {
         let name = format!("feed change, {subscriber_count} subscribers");
         benchmark.measure_case(&name, 100_000, benchmark.follow_feed(subscriber_count, 100_000)).await;
