@@ -20,7 +20,8 @@ pub struct ClientOptions {
     pub token: String,
     /// The authority that signed the gateways' certificates. `None` uses the system's authorities.
     pub ca_certificate_pem: Option<String>,
-    /// The number of gateways over which requests are spread.
+    /// The number of gateways over which requests are spread. Writes use all gateways of a cluster with up
+    /// to four, and otherwise also try two more, in search of faster ones.
     pub max_gateway_count: usize,
     /// [`Client::submit`] waits while this many writes have no result. Cancels are counted separately.
     pub max_pending_write_count: usize,

@@ -66,17 +66,10 @@ impl Connector {
 
     /// Returns the settings of a connection, for a caller that opens the socket itself.
     pub fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
-        let reject_url =
-            |cause: &str| Error::new(Reason::InvalidArgument, format!("endpoint {url:?} {cause}"));
-        let mut endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| reject_url("is not a URL"))?;
-        match endpoint.uri().scheme_str() {
-            Some("https") => {
-                endpoint = (endpoint.tls_config(self.tls.clone()))
-                    .map_err(|error| reject_url(&format!("has no usable TLS configuration: {error:?}")))?;
-            }
-            Some("http") if endpoint.uri().host().is_some_and(is_loopback_host) => {}
-            Some("http") => return Err(reject_url("would send the token unencrypted; use https://")),
-            _ => return Err(reject_url("must start with https://, or with http:// on loopback")),
+        let mut endpoint = parse_endpoint(url)?;
+        if endpoint.uri().scheme_str() == Some("https") {
+            endpoint = (endpoint.tls_config(self.tls.clone()))
+                .map_err(|error| reject_url(url, &format!("has no usable TLS configuration: {error:?}")))?;
         }
         Ok(endpoint
             .connect_timeout(CONNECT_TIMEOUT)
@@ -91,6 +84,21 @@ impl Connector {
     pub fn wrap_channel(&self, channel: Channel) -> Stub {
         ClearingHouseClient::with_interceptor(channel, self.token.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+}
+
+fn reject_url(url: &str, cause: &str) -> Error {
+    Error::new(Reason::InvalidArgument, format!("endpoint {url:?} {cause}"))
+}
+
+/// Fails unless a token may be sent to `url`.
+pub(crate) fn parse_endpoint(url: &str) -> Result<Endpoint> {
+    let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| reject_url(url, "is not a URL"))?;
+    match endpoint.uri().scheme_str() {
+        Some("https") => Ok(endpoint),
+        Some("http") if endpoint.uri().host().is_some_and(is_loopback_host) => Ok(endpoint),
+        Some("http") => Err(reject_url(url, "would send the token unencrypted; use https://")),
+        _ => Err(reject_url(url, "must start with https://, or with http:// on loopback")),
     }
 }
 

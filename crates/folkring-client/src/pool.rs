@@ -1,27 +1,32 @@
 //! Chooses gateways. A cluster may have hundreds, so each client shuffles the list and uses only the first
 //! few healthy ones. A gateway that fails moves to the end and gets no request until a probe succeeds.
+//! Writes also move to gateways that commit faster.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
+use folkring_client_core::selection::GatewaySelector;
 use futures::future::{join_all, select_ok};
 use tokio::time::Instant;
 
-use crate::connection::await_response;
+use crate::connection::{await_response, parse_endpoint};
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
 use crate::{ClientOptions, Connector, Error, Result, Stub};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(30);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Discovery asks one more gateway after each such delay, so it rarely opens a second connection.
+/// Discovery asks twice as many gateways after each such delay, so it rarely opens a second connection.
 const DISCOVERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Gateway {
     pub endpoint: String,
-    pub stub: Stub,
+    /// The position in the order of discovery.
+    pub index: usize,
+    /// For reads. Created on first use, because each stub has a TLS configuration and a task of its own.
+    stub: OnceLock<Result<Stub>>,
     is_configured: bool,
     is_healthy: AtomicBool,
 }
@@ -30,9 +35,15 @@ pub(crate) struct GatewayPool {
     pub connector: Connector,
     pub policy: RetryPolicy,
     gateways: Mutex<Vec<Arc<Gateway>>>,
+    /// Every gateway so far, by `index`. One that has left the cluster is unhealthy.
+    known_gateways: Mutex<Vec<Arc<Gateway>>>,
     max_gateway_count: usize,
     selection_count: AtomicUsize,
     pub created_at: Instant,
+}
+
+fn lock_list(list: &Mutex<Vec<Arc<Gateway>>>) -> MutexGuard<'_, Vec<Arc<Gateway>>> {
+    list.lock().expect("no holder of a gateway list panics")
 }
 
 impl GatewayPool {
@@ -44,6 +55,7 @@ impl GatewayPool {
             connector: Connector::new(&options.token, options.ca_certificate_pem.as_deref())?,
             policy: options.retry,
             gateways: Mutex::default(),
+            known_gateways: Mutex::default(),
             max_gateway_count: options.max_gateway_count.max(1),
             selection_count: AtomicUsize::new(0),
             created_at: Instant::now(),
@@ -59,29 +71,32 @@ impl GatewayPool {
         self.created_at.elapsed().as_micros() as u64
     }
 
-    fn lock_gateways(&self) -> MutexGuard<'_, Vec<Arc<Gateway>>> {
-        self.gateways.lock().expect("no holder of the gateway list panics")
+    pub fn get_stub(&self, gateway: &Gateway) -> Result<Stub> {
+        gateway.stub.get_or_init(|| self.connector.create_stub(&gateway.endpoint)).clone()
     }
 
     fn add_gateway(&self, endpoint: &str, is_configured: bool) -> Result<()> {
         let endpoint = endpoint.trim_end_matches('/').to_owned();
-        let mut gateways = self.lock_gateways();
+        let mut gateways = lock_list(&self.gateways);
         if gateways.iter().all(|gateway| gateway.endpoint != endpoint) {
-            let stub = self.connector.create_stub(&endpoint)?;
-            let index = rand::random_range(0..=gateways.len());
-            gateways
-                .insert(index, Arc::new(Gateway { endpoint, stub, is_configured, is_healthy: true.into() }));
+            parse_endpoint(&endpoint)?;
+            let mut known_gateways = lock_list(&self.known_gateways);
+            let (index, stub) = (known_gateways.len(), OnceLock::new());
+            let gateway = Arc::new(Gateway { endpoint, index, stub, is_configured, is_healthy: true.into() });
+            known_gateways.push(gateway.clone());
+            let position = rand::random_range(0..=gateways.len());
+            gateways.insert(position, gateway);
         }
         Ok(())
     }
 
     async fn discover_gateways(&self) -> Result<()> {
-        let gateways = self.lock_gateways().clone();
+        let gateways = lock_list(&self.gateways).clone();
         let mut calls = Vec::new();
-        for (index, gateway) in (0..).zip(gateways) {
+        for (rank, gateway) in (1_u32..).zip(gateways) {
             calls.push(Box::pin(async move {
-                tokio::time::sleep(DISCOVERY_HEDGE_DELAY * index).await;
-                let mut stub = gateway.stub.clone();
+                tokio::time::sleep(DISCOVERY_HEDGE_DELAY * rank.ilog2()).await;
+                let mut stub = self.get_stub(&gateway)?;
                 let response =
                     await_response(DISCOVERY_TIMEOUT, stub.list_gateways(v1::ListGatewaysRequest {})).await;
                 match response.map_err(|error| self.record_error(&gateway, error)) {
@@ -93,13 +108,33 @@ impl GatewayPool {
         let endpoints = select_ok(calls).await?.0?.into_inner().endpoints;
         // An advertised endpoint that this client may not use is skipped: the configured ones remain.
         endpoints.iter().for_each(|endpoint| drop(self.add_gateway(endpoint, false)));
-        self.lock_gateways().retain(|gateway| gateway.is_configured || endpoints.contains(&gateway.endpoint));
+        let has_left =
+            |gateway: &mut Arc<Gateway>| !gateway.is_configured && !endpoints.contains(&gateway.endpoint);
+        for gateway in lock_list(&self.gateways).extract_if(.., has_left) {
+            gateway.is_healthy.store(false, Ordering::Relaxed);
+        }
         Ok(())
+    }
+
+    pub fn create_selector(&self) -> GatewaySelector {
+        let gateway_count = lock_list(&self.known_gateways).len();
+        GatewaySelector::new(gateway_count, rand::random_range(0..gateway_count), self.max_gateway_count)
+    }
+
+    /// Returns the gateway for a batch of writes.
+    pub fn select_write_gateway(&self, selector: &mut GatewaySelector) -> Arc<Gateway> {
+        let (known_gateways, now_us) = (lock_list(&self.known_gateways), self.get_time_us());
+        selector.set_gateway_count(known_gateways.len());
+        selector.update_connections(|index| known_gateways[index].is_healthy.load(Ordering::Relaxed));
+        selector.advance_time(now_us);
+        let gateway = known_gateways[selector.select_gateway(now_us, true)].clone();
+        drop(known_gateways);
+        if gateway.is_healthy.load(Ordering::Relaxed) { gateway } else { self.select_gateway() }
     }
 
     /// Rotates over the gateways in use. If none is healthy, returns the one that failed longest ago.
     pub fn select_gateway(&self) -> Arc<Gateway> {
-        let gateways = self.lock_gateways();
+        let gateways = lock_list(&self.gateways);
         let healthy = gateways.iter().filter(|gateway| gateway.is_healthy.load(Ordering::Relaxed));
         let active: Vec<_> = healthy.take(self.max_gateway_count).collect();
         let index = self.selection_count.fetch_add(1, Ordering::Relaxed).checked_rem(active.len());
@@ -108,7 +143,7 @@ impl GatewayPool {
 
     pub fn mark_unhealthy(&self, gateway: &Arc<Gateway>) {
         gateway.is_healthy.store(false, Ordering::Relaxed);
-        let mut gateways = self.lock_gateways();
+        let mut gateways = lock_list(&self.gateways);
         if let Some(index) = gateways.iter().position(|other| Arc::ptr_eq(other, gateway)) {
             gateways[index..].rotate_left(1);
         }
@@ -156,7 +191,7 @@ async fn maintain_pool(pool: Weak<GatewayPool>) {
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut unhealthy = pool.lock_gateways().clone();
+        let mut unhealthy = lock_list(&pool.gateways).clone();
         unhealthy.retain(|gateway| !gateway.is_healthy.load(Ordering::Relaxed));
         rand::seq::SliceRandom::shuffle(unhealthy.as_mut_slice(), &mut rand::rng());
         unhealthy.truncate(pool.max_gateway_count);

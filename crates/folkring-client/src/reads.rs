@@ -35,7 +35,7 @@ impl Client {
             let gateway = self.pool.select_gateway();
             let timeout = Duration::from_micros(self.pool.policy.attempt_timeout_us)
                 * (1 + retry.failure_count().min(4));
-            match await_response(timeout, call(gateway.stub.clone(), request.clone())).await {
+            match await_response(timeout, call(self.pool.get_stub(&gateway)?, request.clone())).await {
                 Ok(response) => return Ok(response.into_inner()),
                 Err(error) => self.pool.wait_for_retry(&mut retry, &gateway, error).await?,
             }

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use folkring_api::v1::{self, Outcome, Reason};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
+use folkring_client_core::selection::GatewaySelector;
 use prost::Message;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use crate::client::{get_request_id, is_cancel};
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision, RetryState};
-use crate::{Error, Operation, WriteObserver};
+use crate::{Connector, Error, Operation, WriteObserver};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const BATCH_WRITE_COUNT: usize = MAX_BATCH_WRITE_COUNT / 4;
@@ -52,15 +53,25 @@ enum StreamEvent {
     Closed(Arc<Gateway>, v1::WriteResult),
 }
 
+/// Has a connection of its own, which closes with it.
+struct WriteStream {
+    gateway_index: usize,
+    batches: mpsc::UnboundedSender<v1::WriteBatch>,
+    task: AbortHandle,
+    /// The deadline of the last attempt.
+    deadline_us: u64,
+}
+
 struct Writer {
     pool: Arc<GatewayPool>,
+    selector: GatewaySelector,
     observer: Option<WriteObserver>,
     pending: FxHashMap<u64, PendingWrite>,
     next_sequence: u64,
     /// No pending write has an earlier deadline.
     next_deadline_us: u64,
     unsent: Vec<u64>,
-    streams: Vec<(Arc<Gateway>, mpsc::UnboundedSender<v1::WriteBatch>)>,
+    streams: Vec<WriteStream>,
     stream_tasks: JoinSet<()>,
     event_sender: mpsc::UnboundedSender<StreamEvent>,
 }
@@ -73,6 +84,7 @@ pub(crate) fn spawn_writer(
     let (submission_sender, submissions) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::unbounded_channel();
     let writer = Writer {
+        selector: pool.create_selector(),
         pool,
         observer,
         pending: FxHashMap::default(),
@@ -166,8 +178,7 @@ impl Writer {
                 }
             }
             StreamEvent::Closed(gateway, result) => {
-                self.streams.retain(|(other, _)| !Arc::ptr_eq(other, &gateway));
-                while self.stream_tasks.try_join_next().is_some() {}
+                self.streams.retain(|stream| stream.gateway_index != gateway.index);
                 let tags: Vec<u64> = (self.pending.iter())
                     .filter(|(_, write)| {
                         write.gateway.as_ref().is_some_and(|other| Arc::ptr_eq(other, &gateway))
@@ -216,6 +227,12 @@ impl Writer {
             if result.outcome() == Outcome::Rejected && result.message.is_empty() {
                 result.message = describe_rejection(&result);
             }
+            if let (Outcome::Committed, 0, Some(gateway)) =
+                (result.outcome(), write.retry.failure_count(), &write.gateway)
+            {
+                self.selector
+                    .handle_commit(gateway.index, Some(self.pool.get_time_us() - write.retry.started_us()));
+            }
             if let Some(observe_write) = &self.observer {
                 let sent_at = self.pool.created_at + Duration::from_micros(write.retry.started_us());
                 observe_write(&write.submission.operation, &result, sent_at.into_std());
@@ -229,6 +246,12 @@ impl Writer {
         if now_us < self.next_deadline_us {
             return;
         }
+        let is_unused = |stream: &mut WriteStream| {
+            now_us >= stream.deadline_us
+                && self.selector.list_gateways().all(|index| index != stream.gateway_index)
+        };
+        self.streams.extract_if(.., is_unused).for_each(|stream| stream.task.abort());
+        while self.stream_tasks.try_join_next().is_some() {}
         let later_deadlines =
             self.pending.values().map(|write| write.deadline_us).filter(|&deadline_us| deadline_us > now_us);
         self.next_deadline_us = later_deadlines.fold(now_us + self.pool.policy.attempt_timeout_us, u64::min);
@@ -252,7 +275,7 @@ impl Writer {
         self.unsent.sort_by_cached_key(|sequence| !is_cancel(&self.pending[sequence].submission.operation));
         let mut unsent = std::mem::take(&mut self.unsent).into_iter();
         while unsent.len() > 0 {
-            let gateway = self.pool.select_gateway();
+            let gateway = self.pool.select_write_gateway(&mut self.selector);
             let deadline_us = self.pool.get_time_us() + self.pool.policy.attempt_timeout_us;
             let mut writes = Vec::with_capacity(unsent.len().min(BATCH_WRITE_COUNT));
             let mut byte_count = 0;
@@ -269,40 +292,48 @@ impl Writer {
                 byte_count += tagged.encoded_len();
                 writes.push(tagged);
             }
+            let stream = self.get_stream(gateway);
+            stream.deadline_us = deadline_us;
             // If the stream has just ended, its `Closed` event fails these attempts.
-            let _ = self.get_stream(gateway).send(v1::WriteBatch { writes });
+            let _ = stream.batches.send(v1::WriteBatch { writes });
         }
     }
 
-    fn get_stream(&mut self, gateway: Arc<Gateway>) -> &mpsc::UnboundedSender<v1::WriteBatch> {
+    fn get_stream(&mut self, gateway: Arc<Gateway>) -> &mut WriteStream {
         let index = self
             .streams
             .iter()
-            .position(|(other, _)| Arc::ptr_eq(other, &gateway))
+            .position(|stream| stream.gateway_index == gateway.index)
             .unwrap_or(self.streams.len());
         if index == self.streams.len() {
             let (sender, batches) = mpsc::unbounded_channel();
-            self.streams.push((gateway.clone(), sender));
+            let gateway_index = gateway.index;
             let (pool, events) = (self.pool.clone(), self.event_sender.clone());
-            self.stream_tasks.spawn(async move {
-                let (outcome, error) = run_stream(&gateway, batches, &events).await;
+            let task = self.stream_tasks.spawn(async move {
+                let (outcome, error) = run_stream(&pool.connector, &gateway, batches, &events).await;
                 let result = build_failure_result(outcome, pool.record_error(&gateway, error));
                 let _ = events.send(StreamEvent::Closed(gateway, result));
             });
+            self.streams.push(WriteStream { gateway_index, batches: sender, task, deadline_us: 0 });
         }
-        &self.streams[index].1
+        &mut self.streams[index]
     }
 }
 
 /// Returns the outcome of the attempts that were in flight when the stream ended. No batch is transmitted
 /// before the gateway accepts the stream, so a failure to open it is a refusal.
 async fn run_stream(
+    connector: &Connector,
     gateway: &Gateway,
     mut batches: mpsc::UnboundedReceiver<v1::WriteBatch>,
     events: &mpsc::UnboundedSender<StreamEvent>,
 ) -> (Outcome, Error) {
     let (transmitter, outbound) = futures::channel::mpsc::unbounded();
-    let mut results = match gateway.stub.clone().stream_writes(outbound).await {
+    let mut stub = match connector.create_stub(&gateway.endpoint) {
+        Ok(stub) => stub,
+        Err(error) => return (Outcome::Refused, error),
+    };
+    let mut results = match stub.stream_writes(outbound).await {
         Ok(response) => response.into_inner(),
         Err(status) => return (Outcome::Refused, status.into()),
     };
