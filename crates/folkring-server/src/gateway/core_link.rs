@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use folkring_api::classify_result;
 use folkring_api::v1::Reason;
@@ -29,6 +29,9 @@ use super::result_queue::ResultSender;
 const MAX_SUBMISSIONS_PER_POLL: usize = 1024;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
+/// A packet to another machine is expensive, so the results of streams leave with the next commit, or at most this
+/// often.
+const NETWORK_RESULT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What the core knows about the cluster.
 #[derive(Clone, Default)]
@@ -84,6 +87,9 @@ pub struct FrontEnd {
     /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
+    /// Tickets with their results.
+    delayed_results: Vec<(u64, WriteResult)>,
+    next_result_time: folkring_protocol::Instant,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     recorder: WriteRecorder,
@@ -96,8 +102,16 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
     let view = watch::Sender::default();
     let handle = CoreHandle { submissions, cancels, view: view.subscribe() };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
-    let front_end =
-        FrontEnd { channels, writes: Slab::new(), reads: Slab::new(), log_events, view, recorder };
+    let front_end = FrontEnd {
+        channels,
+        writes: Slab::new(),
+        reads: Slab::new(),
+        delayed_results: Vec::new(),
+        next_result_time: Default::default(),
+        log_events,
+        view,
+        recorder,
+    };
     (front_end, handle, log_receiver)
 }
 
@@ -190,6 +204,10 @@ impl FrontEnd {
         core: &mut Gateway,
         context: &mut Context,
     ) {
+        // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
+        if context.now < self.next_result_time {
+            context.request_poll(self.next_result_time);
+        }
         for channel_index in 0..self.channels.len() {
             let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
@@ -241,9 +259,17 @@ impl FrontEnd {
             }
             has_changed
         });
-        let now = Instant::now();
+        let (now, is_local) = (Instant::now(), context.map().is_local);
         for output in core.drain_outputs() {
             match output {
+                GatewayOutput::Write { ticket, result }
+                    if !is_local && matches!(self.writes[ticket as usize].reply, Reply::Stream { .. }) =>
+                {
+                    if matches!(result, WriteResult::Committed(_)) {
+                        self.next_result_time = context.now;
+                    }
+                    self.delayed_results.push((ticket, result));
+                }
                 GatewayOutput::Write { ticket, result } => self.complete_write(ticket, result, now),
                 GatewayOutput::Read { ticket, result } => {
                     drop(self.reads.remove(ticket as usize).send(result))
@@ -255,6 +281,12 @@ impl FrontEnd {
                     drop(self.log_events.send(LogEvent::Started(revision)))
                 }
             }
+        }
+        if !self.delayed_results.is_empty() && context.now >= self.next_result_time {
+            self.next_result_time = context.now + NETWORK_RESULT_INTERVAL;
+            let mut results = std::mem::take(&mut self.delayed_results);
+            results.drain(..).for_each(|(ticket, result)| self.complete_write(ticket, result, now));
+            self.delayed_results = results;
         }
     }
 

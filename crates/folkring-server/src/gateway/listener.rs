@@ -12,7 +12,7 @@ use axum::http::header;
 use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -34,7 +34,12 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Both the interval and the timeout of HTTP/2 pings, which detect a client that lost power.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// The time for a client to read what remains in the pipe of a closed connection.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const READ_BUFFER_BYTES: usize = 16 << 10;
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+const PIPE_BYTES: usize = 256 << 10;
 
 struct Server {
     service: Arc<Service>,
@@ -64,13 +69,15 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         if socket.set_nodelay(true).is_err() {
             continue;
         }
+        // BBR spreads each frame over milliseconds. A failure only costs that latency.
+        let _ = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
         let (server, tls) = (server.clone(), tls.clone());
         tokio::spawn(async move {
             let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));
             match tls {
                 None => server.serve_connection(socket).await,
                 Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                    Ok(Ok(socket)) => server.serve_connection(socket).await,
+                    Ok(Ok(socket)) => server.serve_with_merged_writes(socket).await,
                     Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
                     Err(_) => tracing::debug!("a client's TLS handshake timed out"),
                 },
@@ -102,6 +109,22 @@ fn create_connection_builder() -> auto::Builder<TokioExecutor> {
 }
 
 impl Server {
+    /// The HTTP/2 library writes each data frame of 256 bytes or more by itself, and a packet to another machine
+    /// costs far more than a copy. So it writes to a pipe, from which all that has accumulated is sent together.
+    async fn serve_with_merged_writes(self: &Arc<Self>, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
+        let (server_end, mut socket_end) = duplex(PIPE_BYTES);
+        let mut copy = pin!(copy_bidirectional_with_sizes(
+            &mut socket,
+            &mut socket_end,
+            READ_BUFFER_BYTES,
+            WRITE_BUFFER_BYTES
+        ));
+        tokio::select! {
+            () = self.serve_connection(server_end) => drop(timeout(CLOSE_TIMEOUT, copy).await),
+            _ = &mut copy => {}
+        }
+    }
+
     async fn serve_connection(
         self: &Arc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
