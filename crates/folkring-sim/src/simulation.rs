@@ -107,7 +107,10 @@ impl Simulation {
         let request = self.workload.create_request(operation);
         match self.execute_write(&request, None) {
             WriteResult::Committed(commit) => Ok(commit.effect),
-            result => Err(format!("a valid write returned {result:?}: {}", self.cluster.describe_nodes())),
+            result @ (WriteResult::Refused(_) | WriteResult::Unknown(UnknownCause::Timeout)) => {
+                Err(format!("a valid write returned {result:?}: {}", self.cluster.describe_nodes()))
+            }
+            result => panic!("a valid write returned {result:?}"),
         }
     }
 

@@ -27,6 +27,20 @@ impl Cluster {
         }
     }
 
+    /// Requires that a node that has just started discards its files only after a fault has damaged them.
+    pub(super) fn verify_discarded_files(&self, node_id: NodeId) {
+        let host = &self.hosts[&node_id];
+        let has_counted = |name| self.get_process_counter(node_id, name) > 0;
+        let has_discarded = has_counted("sequencer_corrupt_log_erased")
+            || has_counted("shard_corrupt_at_start")
+            || host.has_started && has_counted("sequencer_started_without_log");
+        assert!(
+            host.has_lost_synced_data || !has_discarded,
+            "node {node_id} ({:?}) discarded undamaged files",
+            host.role
+        );
+    }
+
     /// Requires that a replica with an undamaged disk has recovered every transaction that it reported.
     pub(super) fn verify_recovered_replica(&self, node_id: NodeId) {
         let host = &self.hosts[&node_id];

@@ -82,7 +82,8 @@ pub struct Host {
     /// The highest revision that any of its processes has reported as durable.
     reported_revision: Revision,
     process: Option<Process>,
-    is_first_start: bool,
+    is_founder: bool,
+    has_started: bool,
     is_held_down: bool,
     is_paused: bool,
     is_disk_stalled: bool,

@@ -146,7 +146,8 @@ impl Cluster {
                 reported_revision: Default::default(),
                 start_count: 0,
                 process: None,
-                is_first_start: map.version == 1,
+                is_founder: map.version == 1,
+                has_started: false,
                 is_held_down: false,
                 is_paused: false,
                 is_disk_stalled: false,
@@ -170,14 +171,13 @@ impl Cluster {
             settings: Arc::new(self.config.settings.clone()),
             file_system: Arc::new(host.disk.clone()),
             seed: self.random.random(),
-            is_first_start: host.is_first_start,
+            is_first_start: host.is_founder && !host.has_started,
         };
         self.get_host(node_id).start_count += 1;
         let node = match Node::open(config) {
             Ok(node) => node,
             Err(error) => return self.handle_stop(node_id, &format!("cannot start: {error}")),
         };
-        self.get_host(node_id).is_first_start = false;
         self.get_host(node_id).process = Some(Process {
             node,
             started_at: self.now,
@@ -187,7 +187,9 @@ impl Cluster {
             deferred_events: Vec::new(),
             peers: Default::default(),
         });
+        self.verify_discarded_files(node_id);
         self.verify_recovered_replica(node_id);
+        self.get_host(node_id).has_started = true;
         self.schedule_poll(0, node_id);
     }
 
