@@ -1,7 +1,7 @@
 """Time each feature through gRPC, HTTP, the command line and Python, on a temporary cluster.
 
 Usage: commands.py OFFER_COUNT. Needs `folkring` on PATH and the Python package, both as release builds,
-and `pip install grpcio-reflection`.
+and `pip install grpcio-tools`.
 """
 
 import asyncio
