@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 use crate::codec::{decode_value, encode_value};
 
+/// The share of its runnable time in which the hypervisor has recently not run the node's machine.
+pub const CONTENTION_GAUGE: &str = "cpu_contention_percent";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleStatus {
     /// False while the node is catching up or cannot do its work.
@@ -41,13 +44,22 @@ pub struct NodeStatus {
 pub struct NodeHealth {
     pub node_id: NodeId,
     pub is_healthy: bool,
+    /// The value of [`CONTENTION_GAUGE`].
+    pub contention_percent: u8,
     encoded_status: Bytes,
 }
 
 impl NodeHealth {
     pub fn new(status: &NodeStatus) -> Self {
         let encoded_status = encode_value(status).into();
-        Self { node_id: status.node_id, is_healthy: status.role.is_healthy, encoded_status }
+        let contention = status.counters.iter().find(|(name, _)| name == CONTENTION_GAUGE);
+        let contention_percent = contention.map_or(0, |&(_, percent)| percent.min(100) as u8);
+        Self {
+            node_id: status.node_id,
+            is_healthy: status.role.is_healthy,
+            contention_percent,
+            encoded_status,
+        }
     }
 
     pub fn decode_status(&self) -> NodeStatus {

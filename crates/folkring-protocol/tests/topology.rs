@@ -68,3 +68,17 @@ fn fan_out_does_not_grow_with_the_cluster() {
 fn rejects_fewer_than_three_machines() {
     assert_eq!(plan_machines(2, 3), Err(TopologyError::MachineCount(2)));
 }
+
+#[test]
+fn children_of_a_failed_relay_use_different_alternates() {
+    let map = plan_machines(1000, 3).unwrap();
+    let mut pairs = BTreeSet::new();
+    for gateway in map.list_nodes(Role::Gateway) {
+        let [LogSource::Relay(preferred), LogSource::Relay(alternate), _] =
+            map.nodes[&gateway].log_sources[..]
+        else {
+            panic!("gateway {gateway} has no three relays");
+        };
+        assert!(pairs.insert((preferred, alternate)), "gateway {gateway}");
+    }
+}

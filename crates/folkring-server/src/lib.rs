@@ -9,6 +9,7 @@ pub mod deployment;
 pub mod directory;
 pub mod files;
 pub mod gateway;
+pub mod host_usage;
 pub mod local;
 pub mod logging;
 pub mod machine;

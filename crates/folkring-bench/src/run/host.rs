@@ -1,5 +1,6 @@
 //! The generator's own machine: the priority of its threads, and its load.
 
+use folkring_server::host_usage::CpuTimes;
 use serde::{Deserialize, Serialize};
 
 /// Lets the calling thread preempt all ordinary threads, or makes it ordinary again. Returns whether it now has
@@ -24,13 +25,6 @@ pub(super) fn set_real_time_priority(_is_real_time: bool) -> bool {
     false
 }
 
-/// The cumulative times in the first line of `/proc/stat`.
-pub(super) struct CpuTimes {
-    total: f64,
-    idle: f64,
-    stolen: f64,
-}
-
 /// The load of a generator's machine during the workload.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct HostLoad {
@@ -40,24 +34,14 @@ pub(super) struct HostLoad {
     pub peak_memory_mib: f64,
 }
 
-impl CpuTimes {
-    /// Returns `None` without a `/proc` file system.
-    pub fn read() -> Option<Self> {
-        let text = std::fs::read_to_string("/proc/stat").ok()?;
-        let times: Vec<f64> = text.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
-        let [_, _, _, idle, waiting, _, _, stolen] = times[..] else { return None };
-        Some(Self { total: times.iter().sum(), idle: idle + waiting, stolen })
-    }
-
-    /// Returns the load since these times were read.
-    pub fn measure_load(self) -> Option<HostLoad> {
-        let (end, status) = (Self::read()?, std::fs::read_to_string("/proc/self/status").ok()?);
-        let peak_kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
-        let to_percent = |time: f64| time * 100.0 / (end.total - self.total).max(1.0);
-        Some(HostLoad {
-            busy_percent: 100.0 - to_percent(end.idle - self.idle),
-            stolen_percent: to_percent(end.stolen - self.stolen),
-            peak_memory_mib: peak_kib / 1024.0,
-        })
-    }
+/// Returns the load since `start` was read.
+pub(super) fn measure_load(start: CpuTimes) -> Option<HostLoad> {
+    let (end, status) = (CpuTimes::read()?, std::fs::read_to_string("/proc/self/status").ok()?);
+    let peak_kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    let to_percent = |time: f64| time * 100.0 / (end.total - start.total).max(1.0);
+    Some(HostLoad {
+        busy_percent: 100.0 - to_percent(end.idle - start.idle),
+        stolen_percent: to_percent(end.stolen - start.stolen),
+        peak_memory_mib: peak_kib / 1024.0,
+    })
 }

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use super::coordination::Generators;
 use super::count_cores;
 use super::faults::inject_fault;
-use super::host::CpuTimes;
+use super::host::measure_load;
 use super::initial_book::SharedDownload;
 use super::results::GeneratorResult;
 use super::snapshots::{SnapshotRecorder, SnapshotRequest, download_snapshot};
@@ -122,10 +122,9 @@ impl<'a> Stages<'a> {
         let schedule = self.agree_on_schedule(evidence)?;
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
-        let cpu_times = CpuTimes::read();
+        let cpu_times = folkring_server::host_usage::CpuTimes::read();
         self.run_workload(&schedule, servers, evidence)?;
-        let mut result =
-            GeneratorResult { load: cpu_times.and_then(CpuTimes::measure_load), ..Default::default() };
+        let mut result = GeneratorResult { load: cpu_times.and_then(measure_load), ..Default::default() };
 
         let acknowledged_revision =
             self.generators.agree_on_maximum(self.context.progress.get_acknowledged_revision())?;

@@ -65,6 +65,9 @@ pub struct SlotCopy {
     scan: Option<Scan>,
     attempt_count: u32,
     next_attempt_at: Instant,
+    requested_at: Instant,
+    /// The pause after a page, as a multiple of its round trip. A busy source or destination lengthens both.
+    pub pause_factor: u32,
 }
 
 /// Returns a scan of the first consecutive members of `slots` at or after `cursor`.
@@ -78,7 +81,16 @@ fn select_scan(slots: &SlotSet, cursor: ScanCursor) -> Option<Scan> {
 impl SlotCopy {
     pub fn new(source: NodeId, slots: SlotSet, revision: Revision) -> Self {
         let scan = select_scan(&slots, ScanCursor::default());
-        Self { source, slots, revision, scan, attempt_count: 0, next_attempt_at: Instant::default() }
+        Self {
+            source,
+            slots,
+            revision,
+            scan,
+            attempt_count: 0,
+            next_attempt_at: Instant::default(),
+            requested_at: Instant::default(),
+            pause_factor: 0,
+        }
     }
 
     /// Equal requests have equal tags, so the reply to any attempt is accepted, and only once.
@@ -105,7 +117,9 @@ impl SlotCopy {
             replica.state.import_chunk(slot, &chunk).expect("a replica exports valid offers in id order");
         }
         self.scan = select_scan(&self.slots, next_cursor);
-        (self.attempt_count, self.next_attempt_at) = (0, context.now);
+        let pause = context.now.duration_since(self.requested_at) * self.pause_factor;
+        (self.attempt_count, self.next_attempt_at) =
+            (0, context.now + pause.min(context.settings.shard_tick() * 2));
     }
 
     pub fn poll(&mut self, context: &mut Context, replica: &Replica) -> CopyStatus {
@@ -118,6 +132,7 @@ impl SlotCopy {
             return CopyStatus::Failed;
         }
         self.attempt_count += 1;
+        self.requested_at = context.now;
         self.next_attempt_at = context.now + context.settings.shard_wait_timeout();
         context.request_poll(self.next_attempt_at);
         let message = Message::Query {

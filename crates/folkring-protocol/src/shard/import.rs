@@ -17,7 +17,9 @@ use crate::stream::slice_batch;
 use crate::{Context, NodeId};
 
 /// Bounds the buffer, and the pause in which it is applied.
-const SLOTS_PER_ROUND: usize = 64;
+const SLOTS_PER_ROUND: usize = 32;
+/// Unlike a rebuild, a move restores no redundancy, so clearing takes precedence.
+const COPY_PAUSE_FACTOR: u32 = 7;
 /// After this many requests without a source, another round tries other slots.
 const SEARCH_ATTEMPT_COUNT: usize = 8;
 
@@ -61,7 +63,7 @@ impl SlotImporter {
         let slots: SlotSet =
             round.slots.iter().filter(|&slot| source.metadata.slots.held.contains(slot)).collect();
         if position.index >= round.start_index && slots != SlotSet::default() {
-            round.copy = Some(SlotCopy::new(from, slots, position.revision));
+            round.copy.insert(SlotCopy::new(from, slots, position.revision)).pause_factor = COPY_PAUSE_FACTOR;
         }
     }
 

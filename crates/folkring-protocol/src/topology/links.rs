@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::FAN_OUT;
 use crate::map::RelayTier::{Feed, FeedGroup, Machine, Root, StorageGroup, Trunk, Zone};
-use crate::map::{LogSource, REPLICA_COUNT, RelayTier};
+use crate::map::{LogSource, NodeSpec, REPLICA_COUNT, RelayTier};
 use crate::{ClusterMap, NodeId, Role};
 
 /// Up to this many shards, a proxy in a local cluster contacts each replica itself, which saves two hops.
@@ -34,35 +34,85 @@ fn is_serving(map: &ClusterMap, node_id: NodeId) -> bool {
 /// Spreads children evenly over parents.
 #[derive(Default)]
 struct ParentSelector {
-    /// Children per parent, counted separately for each rank of preference.
-    child_counts: [BTreeMap<NodeId, usize>; REPLICA_COUNT],
+    /// How many children have each sequence of preferred parents. Counting an alternate per failed parent divides
+    /// that parent's children among several others.
+    child_counts: BTreeMap<Vec<NodeId>, BTreeMap<NodeId, usize>>,
 }
 
 impl ParentSelector {
-    /// The preferred parent is on the child's machine or in its zone. Alternates are in other zones.
-    fn select_parents(&mut self, map: &ClusterMap, child: NodeId, candidates: &[NodeId]) -> Vec<NodeId> {
-        let mut parents: Vec<NodeId> = Vec::new();
-        for child_counts in &mut self.child_counts {
-            let compute_cost = |&candidate: &NodeId| {
-                let zone = map.get_zone(candidate);
-                let distance = if parents.is_empty() {
-                    let is_remote = map.nodes[&candidate].machine_id != map.nodes[&child].machine_id;
-                    usize::from(is_remote) + usize::from(zone != map.get_zone(child))
-                } else {
-                    parents.iter().filter(|&&parent| map.get_zone(parent) == zone).count()
-                };
-                (distance, child_counts.get(&candidate).copied())
+    /// Returns the parents of each child. A child keeps its previous first parent while that is among the nearest
+    /// and has no more than its share, so a change of one node reconnects few others.
+    fn select_parents(
+        &mut self,
+        map: &ClusterMap,
+        children: &[NodeId],
+        candidates: &[NodeId],
+        get_previous: impl Fn(&NodeSpec) -> Option<NodeId>,
+    ) -> Vec<Vec<NodeId>> {
+        let candidates: Vec<_> =
+            candidates.iter().copied().filter(|&node_id| is_serving(map, node_id)).collect();
+        let mut kept_counts = BTreeMap::<NodeId, usize>::new();
+        let mut keep_parent = |child: NodeId| {
+            let parent = get_previous(&map.nodes[&child]).filter(|parent| candidates.contains(parent))?;
+            let count_in_zone = |nodes: &[NodeId]| {
+                nodes.iter().filter(|&&node_id| map.get_zone(node_id) == map.get_zone(parent)).count()
             };
-            let unused = candidates
-                .iter()
-                .copied()
-                .filter(|candidate| !parents.contains(candidate) && is_serving(map, *candidate));
-            let Some(parent) = unused.min_by_key(compute_cost) else { break };
-            *child_counts.entry(parent).or_default() += 1;
-            parents.push(parent);
+            let distance = compute_distance(map, child, parent);
+            let kept_count = kept_counts.entry(parent).or_default();
+            let is_kept = *kept_count < count_in_zone(children).div_ceil(count_in_zone(&candidates))
+                && candidates.iter().all(|&other| compute_distance(map, child, other) >= distance);
+            *kept_count += usize::from(is_kept);
+            is_kept.then_some(parent)
+        };
+        let mut selections = vec![Vec::new(); children.len()];
+        for (&child, parents) in children.iter().zip(&mut selections) {
+            keep_parent(child).into_iter().for_each(|parent| self.append_parent(parents, parent));
         }
-        parents
+        for (index, (&child, parents)) in children.iter().zip(&mut selections).enumerate() {
+            // Without the rotation, the children of all parents would choose the same first alternate.
+            let rotated = candidates.iter().copied().cycle().skip(index).take(candidates.len());
+            while let Some(parent) = self.select_next_parent(map, child, parents, rotated.clone()) {
+                self.append_parent(parents, parent);
+            }
+        }
+        selections
     }
+
+    /// The preferred parent is on the child's machine or in its zone. Alternates are in other zones.
+    fn select_next_parent(
+        &self,
+        map: &ClusterMap,
+        child: NodeId,
+        parents: &[NodeId],
+        candidates: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        let child_counts = self.child_counts.get(parents);
+        let unused =
+            candidates.filter(|candidate| parents.len() < REPLICA_COUNT && !parents.contains(candidate));
+        unused.min_by_key(|&candidate| {
+            let distance = if parents.is_empty() {
+                compute_distance(map, child, candidate)
+            } else {
+                parents.iter().filter(|&&parent| map.get_zone(parent) == map.get_zone(candidate)).count()
+            };
+            (distance, child_counts.and_then(|counts| counts.get(&candidate)))
+        })
+    }
+
+    fn append_parent(&mut self, parents: &mut Vec<NodeId>, parent: NodeId) {
+        *self.child_counts.entry(parents.clone()).or_default().entry(parent).or_default() += 1;
+        parents.push(parent);
+    }
+}
+
+fn compute_distance(map: &ClusterMap, child: NodeId, parent: NodeId) -> usize {
+    let is_remote = map.nodes[&parent].machine_id != map.nodes[&child].machine_id;
+    usize::from(is_remote) + usize::from(map.get_zone(parent) != map.get_zone(child))
+}
+
+fn get_preferred_relay(spec: &NodeSpec) -> Option<NodeId> {
+    let &LogSource::Relay(relay) = spec.log_sources.first()? else { return None };
+    Some(relay)
 }
 
 /// Rewrites `log_sources`, `request_targets` and `validation_relay` of every node.
@@ -83,8 +133,16 @@ pub fn assign_links(map: &mut ClusterMap) {
             .copied()
             .find(|&tier| list_nodes(Role::Relay(tier)).iter().any(|&relay| is_serving(map, relay)));
         let candidates = tier.map_or(&[][..], |tier| list_nodes(Role::Relay(tier)));
-        for &node_id in node_ids {
-            let parents = log_selector.select_parents(map, node_id, candidates);
+        let log_parents = log_selector.select_parents(map, node_ids, candidates, get_preferred_relay);
+        let request_parents = match role {
+            Role::Gateway if aggregates_requests && tier == Some(Feed) => log_parents.clone(),
+            Role::Gateway | Role::Relay(Feed) | Role::Shard(_) => {
+                request_selector
+                    .select_parents(map, node_ids, proxies, |spec| spec.request_targets.first().copied())
+            }
+            _ => vec![Vec::new(); node_ids.len()],
+        };
+        for ((&node_id, parents), request_targets) in node_ids.iter().zip(log_parents).zip(request_parents) {
             let mut log_sources: Vec<_> = parents.iter().copied().map(LogSource::Relay).collect();
             if log_sources.len() < 2 && !matches!(role, Role::Proxy | Role::Sequencer) {
                 log_sources.push(LogSource::Leader);
@@ -98,13 +156,6 @@ pub fn assign_links(map: &mut ClusterMap) {
                 (Role::Shard(_), _) if !validates_directly => parents.first().copied(),
                 (Role::Relay(Machine), Some(StorageGroup)) => parents.first().copied(),
                 _ => None,
-            };
-            let request_targets = match role {
-                Role::Gateway if aggregates_requests && tier == Some(Feed) => parents,
-                Role::Gateway | Role::Relay(Feed) | Role::Shard(_) => {
-                    request_selector.select_parents(map, node_id, proxies)
-                }
-                _ => Vec::new(),
             };
             let spec = map.nodes.get_mut(&node_id).expect("node_id is a key of the map");
             spec.log_sources = log_sources;

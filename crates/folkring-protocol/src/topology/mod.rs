@@ -70,8 +70,10 @@ impl RoleCounts {
             };
         }
         let sequencer_count = 5;
-        let storage_group_count =
-            options.storage_group_count.unwrap_or((machine_count / 25).clamp(2, 24)).max(1);
+        let storage_group_count = options
+            .storage_group_count
+            .unwrap_or((machine_count / 16).clamp(2, FAN_OUT).max(machine_count / 25).min(24))
+            .max(1);
         let proxy_count = options.proxy_count.unwrap_or((machine_count / 50).clamp(1, 4) * 3).max(1);
         let is_large = machine_count >= LARGE_MACHINE_COUNT;
         let fan_out = if is_large { LARGE_FAN_OUT } else { FAN_OUT };

@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
+use folkring_protocol::status::CONTENTION_GAUGE;
 use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
 use tokio::task::coop::unconstrained;
@@ -21,6 +22,7 @@ use super::timer::DeadlineTimer;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
 use crate::gateway::FrontEnd;
+use crate::host_usage::{ContentionMeter, CpuTimes};
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::operator::{Envelope, NodeReport};
 use crate::process_usage::read_process_usage;
@@ -40,6 +42,7 @@ pub struct EventLoop {
     /// What the node sent to itself in the previous turn.
     own_messages: Vec<Message>,
     turn_count: u64,
+    contention: ContentionMeter,
     next_counter_update_at: Instant,
 }
 
@@ -64,6 +67,7 @@ impl EventLoop {
             started_at: Instant::now(),
             own_messages: Vec::new(),
             turn_count: 0,
+            contention: ContentionMeter::default(),
             next_counter_update_at: Instant::now(),
         })
     }
@@ -174,6 +178,11 @@ impl EventLoop {
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);
         context.set_gauge("link_sent_bytes", traffic.sent_bytes);
+        if !context.map().is_local
+            && let Some(times) = CpuTimes::read()
+        {
+            context.set_gauge(CONTENTION_GAUGE, self.contention.add_sample(Instant::now(), times));
+        }
         if let Some(usage) = read_process_usage(std::process::id()) {
             context.set_gauge("cpu_us", usage.cpu_us);
             context.set_gauge("resident_bytes", usage.resident_bytes);

@@ -6,6 +6,7 @@
 
 mod commands;
 mod companions;
+mod contention;
 mod growth;
 mod placement;
 mod replacement;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::commands::execute_command;
+pub(super) use self::contention::is_move_worthwhile;
 use self::placement::Placement;
 use super::entry::AppliedState;
 use super::health::HealthTable;
 use crate::stream::DurableReport;
 use crate::topology::assign_links;
-use crate::{ClusterMap, Context, NodeId, Role};
+use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 
 /// When more than a quarter of the machines are silent, the likely cause is shared and temporary.
 const LARGE_OUTAGE_DELAY_FACTOR: u32 = 3;
@@ -44,6 +46,7 @@ struct Assessment {
     /// Nodes that have been silent for long enough to be replaced.
     dead_nodes: BTreeSet<NodeId>,
     voters: BTreeSet<NodeId>,
+    contention_percents: BTreeMap<MachineId, u8>,
     full_replicas: BTreeSet<NodeId>,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
@@ -76,6 +79,7 @@ impl ControllerRun {
         let mut placement = Placement::new(&mut map, &assessment);
         growth::add_roles(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
+        contention::leave_contended_machines(&mut placement);
         companions::adjust_machine_relays(&mut map);
         companions::adjust_gateways(&mut map, &assessment);
         slots::finish_moves(&mut map, &assessment);
@@ -121,6 +125,9 @@ impl Controller {
                 self.silences.insert(node_id, silence + context.settings.health_interval());
                 continue;
             };
+            // A new node has not measured its machine for as long as the older ones.
+            let contention = assessment.contention_percents.entry(spec.machine_id).or_default();
+            *contention = node_health.contention_percent.max(*contention);
             let mut is_healthy = node_health.is_healthy;
             if let Role::Shard(shard_id) = spec.role {
                 let Some(report) = reports.get(&node_id) else { continue };

@@ -22,10 +22,11 @@ pub(super) struct Placement<'a> {
     pub map: &'a mut ClusterMap,
     /// The machines in service whose nodes are all healthy, each with its roles other than gateway.
     pub hosts: BTreeMap<MachineId, Vec<Role>>,
+    contention_percents: &'a BTreeMap<MachineId, u8>,
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(map: &'a mut ClusterMap, assessment: &Assessment) -> Self {
+    pub fn new(map: &'a mut ClusterMap, assessment: &'a Assessment) -> Self {
         let is_usable = |node_id| {
             assessment.healthy_nodes.contains(node_id) && !assessment.full_replicas.contains(node_id)
         };
@@ -39,7 +40,11 @@ impl<'a> Placement<'a> {
                 hosts.insert(machine_id, roles.filter(|&role| role != Role::Gateway).collect());
             }
         }
-        Self { map, hosts }
+        Self { map, hosts, contention_percents: &assessment.contention_percents }
+    }
+
+    pub fn get_contention(&self, machine_id: MachineId) -> u8 {
+        self.contention_percents.get(&machine_id).copied().unwrap_or(0)
     }
 
     pub fn get_zone_index(&self, machine_id: MachineId) -> usize {
@@ -58,7 +63,7 @@ impl<'a> Placement<'a> {
     }
 
     /// Prefers the zone with the fewest nodes of `role`; then a machine that is receiving other shards from the
-    /// predecessor's machine, so that a storage machine moves whole; then the least occupied machine.
+    /// predecessor's machine, so that a storage machine moves whole; then the least occupied and contended one.
     pub fn select_host(&self, role: Role, predecessor: Option<NodeId>) -> Option<MachineId> {
         let peer_counts = self.count_peers(role, predecessor);
         let get_machine = |node_id: NodeId| self.map.nodes[&node_id].machine_id;
@@ -82,6 +87,7 @@ impl<'a> Placement<'a> {
                 changes_zone,
                 Some(host) != sibling_host,
                 roles.len(),
+                self.get_contention(host),
             )
         });
         host.map(|(&host, _)| host)

@@ -14,7 +14,7 @@ use crate::sequencer::entry::{AppliedState, EntryHeader, LogEntry};
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
 use crate::sequencer::tests::group::build_map;
-use crate::status::{NodeHealth, NodeStatus, RoleStatus};
+use crate::status::{CONTENTION_GAUGE, NodeHealth, NodeStatus, RoleStatus};
 use crate::stream::DurableReport;
 use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings, ShardId};
 
@@ -27,6 +27,7 @@ struct Model {
     health: HealthTable,
     down_machines: BTreeSet<MachineId>,
     full_machines: BTreeSet<MachineId>,
+    contention_percents: BTreeMap<MachineId, u64>,
     uptimes_s: BTreeMap<NodeId, u64>,
     map_age_s: u64,
     slot_loads: Vec<u32>,
@@ -49,6 +50,7 @@ impl Model {
             health: HealthTable::default(),
             down_machines: BTreeSet::new(),
             full_machines: BTreeSet::new(),
+            contention_percents: BTreeMap::new(),
             uptimes_s: BTreeMap::new(),
             map_age_s: 0,
             slot_loads: vec![0; SLOT_COUNT],
@@ -135,7 +137,10 @@ impl Model {
         {
             *self.uptimes_s.entry(node_id).or_default() += 1;
             let role = RoleStatus { is_healthy: self.is_caught_up(node_id), ..RoleStatus::default() };
-            let status = NodeStatus { node_id, map_version: map.version, role, counters: Vec::new() };
+            let contention = self.contention_percents.get(&spec.machine_id);
+            let counters =
+                contention.map(|&percent| (CONTENTION_GAUGE.into(), percent)).into_iter().collect();
+            let status = NodeStatus { node_id, map_version: map.version, role, counters };
             self.health.record_reports(&self.context, vec![NodeHealth::new(&status)]);
             let report = DurableReport {
                 durable_index: self.state.index(),
@@ -442,4 +447,29 @@ fn learner_without_a_pending_join_is_removed() {
     let assessment = super::Assessment { voters, ..Default::default() };
     let next = super::ControllerRun { map: map.into(), assessment, loads: None }.plan_map().unwrap();
     assert!(!next.nodes.contains_key(&learner));
+}
+
+#[test]
+fn proxy_leaves_a_contended_machine_and_only_its_gateways_reconnect() {
+    let mut model = Model::new(100);
+    let before = model.state.map.clone();
+    let proxy = before.list_nodes(Role::Proxy).next().unwrap();
+    let machine_id = model.get_machine(proxy);
+    model.contention_percents.insert(machine_id, 30);
+    model.run_for(15);
+    assert_eq!(model.list_roles(machine_id), [Role::Gateway].into());
+    assert_eq!(count_roles(&model.state.map), count_roles(&before));
+    for gateway in model.state.map.list_nodes(Role::Gateway).filter(|id| before.nodes.contains_key(id)) {
+        let (old, new) = (&before.nodes[&gateway], &model.state.map.nodes[&gateway]);
+        assert_eq!(new.log_sources[0], old.log_sources[0]);
+        assert_eq!(new.request_targets[0] != old.request_targets[0], old.request_targets[0] == proxy);
+    }
+}
+
+#[test]
+fn no_node_moves_when_every_machine_is_contended() {
+    let mut model = Model::new(100);
+    model.contention_percents = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
+    model.run_for(30);
+    assert_eq!(model.state.map.version, 1);
 }
