@@ -104,3 +104,26 @@ fn busy_leader_sends_one_message_per_entry_and_follower() {
     }
     assert!(message_count <= 4 * (group.get_consensus(0).log().get_last_index() - first_index + 1));
 }
+
+#[test]
+fn leader_on_a_contended_machine_hands_over_to_the_least_contended_voter() {
+    let mut group = Group::start(5, build_settings());
+    for (index, percent) in [30, 9, 20, 2, 8].into_iter().enumerate() {
+        group.get_node(index).context.set_gauge(crate::status::CONTENTION_GAUGE, percent);
+    }
+    group.run_for(70_000);
+    assert_eq!((group.find_leader(), group.count_events("sequencer_handovers")), (Some(3), 1));
+}
+
+#[test]
+fn commits_continue_when_both_forwarding_followers_fail() {
+    let mut group = Group::start(5, build_settings());
+    group.run_for(5_000);
+    let forwarded_count = group.count_events("sequencer_forwarded_appends");
+    assert!(group.post_offer(0, 0).is_some());
+    assert_eq!(group.count_events("sequencer_forwarded_appends"), forwarded_count + 2);
+    group.isolate_member(1);
+    group.isolate_member(2);
+    assert!(group.post_offer(0, 0).is_some());
+    assert_eq!(group.count_events("sequencer_elections_won"), 1);
+}
