@@ -7,8 +7,10 @@
 
 use std::time::Duration;
 
+use folkring_book::Revision;
 use rustc_hash::FxHashMap;
 
+use crate::batch::CommittedBatch;
 use crate::{Context, Instant, NodeId, Pacer};
 
 /// The clock takes the sample with the least network delay in each period of this length.
@@ -45,19 +47,29 @@ pub struct TickPacer {
     blocked_tick: Option<u64>,
     is_waiting: bool,
     busy_until: Instant,
+    /// The current second of log time, and the revision at its start.
+    rate_period: (u64, Revision),
+    is_interval_doubled: bool,
 }
 
 impl TickPacer {
     /// While log entries hold several transactions, a batch waits for the next tick. Otherwise it leaves at once.
-    pub fn observe_entry(&mut self, context: &Context, transaction_count: u64) {
-        if transaction_count > 1 {
-            self.busy_until = context.now + context.settings.batch_interval() * 4;
+    /// The length of a tick depends only on the log, so all gateways change it together.
+    pub fn observe_entry(&mut self, context: &Context, batch: &CommittedBatch) {
+        let ((period_s, start_revision), revision) = (self.rate_period, batch.position.revision);
+        if batch.log_time / 1_000 != period_s {
+            self.rate_period = (batch.log_time / 1_000, revision);
+            self.is_interval_doubled = self.rate_period.0 == period_s + 1
+                && revision.0 > start_revision.0 + context.settings.double_interval_transactions_per_s;
+        }
+        if revision.0 > batch.previous.revision.0 + 1 {
+            self.busy_until = context.now + context.settings.batch_interval() * 6;
         }
     }
 
     /// Returns the current tick if a batch may be sent now; otherwise requests a poll for the next tick.
     pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
-        let interval_us = context.settings.batch_interval_us.max(1);
+        let interval_us = context.settings.batch_interval_us.max(1) << u32::from(self.is_interval_doubled);
         let clock_us = context.cluster_clock.read_us(context.now);
         let tick = clock_us / interval_us;
         if !self.is_waiting && context.now < self.busy_until {
@@ -118,7 +130,7 @@ impl TickBarrier {
     fn is_complete(&self, context: &mut Context) -> bool {
         // Work that no tick brought, such as a repeated validation, joins the next tick if one is expected.
         let Some(opened_at) = self.opened_at else {
-            return context.is_due(self.advanced_at + context.settings.batch_interval() * 3 / 2);
+            return context.is_due(self.advanced_at + context.settings.batch_interval() * 5 / 2);
         };
         !self.source_ticks.values().any(|tick| tick.wrapping_add(1) == self.tick)
             || context.is_due(opened_at + context.settings.gather_timeout())
@@ -147,6 +159,12 @@ mod tests {
     fn build_network_context() -> Context {
         let settings = Settings { batch_interval_us: 8_000, gather_timeout_us: 3_000, ..Settings::default() };
         build_context(Role::Gateway, settings)
+    }
+
+    fn build_batch(log_time: u64, previous_revision: u64, revision: u64) -> CommittedBatch {
+        let [previous, position] = [previous_revision, revision]
+            .map(|value| crate::batch::Position { revision: Revision(value), ..Default::default() });
+        CommittedBatch { previous, position, log_time, control: None, transactions: Default::default() }
     }
 
     /// Each arrival is `(time_ms, source, tick)`. Returns the time of each release.
@@ -185,7 +203,7 @@ mod tests {
 
     #[test]
     fn work_without_a_new_tick_is_released_when_no_tick_follows() {
-        assert_eq!(list_release_times(&[(0, 1, 100), (2, 1, 100)]), [0, 12]);
+        assert_eq!(list_release_times(&[(0, 1, 100), (2, 1, 100)]), [0, 20]);
     }
 
     #[test]
@@ -204,8 +222,20 @@ mod tests {
         assert_eq!((context.now, pacer.try_acquire(context)), (Instant(5_000), Some(11)));
 
         context.now = Instant(30_000);
-        pacer.observe_entry(context, 50);
+        pacer.observe_entry(context, &build_batch(0, 0, 50));
         assert_eq!((pacer.try_acquire(context), context.next_poll), (None, Instant(37_000)));
+    }
+
+    #[test]
+    fn tick_doubles_only_after_a_second_with_many_transactions() {
+        let (context, mut pacer) = (&mut build_network_context(), TickPacer::default());
+        context.now = Instant(160_000);
+        let ticks =
+            [(5_000, 9_000_000), (6_000, 9_900_000), (7_000, 9_901_000)].map(|(log_time, revision)| {
+                pacer.observe_entry(context, &build_batch(log_time, revision, revision));
+                pacer.try_acquire(context)
+            });
+        assert_eq!(ticks, [Some(20), Some(10), Some(20)]);
     }
 
     #[test]

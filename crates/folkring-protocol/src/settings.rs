@@ -31,6 +31,8 @@ define_settings! {
     // All roles.
     /// Under load, each link carries one batch and the log gains one entry per interval.
     batch_interval_us: u64 = 500 => batch_interval(from_micros);
+    /// Above this rate the interval doubles, which leaves more of each core for the larger batches.
+    double_interval_transactions_per_s: u64 = 250_000;
     /// How long a node waits for its slowest source of requests, replies or durable reports.
     gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
     health_interval_ms: u64 = 500 => health_interval(from_millis);
@@ -154,11 +156,12 @@ impl Settings {
     pub fn for_network(machine_count: usize) -> Self {
         // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
         let is_large = machine_count >= crate::topology::LARGE_MACHINE_COUNT;
-        let interval_us = if is_large { 16_000 } else { 10_000 };
+        let interval_us = if is_large { 12_000 } else { 10_000 };
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
             batch_interval_us: interval_us,
+            double_interval_transactions_per_s: 55_000,
             verdict_hold_timeout_ms: 60,
             window_entries: if is_large { 1 << 19 } else { 1 << 18 },
             gather_timeout_us: interval_us / 2,

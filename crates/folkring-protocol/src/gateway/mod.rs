@@ -183,9 +183,7 @@ impl Gateway {
         while let Some(event) = self.subscriber.take_event() {
             match event {
                 StreamEvent::Batch(batch) => {
-                    self.proxy_link
-                        .send_pacer
-                        .observe_entry(context, batch.position.revision.0 - batch.previous.revision.0);
+                    self.proxy_link.send_pacer.observe_entry(context, &batch);
                     self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
                     self.admission.window.observe_log_time(&context.settings, batch.log_time);
                     let summary = self.filter.apply_batch(&batch);

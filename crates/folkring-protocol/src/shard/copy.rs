@@ -13,6 +13,8 @@ use crate::{Context, Instant, Message, NodeId};
 
 /// Consecutive requests without progress after which a copy fails.
 const MAX_ATTEMPT_COUNT: u32 = 5;
+/// The round trip of a smaller page is mostly network delay, which needs no pause.
+const MIN_PACED_PAGE_BYTES: usize = 16 << 10;
 
 /// The state that a replica has pinned for a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,12 +114,15 @@ impl SlotCopy {
             self.next_attempt_at = self.next_attempt_at.min(context.now + context.settings.shard_tick());
             return;
         };
+        let page_bytes: usize = chunks.iter().map(|(_, chunk)| chunk.len()).sum();
+        context.add_to_counter("shard_copied_bytes", page_bytes as u64);
         for (slot, chunk) in chunks {
-            context.add_to_counter("shard_copied_bytes", chunk.len() as u64);
             replica.state.import_chunk(slot, &chunk).expect("a replica exports valid offers in id order");
         }
         self.scan = select_scan(&self.slots, next_cursor);
-        let pause = context.now.duration_since(self.requested_at) * self.pause_factor;
+        let pause = context.now.duration_since(self.requested_at)
+            * self.pause_factor
+            * u32::from(page_bytes >= MIN_PACED_PAGE_BYTES);
         (self.attempt_count, self.next_attempt_at) =
             (0, context.now + pause.min(context.settings.shard_tick() * 2));
     }

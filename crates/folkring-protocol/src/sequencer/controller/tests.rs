@@ -16,7 +16,7 @@ use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
 use crate::sequencer::tests::group::build_map;
 use crate::status::{CONTENTION_GAUGE, NodeHealth, NodeStatus, RoleStatus};
 use crate::stream::DurableReport;
-use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings, ShardId};
+use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings};
 
 const CATCH_UP_S: u64 = 3;
 
@@ -370,14 +370,12 @@ fn hot_shard_gives_up_slots_and_one_hot_slot_moves_no_more() {
     model.slot_writes_per_s[..40].fill(1_000);
     model.run_for(200);
     assert!(model.compute_shard_loads().iter().all(|&load| load < 18_000));
+    let owner = model.state.map.get_slot_owner(Slot(4_000));
     model.slot_writes_per_s[4_000] = 1_000_000;
     model.run_for(1_500);
     let version = model.state.map.version;
     model.run_for(200);
-    assert_eq!(
-        (model.state.map.version, model.state.map.get_slot_owner(Slot(4_000))),
-        (version, ShardId(15))
-    );
+    assert_eq!((model.state.map.version, model.state.map.get_slot_owner(Slot(4_000))), (version, owner));
 }
 
 #[test]
