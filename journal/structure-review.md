@@ -30,3 +30,6 @@ surprises, now fixed:
 - `accept-surviving-disks` reported success on a healthy cluster.
 - A dry run required the id that it does not use.
 - Usage errors printed nothing on standard output under `--json`.
+
+Reading the settings showed that most accepted 0, even `id_retention_ms`, whose neighbour `fill_retention_ms` uses 0
+for "forever". Only those with a meaning for 0 accept it now.

@@ -47,7 +47,7 @@ impl ClusterConfig {
             let value = serde_json::from_str(text).unwrap_or_else(|_| serde_json::Value::from(text));
             serde_json::from_value::<Settings>(serde_json::json!({ name: value }))
                 .with_context(|| format!("invalid setting {assignment:?}"))?;
-            anyhow::ensure!(!name.starts_with("shard_") || value != 0, "setting {name} must be positive");
+            anyhow::ensure!(value != 0 || is_zero_allowed(name), "setting {name} must be positive");
             self.settings.insert(name.to_owned(), value);
         }
         Ok(())
@@ -65,6 +65,20 @@ impl ClusterConfig {
         }
         serde_json::from_value(settings).context("invalid settings in cluster.json")
     }
+}
+
+/// Any other timeout or bound of 0 would stop the cluster or make it forget at once, not remove a limit.
+fn is_zero_allowed(setting_name: &str) -> bool {
+    const OPTIONAL_SETTINGS: [&str; 5] = [
+        "disk_reserve_bytes",
+        "permanent_ids_per_shard",
+        "sequencer_reserved_bytes",
+        "stale_filter_entries",
+        "verdict_hold_timeout_ms",
+    ];
+    setting_name.ends_with("_us")
+        || OPTIONAL_SETTINGS.contains(&setting_name)
+        || serde_json::json!(Settings::default())[setting_name] == 0
 }
 
 #[derive(Clone, Debug)]

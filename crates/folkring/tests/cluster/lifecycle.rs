@@ -67,6 +67,7 @@ fn refuses_invalid_options_without_creating_a_cluster() {
         ("cluster start --shards 0", "shard count 0"),
         ("cluster start --set missing=1", "missing"),
         ("cluster start --set request_timeout_ms=soon", "request_timeout_ms=soon"),
+        ("cluster start --set id_retention_ms=0", "must be positive"),
         ("cluster start --set request_timeout_ms", "name=value"),
         ("cluster init localhost localhost localhost", "base ports 7400 and 7400"),
     ] {
