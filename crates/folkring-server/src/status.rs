@@ -26,7 +26,24 @@ pub struct ClusterStatus {
     pub map_version: u64,
     /// For the operator: conditions such as a missing quorum.
     pub problems: Vec<String>,
+    /// `None` in a status that came through a gateway.
+    pub slots: Option<SlotStatus>,
     pub machines: Vec<MachineStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct SlotStatus {
+    /// Indexed by shard id. A moving slot counts for its source.
+    pub slot_counts: Vec<usize>,
+    pub moving_slot_count: usize,
+}
+
+impl From<&ClusterMap> for SlotStatus {
+    fn from(map: &ClusterMap) -> Self {
+        let mut slot_counts = vec![0; map.shards.len()];
+        map.slot_owners.iter().for_each(|shard_id| slot_counts[shard_id.index()] += 1);
+        Self { slot_counts, moving_slot_count: map.slot_moves.len() }
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -144,6 +161,7 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
         revision: views.values().map(|view| view.revision.0).max().unwrap_or(0),
         map_version: map.version,
         problems: list_problems(map, leader, &views),
+        slots: Some(map.as_ref().into()),
         machines: machines.collect(),
     })
 }

@@ -76,3 +76,12 @@ fn interrupted_export_keeps_the_old_file_and_leaves_no_other() {
     assert_eq!(std::fs::read_to_string(&path).unwrap(), "old");
     assert_eq!(list_files(directory.path()), [path]);
 }
+
+#[test]
+fn status_shows_a_slot_move_in_progress() {
+    let cluster = start_cluster();
+    // The move cannot end within the test, because the cluster retains revisions for an hour.
+    run_command(cluster.directory(), "cluster move-slots 0 4095 --shard-id 1").unwrap();
+    let expected = serde_json::json!({ "slot_counts": [2048, 2048], "moving_slot_count": 2048 });
+    assert_eq!(run_command(cluster.directory(), "cluster status").unwrap()["slots"], expected);
+}

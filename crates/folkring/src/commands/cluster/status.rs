@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use folkring_client::v1;
-use folkring_server::status::{ClusterStatus, MachineStatus, NodeStatus, fetch_cluster_status};
+use folkring_server::status::{ClusterStatus, MachineStatus, NodeStatus, SlotStatus, fetch_cluster_status};
 
 use crate::connection::run_with_client;
 use crate::display::format_table;
@@ -54,6 +54,7 @@ fn convert_status(status: v1::ClusterStatus, globals: &Globals) -> ClusterStatus
         revision: status.revision,
         map_version: status.map_version,
         problems: status.problems,
+        slots: None,
         machines: status.machines.into_iter().map(convert_machine).collect(),
     }
 }
@@ -69,15 +70,22 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             _ => "unavailable",
         };
         format!(
-            "Cluster:   {state}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n\n{}\n{}",
+            "Cluster:   {state}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}\n{}\n{}",
             status.list_nodes().count(),
             status.revision,
             format_endpoints(&status.endpoints),
             status.token_file.display(),
+            status.slots.as_ref().map(format_slots).unwrap_or_default(),
             format_machines(&status.machines),
             status.describe_problems(MAX_PROBLEM_LINE_COUNT)
         )
     })
+}
+
+fn format_slots(SlotStatus { slot_counts, moving_slot_count }: &SlotStatus) -> String {
+    let (minimum, maximum) = (slot_counts.iter().min().unwrap_or(&0), slot_counts.iter().max().unwrap_or(&0));
+    let range = if minimum == maximum { minimum.to_string() } else { format!("{minimum} to {maximum}") };
+    format!("Shards:    {}, with {range} slots each; {moving_slot_count} slots moving\n", slot_counts.len())
 }
 
 pub fn format_endpoints(endpoints: &[String]) -> String {
