@@ -16,7 +16,7 @@ use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
 use crate::sequencer::tests::group::build_map;
 use crate::status::{CONTENTION_GAUGE, NodeHealth, NodeStatus, RoleStatus};
 use crate::stream::DurableReport;
-use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings};
+use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings, ShardId};
 
 const CATCH_UP_S: u64 = 3;
 
