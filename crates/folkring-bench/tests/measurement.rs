@@ -19,6 +19,7 @@ use futures::stream::BoxStream;
 enum Action {
     Execute,
     Discard,
+    Disconnect,
     Answer(Outcome),
 }
 
@@ -31,15 +32,21 @@ struct DefectiveLink {
     inner: Box<dyn Link>,
     endpoint_index: usize,
     defect: Defect,
+    is_connected: bool,
     responses: ResponseSender,
 }
 
 impl Link for DefectiveLink {
+    fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
         for request in batch {
             match (self.defect)(self.endpoint_index, request) {
                 Action::Execute => self.inner.submit_batch(&[*request]),
                 Action::Discard => {}
+                Action::Disconnect => self.is_connected = false,
                 Action::Answer(outcome) => {
                     self.responses.send_responses([Response::new(request.tag, outcome, "STALE_VERSION")])
                 }
@@ -55,7 +62,13 @@ impl System for DefectiveSystem {
 
     fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
         let inner = self.0.open_link(0, responses.clone())?;
-        Ok(Box::new(DefectiveLink { inner, endpoint_index, defect: Arc::clone(&self.1), responses }))
+        Ok(Box::new(DefectiveLink {
+            inner,
+            endpoint_index,
+            defect: Arc::clone(&self.1),
+            is_connected: true,
+            responses,
+        }))
     }
 
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
@@ -149,6 +162,19 @@ fn retries_avoid_a_silent_endpoint() {
     assert!(report.reason_counts["TIMEOUT"] > 100, "{report}");
     assert_eq!(report.measured["max_refused_share"], Some(0.0));
     assert!(report.latency_ms["rejected"].p99 >= 1000.0, "latency must include the first attempt: {report}");
+}
+
+#[test]
+fn closed_connection_is_retried_before_the_timeout() {
+    let system = create_system(|endpoint_index, request| match request.sender {
+        Sender::FleetClass(_) if endpoint_index == 1 => Action::Disconnect,
+        _ => Action::Execute,
+    });
+    let workload = create_workload(&["retries.timeout_ms=30000", "pass.max_refused_share=0"]);
+    let report = run_benchmark(&workload, &create_options(), system, None).unwrap();
+    assert_verified(&report);
+    assert!(report.reason_counts["CONNECTION_CLOSED"] > 0, "{report}");
+    assert_eq!(report.measured["max_refused_share"], Some(0.0));
 }
 
 /// Refuses every request while a fault is active.

@@ -2,7 +2,8 @@
 //!
 //! A message costs far more than a write in it, so a client sends to very few *active* gateways. It also keeps
 //! two *spares* connected, which take over when the active ones stop committing. A few percent of the batches
-//! try a spare, and a spare that commits clearly faster than an active gateway replaces it.
+//! try a spare, and a spare that commits clearly faster than an active gateway replaces it. While gateways
+//! refuse writes, the client uses more of them, because refusing costs a gateway CPU time too.
 //!
 //! Only commits count: a gateway that is cut off from its cluster still rejects stale proposals, and quickly.
 
@@ -13,6 +14,9 @@ const SPARE_COUNT: usize = 2;
 const UNRESPONSIVE_AFTER_US: u64 = 250_000;
 /// A gateway that is unresponsive for this long while another one responds is replaced.
 const REPLACEMENT_DELAY_US: u64 = 5_000_000;
+/// Under overload one more gateway becomes active per interval. Afterwards one is released per longer interval.
+const EXPANSION_INTERVAL_US: u64 = 250_000;
+const RELEASE_INTERVAL_US: u64 = 3_000_000;
 /// Two trial batches are at least this many batches and this much time apart.
 const TRIAL_INTERVAL_BATCH_COUNT: u32 = 32;
 const TRIAL_INTERVAL_US: u64 = 50_000;
@@ -73,6 +77,9 @@ pub struct GatewaySelector {
     candidates: Vec<Candidate>,
     active_count: usize,
     requested_active_count: usize,
+    max_active_count: usize,
+    /// The time of the last reaction to overload, or of the last release.
+    resized_at_us: u64,
     gateway_count: usize,
     /// Where the search for an unused gateway continues.
     cursor: usize,
@@ -93,6 +100,8 @@ impl GatewaySelector {
             candidates: Vec::new(),
             active_count: 0,
             requested_active_count: active_count.max(1),
+            max_active_count: active_count,
+            resized_at_us: 0,
             gateway_count,
             cursor: first_gateway % gateway_count,
             rotation: 0,
@@ -106,6 +115,11 @@ impl GatewaySelector {
         selector.candidates = gateways.map(|gateway| Candidate { gateway, ..Candidate::default() }).collect();
         selector.add_candidates();
         selector
+    }
+
+    /// Lets [`Self::handle_overload`] raise the number of active gateways up to `max_active_count`.
+    pub fn with_max_active_count(self, max_active_count: usize) -> Self {
+        Self { max_active_count, ..self }
     }
 
     /// The gateways to which the client needs a connection.
@@ -125,13 +139,19 @@ impl GatewaySelector {
             let added_count = gateway_count - self.gateway_count;
             self.cursor = self.gateway_count + self.candidates[0].gateway * added_count / self.gateway_count;
             self.gateway_count = gateway_count;
-            self.candidates.truncate(self.requested_active_count + SPARE_COUNT - 1);
+            self.candidates.truncate(self.active_count + SPARE_COUNT - 1);
             self.add_candidates();
         }
     }
 
     /// Replaces a gateway that has failed or is slow.
     pub fn advance_time(&mut self, now_us: u64) {
+        if self.active_count > self.requested_active_count
+            && now_us >= self.resized_at_us + RELEASE_INTERVAL_US
+        {
+            (self.active_count, self.resized_at_us) = (self.active_count - 1, now_us);
+            self.candidates.truncate(self.active_count + SPARE_COUNT);
+        }
         let responsive_index = self.candidates.iter().rposition(|candidate| candidate.is_responsive(now_us));
         for candidate in &mut self.candidates {
             let is_failing = responsive_index.is_some() && !candidate.is_responsive(now_us);
@@ -191,7 +211,7 @@ impl GatewaySelector {
     }
 
     fn add_candidates(&mut self) {
-        self.active_count = self.requested_active_count.min(self.gateway_count);
+        self.active_count = self.active_count.max(self.requested_active_count).min(self.gateway_count);
         while self.candidates.len() < self.active_count + SPARE_COUNT
             && let Some(candidate) = self.create_candidate()
         {
@@ -275,6 +295,17 @@ impl GatewaySelector {
         }
     }
 
+    /// Reports a refusal for overload, or a timeout. It has no effect unless `gateway` still commits other writes.
+    pub fn handle_overload(&mut self, gateway: usize, now_us: u64) {
+        if now_us >= self.resized_at_us + EXPANSION_INTERVAL_US
+            && self.find_candidate(gateway).is_some_and(|candidate| candidate.is_responsive(now_us))
+        {
+            self.resized_at_us = now_us;
+            self.active_count += usize::from(self.active_count < self.max_active_count);
+            self.add_candidates();
+        }
+    }
+
     fn find_candidate(&mut self, gateway: usize) -> Option<&mut Candidate> {
         self.candidates.iter_mut().find(|candidate| candidate.gateway == gateway)
     }
@@ -355,6 +386,19 @@ mod tests {
         let counts =
             send_writes(&mut selector, 0..10_000, |gateway| Some(if gateway < 20 { 80 } else { 40 }));
         assert!(counts[27] > 6_000, "{counts:?}");
+    }
+
+    #[test]
+    fn uses_more_gateways_only_during_overload() {
+        let mut selector = GatewaySelector::new(60, 7, 1).with_max_active_count(4);
+        for time_ms in 0..2_000 {
+            send_writes(&mut selector, time_ms..time_ms + 1, |_| Some(40));
+            selector.handle_overload(7, time_ms * 1000);
+        }
+        let counts = send_writes(&mut selector, 2_000..3_000, |_| Some(40));
+        assert_eq!(counts.iter().filter(|&&count| count > 200).count(), 4, "{counts:?}");
+        send_writes(&mut selector, 3_000..12_000, |_| Some(40));
+        assert_eq!((selector.list_gateways().next(), selector.list_gateways().count()), (Some(7), 3));
     }
 
     #[test]

@@ -29,7 +29,7 @@ struct WriteStream {
 }
 
 impl WriteStream {
-    /// Keeps a call open. Attempts that are in flight when it breaks end by the generator's timeout.
+    /// Keeps a call open. When it breaks, the worker sees that and ends the attempts in flight.
     async fn run(self: Arc<Self>, mut stub: Stub) {
         loop {
             let (sender, batches) = mpsc::unbounded::<v1::WriteBatch>();

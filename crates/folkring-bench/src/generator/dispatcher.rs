@@ -18,6 +18,8 @@ use crate::workload::{Random, seed_random};
 
 /// A response is still accepted this long after its attempt was sent.
 const LATE_RESPONSE_LIMIT_US: u64 = 10_000_000;
+/// A retry waits this long for a batch to another server, before it gets a message of its own.
+const MAX_RETRY_HOLD_US: u64 = 4_000;
 const LOAD_TIMEOUT_US: u64 = 5_000_000;
 /// The longest delay between attempts that the workload's policy does not govern.
 const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
@@ -49,6 +51,8 @@ pub(crate) struct Dispatcher {
     next_serial_number: u32,
     timers: TimerQueue<RequestHandle>,
     due_requests: Vec<RequestHandle>,
+    /// Since when `due_requests` has held retries back.
+    holding_since_us: Option<u64>,
     /// Attempts by `tag - first_tag`, which is also the order of their timeouts.
     attempts: VecDeque<Option<OpenAttempt>>,
     first_tag: u64,
@@ -73,6 +77,7 @@ impl Dispatcher {
             next_serial_number: 0,
             timers: TimerQueue::new(),
             due_requests: Vec::new(),
+            holding_since_us: None,
             attempts: VecDeque::new(),
             first_tag: 1,
             timed_out_attempts: BTreeMap::new(),
@@ -162,16 +167,13 @@ impl Dispatcher {
 
     /// Sends every due request to one server, except the retries that must avoid it. Returns whether any was due.
     pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) -> bool {
-        while let Some((_, handle)) = self.timers.pop_due(now_us) {
-            // A late response may have ended the request meanwhile.
-            if self.is_pending(handle) {
-                self.due_requests.push(handle);
-            }
-        }
-        if self.due_requests.is_empty() {
+        let mut handles = std::mem::take(&mut self.due_requests);
+        handles.extend(std::iter::from_fn(|| self.timers.pop_due(now_us)).map(|timer| timer.1));
+        // A late response may have ended a request that waits for its retry.
+        handles.retain(|&handle| self.is_pending(handle));
+        if handles.is_empty() {
             return false;
         }
-        let mut handles = std::mem::take(&mut self.due_requests);
         let (requests, selector) = (&self.requests, &mut self.router.selector);
         let get_request = |handle: &RequestHandle| &requests[handle.index as usize].1;
         let post = handles
@@ -180,22 +182,45 @@ impl Dispatcher {
             .find(|handle| matches!(get_request(handle).operation, Operation::Post(_)));
         let endpoint_index = selector.select_gateway(now_us, post.is_some());
         let probe = selector.find_gateway_to_probe(now_us).zip(post);
+        let holding_since_us = self.holding_since_us.take().unwrap_or(now_us);
         if self.context.workload.retries.switch_endpoint
             && let Some(alternate_index) = selector.select_alternate(endpoint_index, now_us)
         {
             let is_repeated =
                 |handle: &mut _| get_request(handle).previous_endpoint == Some(endpoint_index as u16);
             let retries = Vec::from_iter(handles.extract_if(.., is_repeated));
-            self.send_requests(&retries, alternate_index, now_us, observer);
+            if now_us >= holding_since_us + MAX_RETRY_HOLD_US {
+                self.send_requests(&retries, alternate_index, now_us, observer);
+            } else if !retries.is_empty() {
+                (self.due_requests, self.holding_since_us) = (retries, Some(holding_since_us));
+            }
         }
         self.send_requests(&handles, endpoint_index, now_us, observer);
         if let Some((probed_index, post)) = probe {
             let copy = self.copy_request(post);
             self.send_requests(&[copy], probed_index, now_us, observer);
         }
-        handles.clear();
-        self.due_requests = handles;
         true
+    }
+
+    /// Follows the selection of servers, and ends the attempts whose connection has closed.
+    pub fn update_links(&mut self, now_us: u64, observer: &mut impl Observer) -> anyhow::Result<()> {
+        for endpoint_index in self.router.update_links(now_us)? {
+            for (index, tag) in (0..self.attempts.len()).zip(self.first_tag..) {
+                if let Some(attempt) = self.attempts[index]
+                    .take_if(|attempt| usize::from(attempt.endpoint_index) == endpoint_index)
+                {
+                    self.timed_out_attempts.insert(tag, attempt);
+                    self.end_attempt(
+                        attempt,
+                        Response::new(tag, Outcome::Unknown, "CONNECTION_CLOSED"),
+                        now_us,
+                        observer,
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     fn send_requests(
@@ -291,6 +316,8 @@ impl Dispatcher {
                 );
             let latency_us = is_first_attempt.then(|| now_us.saturating_sub(attempt.sent_at_us));
             self.router.selector.handle_commit(attempt.endpoint_index.into(), latency_us);
+        } else if matches!(response.reason, "OVERLOADED" | "TIMEOUT" | "SEND_QUEUE_FULL") {
+            self.router.selector.handle_overload(attempt.endpoint_index.into(), now_us);
         }
         // Another attempt of the request may have delivered its final result.
         if !self.is_pending(attempt.handle) {

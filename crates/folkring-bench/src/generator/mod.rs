@@ -221,7 +221,7 @@ impl Worker {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
         dispatcher.expire_attempts(started_at_us, &mut recorder);
-        dispatcher.router.update_links(started_at_us)?;
+        dispatcher.update_links(started_at_us, &mut recorder)?;
 
         context.progress.record_acknowledged_revision(records.acknowledged_revision);
         context

@@ -13,6 +13,8 @@ use crate::system::{Link, Request, ResponseSender, System};
 
 /// A worker uses one server for each of these peak request rates, if the cluster has enough of them.
 const REQUESTS_PER_SERVER_S: f64 = 6_000.0;
+/// Under overload a worker uses its whole share of the servers, up to this many.
+const MAX_ACTIVE_COUNT: usize = 16;
 
 pub(crate) struct Router {
     pub selector: GatewaySelector,
@@ -20,6 +22,7 @@ pub(crate) struct Router {
     responses: ResponseSender,
     /// Each link with the index of its endpoint.
     links: Vec<(usize, Box<dyn Link>)>,
+    connected_endpoints: Vec<usize>,
 }
 
 impl Router {
@@ -34,13 +37,16 @@ impl Router {
             _ => required_count.min(endpoint_count.div_ceil(worker_count).max(2)),
         });
         let first_endpoint = responses.worker_index() * endpoint_count / worker_count;
-        let selector = GatewaySelector::new(endpoint_count, first_endpoint, active_count);
-        let mut router = Self { selector, system, responses, links: Vec::new() };
+        let selector = GatewaySelector::new(endpoint_count, first_endpoint, active_count)
+            .with_max_active_count(endpoint_count.div_ceil(worker_count).min(MAX_ACTIVE_COUNT));
+        let mut router =
+            Self { selector, system, responses, links: Vec::new(), connected_endpoints: Vec::new() };
         router.update_links(context.clock.get_time_us())?;
         Ok(router)
     }
 
-    pub fn update_links(&mut self, now_us: u64) -> Result<()> {
+    /// Returns the endpoints whose connection has closed since the last call.
+    pub fn update_links(&mut self, now_us: u64) -> Result<Vec<usize>> {
         let Self { selector, links, system, .. } = self;
         selector.set_gateway_count(system.get_endpoint_count());
         selector.advance_time(now_us);
@@ -52,9 +58,11 @@ impl Router {
         // The latest replaced link stays open for the results in flight. The stable sort keeps older ones first.
         links.sort_by_key(|link| selector.list_gateways().any(|endpoint_index| endpoint_index == link.0));
         links.drain(..links.len().saturating_sub(selector.list_gateways().count() + 1));
-        selector
-            .update_connections(|index| links.iter().any(|link| link.0 == index && link.1.is_connected()));
-        Ok(())
+        let connected = Vec::from_iter(links.iter().filter(|link| link.1.is_connected()).map(|link| link.0));
+        selector.update_connections(|endpoint_index| connected.contains(&endpoint_index));
+        let mut closed = std::mem::replace(&mut self.connected_endpoints, connected);
+        closed.retain(|endpoint_index| !self.connected_endpoints.contains(endpoint_index));
+        Ok(closed)
     }
 
     pub fn submit_batch(&mut self, endpoint_index: usize, batch: &[Request<'_>]) {
