@@ -36,11 +36,12 @@ impl From<&Operation> for WriteClass {
 impl WriteClass {
     pub const COUNT: usize = 3;
 
-    /// A write that has waited this long in one of the gateway's queues is refused.
+    /// A write that has waited this long for the window is refused. The front end adds up to half as much, and the sum
+    /// must stay below clients' timeouts, or they resend what is still queued.
     pub fn get_queue_timeout(self, settings: &Settings) -> Duration {
         match self {
             Self::Cancel => settings.request_timeout() / 2,
-            Self::TraderWrite => settings.proposal_queue_timeout() * 3,
+            Self::TraderWrite => settings.proposal_queue_timeout() * 2,
             Self::Proposal => settings.proposal_queue_timeout(),
         }
     }

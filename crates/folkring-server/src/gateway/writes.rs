@@ -118,7 +118,8 @@ impl Service {
         writer: &mut RepeatedFieldWriter,
     ) -> ApiResult<()> {
         let group = &permit.group;
-        if group.arrival_time().elapsed() > group.class.get_queue_timeout(&self.core.view.borrow().settings) {
+        let timeout = group.class.get_queue_timeout(&self.core.view.borrow().settings) / 2;
+        if group.arrival_time().elapsed() > timeout {
             let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
             let mut refusal = v1::TaggedResult { tag: 0, result };
             for (tag, _) in group.list_writes() {
