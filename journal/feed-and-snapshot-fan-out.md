@@ -30,11 +30,37 @@ machines, up to 25 ms. The second value is derived from the cost of a message be
 The generated JSON serializer writes `"wants": []` for a fill. A client that merges events into its offers would lose
 their alternatives, so server-sent events have a serializer of their own.
 
-## Snapshots
+## Following the log at scale 10
+
+Every gateway receives 330,000 transactions/s on one core. `log_benchmark` (an example of `folkring-protocol`) uses
+uniformly drawn offers and a filter of 256 MiB. Medians of five passes on a quiet EPYC core, in ns per transaction; the
+earlier variants ran in the same process:
+
+| Change, cumulative | Decoding alone | With the stale filter | With feed frames | Both, in cores |
+|---|---|---|---|---|
+| None: serde, and prost for frames | 193 | 446 | 405 | 0.28 |
+| Decode in place, varints eight bytes at a time | 58 | 248 | 290 | 0.18 |
+| Prefetch the filter's entries, 64 at a time | | 199 | | 0.16 |
+| Write the columns as bytes, without building offers | | | 144 | 0.11 |
+| Without a subscriber, keep the batch and encode it on first use | | | none | 0.07 |
+
+The same decoder as an iterator takes 97 ns, because it moves each transaction. Prefetching gained far less than we
+expected. The remaining 80 ns per entry is probably address translation, since huge pages are off; that was not tested.
+One decoding for both consumers would save 0.02 core but move the frames onto the event loop, so we left it.
+
+Receiving the log is not included. At 100 bytes per transaction and 3.2 ns per byte it is another 0.11 core (derived).
+Memory is bounded by the filter (256 MiB), the ring (256 MiB, plus frames encoded later) and snapshot pages (192 MiB).
+The filter has four times its default size from 300 machines on, because at scale 10 the default remembers only
+about 2 s of changes (derived), which is the median age of the slower fleets' snapshots.
+
+With 64 wants per offer, 300 feeds lagged by 6,652 ms at p99 in one run and 127 ms in another of the same code, but 30
+feeds by only 13 ms. So the limit is the volume, not the encoding. After these changes and the generator's, one run gave 63 ms.
+
+## Snapshots on one gateway
 
 A fleet subscribes first, so its snapshot must be at least as new as its feed position. Under load no running download
-is new enough, and a plain cache would never be shared. Downloads therefore start in groups, at most every 2 s while
-another runs. One chunk is released per scheduler round, so that the event loop does not wait behind every socket. The
+is new enough, and a plain cache would never be shared. Downloads therefore wait for a shared revision, of which
+there is one every 2 s. One chunk is released per scheduler round, so that the event loop does not wait behind every socket. The
 gain of that pacing alone was not measured.
 
 One million offers, three alternating runs:
@@ -47,3 +73,28 @@ One million offers, three alternating runs:
 h2 makes one system call per frame, so the Rust client now accepts 1 MiB. With sharing, 100 downloads cost as much as
 three to five separate ones. Posts through the same gateway had a p99 of 39-61 ms during 100 downloads and 45-63 ms
 during one. The machine's load dominates both, so this excludes only a large disturbance.
+
+## Snapshots on many gateways
+
+On 100 one-core machines, 150 downloads took 103 s and doubled the clearing latency. With two or three downloads per
+gateway there was little to share, so 12 storage machines scanned the book for nearly every fleet, and each gateway
+decoded and encoded every offer again.
+
+Shards now write the final encoding, and client references are a suffix that a gateway cuts off for solvers. All
+gateways share the revision of the first log entry in each 2 s, so they agree without a message. That leaves the
+question of who makes the copies. For 300 fleets, 65 gateways and about two revisions per gateway (derived, not built):
+
+| Cache at | Copies of the book that the busiest machine sends | Is that machine needed by other requests? |
+|---|---|---|
+| 12 storage machines | 11 | By a third of all validations |
+| 9 feed relays | 14 | By the feeds and filters of seven gateways |
+| The gateways, each owning some pages | 2, besides 4.6 to its fleets | Only by its own clients |
+
+A copy is about 150 MB, or 0.75 s of such a core. We had planned the relays, but this arithmetic chose the gateways. They form
+groups of at most 33, which bounds their connections. Sending is paced to 40 MB/s per gateway, but never beyond 20 s per
+download: at scale 10 a fixed rate would outlast the revision. Both values are derived, not tuned.
+
+One run with 12 local machines and 4 shards on 32 cores, scale 1, all 300 fleets starting within 5 s, and no pacing, as always on loopback:
+the last download ended after 19.7 s. Shards served 1,796 pages, or 3.5 books, and peers 6,143. The cleared p99 of
+single seconds stayed at 12 to 27 ms. Feed lag p99 was 1.5 s; the generator received about 2 GB/s on the threads
+that also read the feeds, but we did not confirm that as the cause.

@@ -47,3 +47,16 @@ schema.
 - A 4 MiB batch of empty writes holds two million of them. The gateway counts entries before it decodes any.
 - A connection can hold 1,024 incomplete messages, so incomplete requests are also limited per subject.
 - 10,000 offer ids can name ten million alternatives, so that read proceeds in steps and stops at one million.
+
+## On quiet cores, with cache misses
+
+The same benchmark on 8 quiet cores, one run, with the intake of `overload.md`: 1.15 us for the repeated proposal. With
+five legs scattered over 600,000 offers, of which only the last is stale, it is 1.55 us. The event loop prefetches the filter's
+entries four writes ahead; the gain of that alone was not measured.
+
+## The tail of unbatched HTTP
+
+`single_machine.py http` had p99 254 ms at a p50 of 7.5. A repetition showed one episode of about 1.5 s in which
+all requests waited, while the time inside the cluster stayed at 5 ms. With a separate thread for the generator's write connections and no
+change to the gateway's HTTP path, p99 was 13 ms, and 8.8 ms with four workers. So the queue was most likely in the
+generator. Each gateway's event loop is 75% busy at these 17,000 requests/s in all.

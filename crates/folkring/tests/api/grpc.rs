@@ -264,3 +264,12 @@ async fn serves_health_without_token_and_reflection_with_token() {
         client.server_reflection_info(request).await.unwrap().into_inner().message().await.unwrap();
     assert!(format!("{response:?}").contains("folkring.v1.ClearingHouse"));
 }
+
+#[tokio::test]
+async fn names_the_accepted_encoding_when_a_call_is_compressed() {
+    let mut request = tonic::Request::new(v1::GetIdentityRequest {});
+    request.metadata_mut().insert("grpc-encoding", "gzip".parse().unwrap());
+    let status = Api::for_admin().create_stub().get_identity(request).await.unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Unimplemented);
+    assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
+}

@@ -3,6 +3,7 @@
 mod access;
 mod console;
 mod feed;
+mod gateways;
 mod grpc;
 mod operations;
 mod reads;
