@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use folkring_api::classify_result;
 use folkring_api::v1::Reason;
-use folkring_book::{UnknownCause, WriteResult};
+use folkring_book::{Refusal, UnknownCause, WriteResult};
 use folkring_protocol::gateway::{
     Gateway, GatewayOutput, PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
 };
@@ -23,10 +23,11 @@ use super::feed::LogEvent;
 use super::fleets::Fleet;
 use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::{Metrics, OperationKind, WriteRecorder};
+use super::overload::Overload;
 use super::result_queue::ResultSender;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
-const MAX_SUBMISSIONS_PER_POLL: usize = 1024;
+const MAX_SUBMISSIONS_PER_POLL: usize = 512;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
 /// A packet to another machine is expensive, so the results of streams leave with the next commit, or at most this
@@ -78,6 +79,7 @@ pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
     cancels: mpsc::UnboundedSender<Submission>,
     pub view: watch::Receiver<CoreView>,
+    pub overload: Arc<Overload>,
 }
 
 /// The event loop's end of the link.
@@ -93,6 +95,7 @@ pub struct FrontEnd {
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     recorder: WriteRecorder,
+    overload: Arc<Overload>,
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
@@ -100,7 +103,8 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (log_events, log_receiver) = mpsc::unbounded_channel();
     let view = watch::Sender::default();
-    let handle = CoreHandle { submissions, cancels, view: view.subscribe() };
+    let overload = Arc::new(Overload::new());
+    let handle = CoreHandle { submissions, cancels, view: view.subscribe(), overload: overload.clone() };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
         channels,
@@ -111,6 +115,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         log_events,
         view,
         recorder,
+        overload,
     };
     (front_end, handle, log_receiver)
 }
@@ -292,6 +297,9 @@ impl FrontEnd {
 
     fn complete_write(&mut self, ticket: u64, result: WriteResult, now: Instant) {
         let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize);
+        if result == WriteResult::Refused(Refusal::Overloaded) {
+            self.overload.record_refusal();
+        }
         let (outcome, reason) = classify_result(&result);
         self.recorder.record_result(kind, outcome, reason, now - arrival_time);
         match reply {

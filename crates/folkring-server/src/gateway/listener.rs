@@ -113,13 +113,15 @@ impl Server {
     /// costs far more than a copy. So it writes to a pipe, from which all that has accumulated is sent together.
     async fn serve_with_merged_writes(self: &Arc<Self>, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         let (server_end, mut socket_end) = duplex(PIPE_BYTES);
-        let mut copy = pin!(copy_bidirectional_with_sizes(
+        let copy = copy_bidirectional_with_sizes(
             &mut socket,
             &mut socket_end,
             READ_BUFFER_BYTES,
-            WRITE_BUFFER_BYTES
-        ));
+            WRITE_BUFFER_BYTES,
+        );
+        let mut copy = pin!(self.service.core.overload.pace_transfer(copy));
         tokio::select! {
+            biased;
             () = self.serve_connection(server_end) => drop(timeout(CLOSE_TIMEOUT, copy).await),
             _ = &mut copy => {}
         }

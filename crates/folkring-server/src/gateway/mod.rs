@@ -25,6 +25,7 @@ mod listener;
 mod metrics;
 #[cfg(test)]
 mod openapi;
+mod overload;
 mod page_token;
 mod parse_errors;
 mod reads;

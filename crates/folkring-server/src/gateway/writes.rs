@@ -17,7 +17,7 @@ use super::auth::Caller;
 use super::core_link::{Batch, Write};
 use super::error::{ApiError, ApiResult};
 use super::grpc_framing::{MessageReader, RepeatedFieldWriter};
-use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit};
+use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
 
@@ -109,6 +109,13 @@ impl Service {
         intake.add_message(message, &caller.fleet)
     }
 
+    /// A gateway that overload has put behind the log needs its core to catch up, and cannot filter proposals.
+    fn must_refuse(&self, group: &WriteGroup) -> bool {
+        let view = self.core.view.borrow();
+        group.arrival_time().elapsed() > group.class.get_queue_timeout(&view.settings) / 2
+            || group.class == WriteClass::Proposal && !view.is_ready && self.core.overload.is_active()
+    }
+
     /// Results that need no core go straight to `writer`.
     fn submit_group(
         &self,
@@ -118,8 +125,8 @@ impl Service {
         writer: &mut RepeatedFieldWriter,
     ) -> ApiResult<()> {
         let group = &permit.group;
-        let timeout = group.class.get_queue_timeout(&self.core.view.borrow().settings) / 2;
-        if group.arrival_time().elapsed() > timeout {
+        if self.must_refuse(group) {
+            self.core.overload.record_refusal();
             let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
             let mut refusal = v1::TaggedResult { tag: 0, result };
             for (tag, _) in group.list_writes() {
