@@ -19,7 +19,7 @@ pub const WRITE_INCREMENT_BYTES: usize = 256 << 10;
 const SYNC_INCREMENT_BYTES: u64 = 2 << 20;
 const FORMAT_VERSION: u32 = 1;
 const FLAG_BIT: u32 = 1 << 31;
-const MAXIMUM_READ_AHEAD_BYTES: usize = 256 << 10;
+const MAXIMUM_READ_AHEAD_BYTES: usize = 128 << 10;
 
 pub type Magic = [u8; 4];
 

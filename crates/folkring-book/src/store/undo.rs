@@ -53,7 +53,8 @@ impl<T> ChunkedQueue<T> {
 }
 
 /// What a fill, a cancel or an expiry overwrote.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
 struct ProgressUndo {
     version: Revision,
     filled_quantity: u64,

@@ -61,6 +61,11 @@ impl LogWriter {
         self.pending.push(batch);
     }
 
+    /// Whether a slice arrived before the previous one was synced.
+    pub fn has_backlog(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub fn complete_sync(&mut self) {
         self.durable = self.syncing.take().expect("a sync was in flight");
     }

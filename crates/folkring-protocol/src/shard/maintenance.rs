@@ -116,6 +116,24 @@ impl Maintenance {
         self.generation.run_job(context, DiskLane::Background, move || JobOutcome::Maintenance(job()));
     }
 
+    /// Slows the work that can wait until the disk is less busy. A flush cannot, because it frees memory.
+    pub fn yield_to_log(&mut self, context: &Context, state: &ShardState) {
+        if state.history.has_compaction_backlog() {
+            return;
+        }
+        for PacedTask { task, pacer } in &mut self.history_tasks {
+            if !matches!(task, HistoryTask::Write(job, _) if job.is_flush()) {
+                pacer.defer_step(state);
+            }
+        }
+        // A checkpoint pins its revision, so it should end before that expires.
+        if let Some(checkpoint) = &mut self.checkpoint
+            && context.now < checkpoint.started_at + context.settings.revision_retention() / 2
+        {
+            checkpoint.pacer.defer_step(state);
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context, state: &mut ShardState) {
         let tick = context.settings.shard_tick();
         let is_tick = context.now >= self.next_tick_at;

@@ -24,6 +24,11 @@ impl StepPacer {
         Self { next_step_at: Instant::default(), insert_count: state.history.insert_count() }
     }
 
+    /// Disregards the inserts since the previous step. Repeated calls hold the task at the minimum rate.
+    pub fn defer_step(&mut self, state: &ShardState) {
+        self.insert_count = state.history.insert_count();
+    }
+
     /// Returns the number of items to process now, or requests a poll for the next step.
     pub fn try_begin_step(
         &mut self,

@@ -71,6 +71,9 @@ impl Replica {
     }
 
     pub fn run_background_work(&mut self, context: &mut Context) {
+        if self.log_writer.has_backlog() {
+            self.maintenance.yield_to_log(context, &self.state);
+        }
         self.maintenance.poll(context, &mut self.state);
         self.retention.poll(context, &mut self.state, self.maintenance.get_pinned_revision());
     }

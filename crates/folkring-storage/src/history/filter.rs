@@ -3,6 +3,7 @@
 use bytes::{Buf, BufMut};
 
 const BITS_PER_KEY: usize = 16;
+const HASHES_PER_CHUNK: usize = 4096;
 
 /// A key sets one bit in each word of one block, so a probe touches one cache line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,7 +71,8 @@ impl Filter {
 #[derive(Debug, Default)]
 pub(super) struct FilterBuilder {
     filter: Filter,
-    hashes: Vec<u64>,
+    /// In chunks, because a growing vector would briefly need three times the memory.
+    hashes: Vec<Vec<u64>>,
 }
 
 impl FilterBuilder {
@@ -80,13 +82,17 @@ impl FilterBuilder {
             filter.minimum_time_ms = time_ms;
         }
         filter.end_time_ms = filter.end_time_ms.max(time_ms + 1);
-        self.hashes.push(hash);
+        match self.hashes.last_mut().filter(|chunk| chunk.len() < HASHES_PER_CHUNK) {
+            Some(chunk) => chunk.push(hash),
+            None => self.hashes.push(vec![hash]),
+        }
     }
 
     pub fn build(self) -> Filter {
-        let block_count = (self.hashes.len() * BITS_PER_KEY).div_ceil(8 * size_of::<Block>());
+        let key_count: usize = self.hashes.iter().map(Vec::len).sum();
+        let block_count = (key_count * BITS_PER_KEY).div_ceil(8 * size_of::<Block>());
         let mut blocks = vec![Block::default(); block_count];
-        for hash in self.hashes {
+        for hash in self.hashes.into_iter().flatten() {
             let (block_index, mask) = compute_probe(hash, block_count);
             blocks[block_index].0.iter_mut().zip(mask).for_each(|(word, bit)| *word |= bit);
         }

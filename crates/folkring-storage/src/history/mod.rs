@@ -93,6 +93,7 @@ pub struct HistoryStore {
     past_end_times_ms: Vec<u64>,
     /// The indexes of the runs that have a key with a future timestamp or none.
     future_run_indexes: Vec<usize>,
+    unmerged_run_count: usize,
     insert_count: u64,
     next_run_number: u64,
     obsolete_run_numbers: Vec<u64>,
@@ -127,6 +128,7 @@ impl HistoryStore {
             runs,
             past_end_times_ms: Vec::new(),
             future_run_indexes: Vec::new(),
+            unmerged_run_count: 0,
             insert_count: 0,
             next_run_number: manifest.next_run_number,
             obsolete_run_numbers: Vec::new(),
@@ -144,6 +146,8 @@ impl HistoryStore {
             end_time_ms = end_time_ms.max(run.past_filter.get_time_range().end);
             end_time_ms
         };
+        let merged_bytes = 2 * self.options.memtable_bytes as u64;
+        self.unmerged_run_count = runs.iter().filter(|run| run.descriptor.file_length < merged_bytes).count();
         self.past_end_times_ms = runs.iter().map(add_run).collect();
         self.future_run_indexes =
             (0..runs.len()).filter(|&index| !runs[index].future_filter.get_time_range().is_empty()).collect();
@@ -221,6 +225,11 @@ impl HistoryStore {
 
     pub fn is_compacting(&self) -> bool {
         self.compacting_range.is_some()
+    }
+
+    /// Whether the small runs would fill several merges.
+    pub fn has_compaction_backlog(&self) -> bool {
+        self.unmerged_run_count > 4 * self.options.merge_run_count
     }
 
     /// Whether [`Self::begin_compaction`] would rewrite a run because of `retention_horizon_ms`.

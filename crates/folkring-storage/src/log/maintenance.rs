@@ -16,6 +16,8 @@ use crate::{
 const MINIMUM_FREE_FILE_LIMIT: usize = 4;
 /// More than [`MINIMUM_FREE_FILE_LIMIT`] free files may take at most the disk's free space divided by this.
 const FREE_SPACE_DIVISOR: u64 = 32;
+/// For larger groups, writing every byte twice costs more than the metadata write of an append.
+const MAXIMUM_PREALLOCATED_GROUP_BYTES: u64 = 48 << 10;
 
 #[derive(Debug)]
 pub(super) struct SegmentAllocator {
@@ -138,12 +140,20 @@ impl Log {
         };
         let salt_source = locked_segments.salt_source;
         locked_segments.zeroed_bytes = 0;
+        let mean_group_bytes =
+            locked_segments.get_active_segment().end_offset / locked_segments.group_count.max(1);
+        let should_preallocate = mean_group_bytes <= MAXIMUM_PREALLOCATED_GROUP_BYTES;
         drop(locked_segments);
-        if step_end < length && allocator.free_files.is_empty() {
+        if should_preallocate && step_end < length && allocator.free_files.is_empty() {
             allocator.new_file = Some(allocator.take_new_file(step_end)?);
             segments.lock().zeroed_bytes = step_end;
         } else {
-            let spare = allocator.create_segment(length, salt_source)?;
+            let may_be_short = !should_preallocate || !allocator.free_files.is_empty();
+            let mut spare =
+                allocator.create_segment(if should_preallocate { length } else { 0 }, salt_source)?;
+            if may_be_short {
+                spare.file_length = spare.file_length.max(length);
+            }
             segments.lock().spare = Some(spare);
         }
         Ok(())

@@ -77,6 +77,7 @@ pub struct LogRecord {
 struct Segment {
     number: u64,
     file: Arc<RecordFile>,
+    /// The planned length, if the file is not preallocated.
     file_length: u64,
     /// The end of the synced records.
     end_offset: u64,
@@ -98,6 +99,8 @@ struct SegmentSet {
     spare: Option<Segment>,
     /// How much of the next spare has been filled with zeros.
     zeroed_bytes: u64,
+    /// The number of syncs of the active segment.
+    group_count: u64,
     /// A hash of earlier checksums. It salts new segments, so that a client cannot construct a payload
     /// that would be a valid record after its segment is recycled.
     salt_source: u64,
@@ -116,6 +119,7 @@ impl SegmentSet {
             unwritten_link: Some(self.live.back().map(Segment::get_end_position).unwrap_or_default()),
             previous_group_bytes: 0,
         };
+        self.group_count = 0;
         self.live.push_back(segment);
         appender
     }
@@ -198,6 +202,7 @@ impl Log {
         appender.writer.sync()?;
         let mut segments = self.shared.segments.lock();
         segments.salt_source = xxh3_64_with_seed(&first_header, segments.salt_source);
+        segments.group_count += 1;
         let active = segments.get_active_segment();
         active.end_offset = appender.writer.get_length();
         active.file_length = active.file_length.max(active.end_offset);
