@@ -49,7 +49,8 @@ pub struct TickPacer {
     busy_until: Instant,
     /// The current second of log time, and the revision at its start.
     rate_period: (u64, Revision),
-    is_interval_doubled: bool,
+    /// A tick lasts this many `batch_interval`s longer than one.
+    extra_interval_count: u64,
 }
 
 impl TickPacer {
@@ -59,17 +60,20 @@ impl TickPacer {
         let ((period_s, start_revision), revision) = (self.rate_period, batch.position.revision);
         if batch.log_time / 1_000 != period_s {
             self.rate_period = (batch.log_time / 1_000, revision);
-            self.is_interval_doubled = self.rate_period.0 == period_s + 1
-                && revision.0 > start_revision.0 + context.settings.double_interval_transactions_per_s;
+            let is_consecutive = self.rate_period.0 == period_s + 1;
+            let rate = if is_consecutive { revision.0.saturating_sub(start_revision.0) } else { 0 };
+            let step_count = rate / context.settings.tick_step_transactions_per_s.max(1);
+            self.extra_interval_count = step_count.min(context.settings.max_tick_multiple.saturating_sub(1));
         }
         if revision.0 > batch.previous.revision.0 + 1 {
-            self.busy_until = context.now + context.settings.batch_interval() * 6;
+            self.busy_until =
+                context.now + context.settings.batch_interval() * (6 + 2 * self.extra_interval_count as u32);
         }
     }
 
     /// Returns the current tick if a batch may be sent now; otherwise requests a poll for the next tick.
     pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
-        let interval_us = context.settings.batch_interval_us.max(1) << u32::from(self.is_interval_doubled);
+        let interval_us = context.settings.batch_interval_us.max(1) * (1 + self.extra_interval_count);
         let clock_us = context.cluster_clock.read_us(context.now);
         let tick = clock_us / interval_us;
         if !self.is_waiting && context.now < self.busy_until {

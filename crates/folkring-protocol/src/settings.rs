@@ -31,8 +31,11 @@ define_settings! {
     // All roles.
     /// Under load, each link carries one batch and the log gains one entry per interval.
     batch_interval_us: u64 = 500 => batch_interval(from_micros);
-    /// Above this rate the interval doubles, which leaves more of each core for the larger batches.
-    double_interval_transactions_per_s: u64 = 250_000;
+    /// A tick grows by one `batch_interval` for each multiple of this rate, which leaves more of each core and
+    /// disk for the larger batches.
+    tick_step_transactions_per_s: u64 = 250_000;
+    /// The longest tick, in `batch_interval`s.
+    max_tick_multiple: u64 = 2;
     /// How long a node waits for its slowest source of requests, replies or durable reports.
     gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
     health_interval_ms: u64 = 500 => health_interval(from_millis);
@@ -149,7 +152,12 @@ impl Settings {
     /// shards need fewer entries; see `journal/one-large-machine.md`.
     pub fn for_local_cluster(shard_count: usize) -> Self {
         let batch_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
-        Self { batch_interval_us, ..Self::default() }
+        Self {
+            batch_interval_us,
+            tick_step_transactions_per_s: 45 * batch_interval_us,
+            max_tick_multiple: 8_000 / batch_interval_us,
+            ..Self::default()
+        }
     }
 
     /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
@@ -161,7 +169,7 @@ impl Settings {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
             batch_interval_us: interval_us,
-            double_interval_transactions_per_s: 55_000,
+            tick_step_transactions_per_s: 55_000,
             verdict_hold_timeout_ms: 60,
             window_entries: if is_large { 1 << 19 } else { 1 << 18 },
             gather_timeout_us: interval_us / 2,
