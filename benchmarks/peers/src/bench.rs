@@ -27,8 +27,8 @@ impl Peer {
                 PoolSettings::new(20.max(core_count * 3 / 4), 100, 5),
                 PoolSettings::new(if is_batched { 32 } else { 64.max(4 * core_count) }, 1, 0),
             ],
-            Self::Redis => [PoolSettings::new(24, 300, 3), PoolSettings::new(24, 100, 2)],
-            Self::Etcd => [PoolSettings::new(24, 100, 4), PoolSettings::new(512, 1, 0)],
+            Self::Redis => [PoolSettings::new(24, 300, 3), PoolSettings::new(24, 300, 4)],
+            Self::Etcd => [PoolSettings::new(24, 100, 4), PoolSettings::new(128, 1, 0)],
         }
     }
 }

@@ -44,12 +44,16 @@ pub struct Arguments {
     /// Measurements of each system in each mode
     #[arg(long, default_value_t = 10)]
     round_count: usize,
+    /// Measure this many requests/s instead of searching
+    #[arg(long)]
+    rate: Option<u64>,
     /// The book holds as many offers as requests arrive in this time, so that it turns over alike at any rate
     #[arg(long, default_value_t = 3.0)]
     book_size_s: f64,
     #[arg(long, default_value_t = 10.0)]
     duration_s: f64,
-    #[arg(long, default_value_t = 2.0)]
+    /// More loops clear in the first seconds, which leaves a backlog near saturation
+    #[arg(long, default_value_t = 4.0)]
     warmup_s: f64,
 }
 
@@ -63,7 +67,7 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
     let mut writer = csv::WriterBuilder::new().has_headers(points.is_empty()).from_writer(file);
     for &mode in std::iter::repeat_n(modes, arguments.round_count).flatten() {
         for &system in systems {
-            let rate = choose_next_rate(&select_series(&points, system, mode));
+            let rate = arguments.rate.or(choose_next_rate(&select_series(&points, system, mode)));
             let point =
                 measure_point(arguments, system, mode, rate.unwrap_or(get_initial_rate(system, mode)))?;
             eprintln!("{point:?}");
