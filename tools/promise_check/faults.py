@@ -17,6 +17,7 @@ from .record import Json, Record
 from .transport import Target
 
 SHARD_COUNT = 4
+MAX_MACHINE_COUNT = 12
 RECOVERY_TIMEOUT_S = 90
 OPERATOR_DELAY_S = 4
 
@@ -268,6 +269,12 @@ class FaultInjector:
         time.sleep(4)
         self.cluster.run_command("cluster", "resume-machine", machine_id)
 
+    def add_machine(self) -> None:
+        if len(self.machines) < MAX_MACHINE_COUNT:
+            self.record.faults[-1]["result"] = self.cluster.run_command(
+                "cluster", "add-machines", "--count", 1
+            )
+
     def move_slots(self) -> None:
         """Starts a move, which continues during the next faults. The cluster may refuse it."""
         first_slot, shard_id = self.random.randrange(3072), self.random.randrange(SHARD_COUNT)
@@ -296,6 +303,7 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.corrupt_disk,
         FaultInjector.kill_machine_until_replaced,
         FaultInjector.drain_machine,
+        FaultInjector.add_machine,
         FaultInjector.move_slots,
     )
 }
