@@ -20,7 +20,12 @@ author had read any server code. It uses HTTP, the command line, signals and the
 | `REJECTED` is final, with a reason and leg that apply; `REFUSED` has no effect | `rejection_is_final`, `rejection_is_justified`, `write_is_linearizable`, `status_matches_outcome` |
 | The feed and the receipts are gapless, resumable anywhere and never split a loop | `feed_is_gapless`, `feed_matches_book`, `subscribers_agree`, `receipts_are_gapless` |
 | Revisions and feed positions last 60 s, across restarts | `valid_read_is_served`, with positions up to 55 s old |
-| A dry run has no effect; no offer expires early | `dry_run_matches_book`, `expiry_is_not_early` |
+| A dry run has no effect | `dry_run_matches_book` |
+| An offer is closed from `expires_at`, and no earlier; commit times follow revisions | `expiry_is_not_early`, `rejection_is_justified`, `expired_offer_is_not_changed`, `commit_time_is_ordered` |
+| Its status follows within 1 s on a healthy cluster | Reported as `longest_expiry_delays_s` |
+| The listing of all fills is complete | `all_fills_match_book` |
+| A forgotten UUIDv7 is never executed; loops and text ids are kept; an old revision gives 410 | `test_retention.py` |
+| gRPC and HTTP share ids; revocation and token expiry end streams; a revocation and `Last-Event-ID` survive a restart; files are private and logs hold no secret; a restore keeps results and refuses old tokens and positions; a full disk accepts only cancels | `test_operations.py` |
 | Routes, fields, reasons, id scopes and roles | `test_interface.py` |
 | Bad input names its field, restarts nothing and changes nothing | `test_bad_input.py` |
 
@@ -36,9 +41,13 @@ feed is checked against that book, whereas `folkring check` starts from the feed
 
 Local faults follow each other once all nodes are healthy: SIGKILL or SIGSTOP of up to eight nodes, the leader,
 or a machine; SIGSTOP of a shard's majority; SIGKILL of all machines; an emptied, rolled-back or corrupted machine
-directory; an outage until replacement; a drain with kills; and slot moves that continue through later faults.
+directory; an outage until replacement; a drain with kills; two-way and one-way partitions; a slow disk; packet
+loss; a rolling restart; added machines; and slot moves that continue through later faults. From run 11 on, the
+cluster runs with `--fault-injection`, so a killed node loses its unsynced writes. The summary's `timeline` is what
+`GET /v1/cluster` reported meanwhile, which shows whether a fault or a move took effect.
 
-`test_verifier.py` seeds 16 violations into a real record, and each is reported under its rule.
+`test_verifier.py` seeds 17 violations into a real record, and each is reported under its rule.
+`test_time_rules.py` tests each side of `expires_at`.
 
 ```sh
 python3 -m tools.promise_check --binary target/release/folkring --duration-s 150 --record run.json.gz
@@ -62,6 +71,9 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 | 8 | 6 machines, small; both fixes included | 18 | 53,878 | 5,184 | 7,366 (1,390) | 0 |
 | 9 | 3 machines, small; debug build of `0512cf5` | 17 | 25,314 | 2,941 | 3,408 (678) | 0 |
 | 10 | 3 machines, defaults; leader pauses only | 20 | 20,293 | 426 | 3,148 (694) | 0 |
+| 11 | 3 machines, 11 s retention; the rules about time and the link faults from here on | 40 | 105,734 | 7,769 | 15,116 (3,226) | 0 |
+| 12 | 6 machines, small, 11 s retention; `80277db` | 32 | 78,575 | 4,436 | 11,414 (2,128) | 0 |
+| 13 | 3 machines, overloaded by a window and queues of one request (5,110 refusals); `80277db` | 40 | 96,967 | 5,805 | 13,426 (2,506) | 0 |
 
 Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
 interval, so the harness's own process had stalled; run 10 repeated only that fault.
@@ -91,14 +103,22 @@ A local run of `fc3ab08` with every local fault also passed, with 53,411 exchang
 3. **An offer is closed slightly before its expiry commits.** A proposal was rejected with `OFFER_CLOSED` and the
    message "status is EXPIRED" while reads still showed `OPEN`; a cancel in that interval gives `CANCELLED`. The
    verifier first reported this as an unjustified rejection. No promise forbids it, because the status may follow
-   within 1 s. The rule now accepts it only if the offer has an expiry and is never filled or edited afterwards.
-   On review this is laxer than before: it would accept an early rejection of such an offer. It should also
-   compare `expires_at` with the time of the response.
+   within 1 s. The first correction accepted it if the offer had an expiry and never traded afterwards, which
+   would also have accepted a rejection long before the expiry. The rule now also requires that `expires_at` had
+   passed when the response arrived, within 10 ms locally and `--max-clock-offset-ms` elsewhere.
 4. Not changed: `token create` needs `--directory`; a usage error prints no JSON under `--json`; a refused
    `cluster start` leaves its new directory behind; `1000.0` is refused as an integer.
+5. **A slot move does not end while faults continue.** A move waits for `revision_retention_ms`, 65 s, and a
+   restart of a destination replica appears to start that wait again. On ten machines in network namespaces, with
+   three restarts and a replacement, neither of two moves ended in 220 s. So the runs before 11 probably never
+   tested a change of owner. With a retention of 15 s, moves took 17 s undisturbed, and 24 and 34 s across a restart.
+   `--retention-s` now lets the check run with a short retention.
+
+The longest time that a read showed an offer `OPEN` after `expires_at` was 0.3 to 0.9 s in runs 11 to 13, and 1.8 s
+in a run with a 3 s outage of all machines.
 
 ## Not covered
 
-gRPC, overload, wrong clocks, full disks, `ID_EXPIRED` and time limits. Locally there are no partitions, and
-SIGKILL keeps unsynced writes. A read between a commit and its acknowledgement is not distinguished from a later
-one. A rejection near an expiry is not compared with a clock.
+gRPC under faults, which `folkring bench` checks; a cancel-all of several transactions under faults; `fill_retention_ms`;
+key rotation; the limits on connections and streams; and, locally, wrong clocks. A read between a commit and its
+acknowledgement is not distinguished from a later one.

@@ -37,3 +37,14 @@ Two-phase commit at 300,000/s used 20 CPU s per million with 3 shards and 44 wit
 - Wrong guess: two-phase commit would lose badly on hot offers. At this load, with fast fsync and loopback, it
   is competitive. It loses by growing dearer with each shard, by collapsing in overload (the prototype has no
   admission control), and by making each fleet merge one feed per shard.
+
+## Runs that gave no report
+
+On one-core machines, serial on `hot-herd` and two-phase commit on `folkring` gave no report within 28 s
+(`hundred-machines.md`). Locally, with four generators at a tenth of the rates, both end in 13 s, so neither
+combination has a fault of its own. Two conditions reproduce the symptom in both. Which one occurred is not known.
+
+| Condition | Before | Change | After |
+|---|---|---|---|
+| Replicas restart on the same ports, 150 ms apart | The new leader connects to an old follower, which exits with "a second leader connected". The leader exits too, and the generator retries its first posts forever. | The loss of a leader's connection ends the run; each run gets its own ports | An error after 1 s |
+| Overload: leaders run for 1 ms in every 200 | Every retry joins an unbounded queue, and a run ends only when each request has a verdict. The 8 s load took more than 23 s to drain. | A link refuses writes beyond 4,096 in flight | Serial drains 14 s after the start. Two-phase commit still needs 26 s, because each of its hops waits for a leader to run. |
