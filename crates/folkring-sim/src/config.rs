@@ -94,6 +94,7 @@ impl SimulationConfig {
             stream_buffer_bytes: [500, 10_000],
             stream_window_bytes: [4_000],
             batch_interval_us: [0, 8_000],
+            tick_step_transactions_per_s: [10],
             proxy_timeout_ms: [150],
             request_timeout_ms: [2_000],
             min_in_flight_requests: [4, 64],

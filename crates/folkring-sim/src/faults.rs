@@ -32,6 +32,8 @@ pub enum FaultKind {
     BrokenConnections,
     Pause,
     ClockJump,
+    /// A machine reports CPU contention, so the controller may move its nodes.
+    Contention,
     Crash,
     /// A crash at a random file operation.
     DiskCrash,
@@ -121,6 +123,11 @@ impl FaultInjector {
                 let offset_ms = cluster.random.random_range(-maximum_offset_ms..maximum_offset_ms);
                 trace!(cluster, "fault: clock of machine {machine_id} has offset {offset_ms} ms");
                 cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            }
+            FaultKind::Contention => {
+                let (machine_id, percent) = (select_machine(cluster), cluster.random.random_range(0..60));
+                trace!(cluster, "fault: machine {machine_id} has {percent}% contention");
+                cluster.contention_percents.insert(machine_id, percent);
             }
             FaultKind::SlotMove | FaultKind::MachineChange => {
                 let command = if kind == FaultKind::SlotMove {

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use folkring_book::{
-    Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot, WriteResult,
+    Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot,
+    WriteResult, columns::Encoder,
 };
 use folkring_checker::{check_events, event::Header};
 use folkring_protocol::{
@@ -194,13 +195,29 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
         ScanTable::MemberOffers(selected) | ScanTable::MemberFills(selected) => selected == member_id,
         _ => true,
     };
+    let open_offers = log.list_offers_at(revision).filter(|offer| offer.status == OfferStatus::Open);
+    let mut expected_offers: Vec<_> =
+        open_offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
+    expected_offers.sort_by_key(|offer| offer.offer_id.slot());
     match items {
         ScanItems::Offers(offers) => {
-            let open_offers = log.list_offers_at(revision).filter(|offer| offer.status == OfferStatus::Open);
-            let mut expected: Vec<_> =
-                open_offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
-            expected.sort_by_key(|offer| offer.offer_id.slot());
-            assert_eq!(*offers, expected, "the offers of read {read_id} differ from the log");
+            assert_eq!(*offers, expected_offers, "the offers of read {read_id} differ from the log");
+        }
+        ScanItems::OfferColumns(chunks) => {
+            let mut remaining = expected_offers.iter();
+            for chunk in chunks {
+                let mut encoder = Encoder::default();
+                remaining
+                    .by_ref()
+                    .take(chunk.offer_count as usize)
+                    .for_each(|offer| encoder.push_offer(offer));
+                assert_eq!(
+                    chunk.columns,
+                    encoder.take_columns().0,
+                    "a chunk of read {read_id} differs from the log"
+                );
+            }
+            assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
         }
         ScanItems::Fills(fills) => {
             let mut actual: Vec<_> = fills
@@ -219,7 +236,7 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
                 .collect();
             assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
         }
-        ScanItems::Backup(_) | ScanItems::OfferColumns(_) => {}
+        ScanItems::Backup(_) => {}
     }
 }
 

@@ -182,6 +182,7 @@ impl Workload {
         let revision = self.random.random_bool(0.4).then_some(old_revision);
         let limit = self.random.random_range(2..40);
         let table = match (self.random.random_range(0..12), earlier) {
+            (0, _) if revision.is_none() && self.random.random() => ScanTable::OfferColumns,
             (0, _) => ScanTable::Offers,
             (1, _) => ScanTable::MemberOffers(self.generate_member_id()),
             (2, _) => ScanTable::MemberFills(self.generate_member_id()),

@@ -62,6 +62,9 @@ impl Clients {
                 (Some(ScanItems::Fills(earlier)), ScanItems::Fills(fills)) => {
                     drop(fills.splice(..0, earlier))
                 }
+                (Some(ScanItems::OfferColumns(earlier)), ScanItems::OfferColumns(chunks)) => {
+                    drop(chunks.splice(..0, earlier))
+                }
                 _ => {}
             }
             if let Some(cursor) = *next_cursor {

@@ -13,9 +13,10 @@ use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::{
     Action, ClusterMap, DiskCompletion, DiskJob, DiskLane, Instant, MachineId, Message, Node, NodeId, Role,
     codec::{decode_value, encode_value},
-    gateway::{GatewayOutput, PreparedWrite, ReadRequest},
+    gateway::{GatewayOutput, PageKey, PreparedWrite, ReadRequest},
     map::MachineAddress,
-    status::RoleStatus,
+    query::ScanTable,
+    status::{CONTENTION_GAUGE, RoleStatus},
     topology::plan_cluster,
 };
 use folkring_storage::MemoryFileSystem;
@@ -97,8 +98,9 @@ pub struct Cluster {
     /// The newest map that any node has saved.
     pub map: Arc<ClusterMap>,
     pub clock_offsets_ms: BTreeMap<MachineId, i64>,
+    /// What each machine reports to the controller. Its nodes do not run more slowly.
+    pub contention_percents: BTreeMap<MachineId, u64>,
     pub log: CommittedLog,
-
     pub event_count: u64,
     pub last_active_node: NodeId,
     pub(crate) random: Random,
@@ -134,8 +136,8 @@ impl Cluster {
             hosts: BTreeMap::new(),
             map: map.clone(),
             clock_offsets_ms: BTreeMap::new(),
+            contention_percents: BTreeMap::new(),
             log: CommittedLog::default(),
-
             event_count: 0,
             last_active_node: PROBE_NODE_ID,
             gateway_outputs: VecDeque::new(),
@@ -300,7 +302,15 @@ impl Cluster {
             }
             Input::Read(ticket, request) => {
                 let (gateway, context) = process.node.as_gateway().expect("clients connect to gateways");
-                gateway.submit_read(context, ticket, request);
+                match request {
+                    // The front end reads a snapshot stream through the shared pages.
+                    ReadRequest::Scan { scan, revision: Some(revision) }
+                        if scan.table == ScanTable::OfferColumns =>
+                    {
+                        gateway.submit_page_read(context, ticket, PageKey { revision, scan }, true);
+                    }
+                    request => gateway.submit_read(context, ticket, request),
+                }
             }
         }
         // The delay lets several inputs precede one poll.
@@ -318,8 +328,12 @@ impl Cluster {
     }
 
     fn poll_node(&mut self, node_id: NodeId) {
-        let role = self.hosts[&node_id].role;
+        let Host { role, machine_id, .. } = self.hosts[&node_id];
+        let contention_percent = self.contention_percents.get(&machine_id).copied();
         let process = self.update_clocks(node_id);
+        if let Some(percent) = contention_percent {
+            process.node.context.set_gauge(CONTENTION_GAUGE, percent);
+        }
         process.poll_time = Microseconds::MAX;
         let delay = process.node.poll().0.saturating_sub(process.node.context.now.0);
         process.immediate_poll_count = if delay == 0 { process.immediate_poll_count + 1 } else { 0 };

@@ -71,6 +71,7 @@ impl Cluster {
         self.network.clear_faults();
         self.release_held_messages();
         self.clock_offsets_ms.clear();
+        self.contention_percents.values_mut().for_each(|percent| *percent = 0);
         for node_id in self.hosts.keys().copied().collect::<Vec<_>>() {
             self.hosts[&node_id].disk.clear_pending_failures();
             self.hosts[&node_id].disk.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);

@@ -1,18 +1,14 @@
 //! The message budget: no machine's traffic may grow with the size of the cluster.
 
-use folkring_protocol::Role;
 use folkring_sim::{BudgetRun, MILLISECOND, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
 const BYTE_BUDGET: u64 = 100_000_000;
 
-/// `known_excesses` lists the roles that miss the message budget at the default batch intervals, each with
-/// a ceiling that detects a regression. `journal/simulator.md` explains them.
-fn run_with_failures(machine_count: usize, scale: f64, known_excesses: &[(Role, u64)]) {
+fn run_with_failures(machine_count: usize, scale: f64) {
     let verify_report = |report: &TrafficReport| {
-        for (role, load) in &report.loads {
-            let ceiling = known_excesses.iter().find(|excess| excess.0 == *role).map(|excess| excess.1);
-            assert!(load.messages_per_second <= ceiling.unwrap_or(MESSAGE_BUDGET), "{report}");
+        for load in report.loads.values() {
+            assert!(load.messages_per_second <= MESSAGE_BUDGET, "{report}");
             assert!(load.bytes_per_second <= BYTE_BUDGET, "{report}");
         }
     };
@@ -27,11 +23,11 @@ fn run_with_failures(machine_count: usize, scale: f64, known_excesses: &[(Role, 
 
 #[test]
 fn traffic_is_bounded_on_a_hundred_machines() {
-    run_with_failures(100, 1.0, &[(Role::Proxy, 5_500)]);
+    run_with_failures(100, 1.0);
 }
 
 /// A full load takes minutes; `folkring-sim budget` runs it.
 #[test]
 fn traffic_is_bounded_on_a_thousand_machines() {
-    run_with_failures(1_000, 0.1, &[(Role::Sequencer, 4_500)]);
+    run_with_failures(1_000, 0.1);
 }

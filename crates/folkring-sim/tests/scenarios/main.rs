@@ -16,4 +16,5 @@ mod old_maps;
 mod placement;
 mod recovery;
 mod retries;
+mod snapshots;
 mod validation;
