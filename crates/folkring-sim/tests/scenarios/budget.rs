@@ -1,6 +1,9 @@
 //! The message budget: no machine's traffic may grow with the size of the cluster.
 
-use folkring_sim::{BudgetRun, MILLISECOND, TrafficReport};
+use std::collections::BTreeMap;
+
+use folkring_protocol::{Role, ShardId};
+use folkring_sim::{BudgetRun, MILLISECOND, SECOND, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
 const BYTE_BUDGET: u64 = 100_000_000;
@@ -30,4 +33,25 @@ fn traffic_is_bounded_on_a_hundred_machines() {
 #[test]
 fn traffic_is_bounded_on_a_thousand_machines() {
     run_with_failures(1_000, 0.1);
+}
+
+/// 320 machines have every tier of relays.
+#[test]
+fn no_request_takes_a_second_when_a_machine_of_any_role_hangs_and_returns() {
+    let mut run = BudgetRun::new(320, 0.02);
+    let cluster = &run.simulation.cluster;
+    let has_other_role = |role| role == Role::Gateway || matches!(role, Role::Shard(ShardId(1..)));
+    let hosts = cluster.hosts.values().rev().filter(|host| !has_other_role(host.role));
+    let machine_ids: BTreeMap<_, _> = hosts.map(|host| (host.role, host.machine_id)).collect();
+    for (role, machine_id) in machine_ids {
+        for is_paused in [true, false] {
+            let cluster = &mut run.simulation.cluster;
+            cluster
+                .list_machine_nodes(machine_id)
+                .into_iter()
+                .for_each(|node_id| cluster.set_paused(node_id, is_paused));
+            let report = run.measure_traffic(1_200 * MILLISECOND);
+            assert!(report.latencies.last().is_some_and(|&latency| latency < SECOND), "{role:?}: {report}");
+        }
+    }
 }
