@@ -179,7 +179,7 @@ impl Settings {
             stale_filter_entries: if machine_count < 300 { 1 << 20 } else { 1 << 22 },
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
-            target_latency_ms: if is_large { 150 } else { 100 },
+            target_latency_ms: if is_large { 120 } else { 70 },
             ..Self::default()
         }
     }
