@@ -71,7 +71,8 @@ initial snapshot pages of the other seven added: 19,170,823 requests, 0 violatio
 The fix has two parts:
 
 - Every generator records the whole initial snapshot. The checker still retains only its share and the offers that
-  its requests name. The final snapshot stays partitioned.
+  its requests name. The final snapshot stays partitioned. (Later it recorded only the offers that it may name; see
+  `hundreds-of-generators.md`.)
 - An unexplained transaction that changes exactly the offers of an unresolved request, one of them without an
   initial state, is unverified instead of a violation. The check still fails.
 

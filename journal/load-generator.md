@@ -54,8 +54,8 @@ the table of superseded versions.
 | An alias table for goods, and reading a loop's entries in one pass so that misses overlap | 43.0 s to 45.7 s side by side: no gain above the noise |
 
 *Wrong guess.* One worker per 100,000 requests/s. On a 32-core virtual machine at scale 1 that worker needed 8.8 us
-per request including encoding, recording and wake-ups, and its p99 send delay was 15 ms. The default is now one
-worker per 25,000 requests/s. At scale 0.1 the 300 feed streams took 57% of the generator's CPU and the worker 24%.
+per request including encoding, recording and wake-ups, and its p99 send delay was 15 ms. The default became one
+worker per 25,000 requests/s, and later 45,000 (`hundreds-of-generators.md`). At scale 0.1 the 300 feed streams took 57% of the generator's CPU and the worker 24%.
 
 ## What the first runs found
 

@@ -36,7 +36,7 @@ use crate::system::System;
 use crate::workload::Workload;
 
 /// One worker thread is started for each of these base and peak request rates.
-const BASE_REQUESTS_PER_WORKER_S: f64 = 50_000.0;
+const BASE_REQUESTS_PER_WORKER_S: f64 = 45_000.0;
 const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
 /// A reference run of a larger book uses this size, and its result is extrapolated.
 const MAX_REFERENCE_OFFER_COUNT: f64 = 6e6;
