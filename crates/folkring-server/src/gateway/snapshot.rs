@@ -36,13 +36,16 @@ const SLOTS_PER_RANGE: u32 = 8;
 const RANGE_COUNT: u32 = SLOT_COUNT as u32 / SLOTS_PER_RANGE;
 /// Coprime to `RANGE_COUNT`. Consecutive reads are this far apart, so they go to different shards.
 const RANGE_STRIDE: u32 = 197;
+/// Each gateway starts up to this many ranges into the order. Otherwise all request a page from its owner at once,
+/// and with no bound the shards would have to send the whole book at once.
+const MAX_RANGE_OFFSET: u32 = 64;
 const OFFERS_PER_PAGE: u32 = 16_384;
 const MAX_CONCURRENT_RANGES: usize = 6;
 const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
 /// An idle log yields no shared revision, so after this time a download reads the current one.
 const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
-/// For all downloads together, per thread. Receiving and sending this much takes about a third of a small core.
-const NETWORK_BYTES_PER_S: f64 = 40e6;
+/// For all downloads together, per thread. Receiving and sending this much takes about a quarter of a small core.
+const NETWORK_BYTES_PER_S: f64 = 25e6;
 /// The rate limit never makes a download take longer than this, because its revision expires.
 const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
 const COLUMNS_FIELD_NUMBER: u32 = 3;
@@ -53,6 +56,7 @@ pub struct Snapshots {
     /// The last batch's `log_time`, in units of `SHARED_REVISION_INTERVAL`.
     interval_index: AtomicU64,
     chunk_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    range_offset: u32,
     bytes_per_s: f64,
     next_send_time: Mutex<Instant>,
 }
@@ -72,6 +76,7 @@ impl Snapshots {
             shared_revision: watch::Sender::new((Revision(0), Instant::now())),
             interval_index: AtomicU64::new(0),
             chunk_requests,
+            range_offset: rand::random_range(0..MAX_RANGE_OFFSET),
             bytes_per_s: NETWORK_BYTES_PER_S * (1 + worker_thread_count) as f64,
             next_send_time: Mutex::new(Instant::now()),
         };
@@ -126,8 +131,9 @@ fn parse_slots(request: &v1::StreamSnapshotRequest) -> ApiResult<Range<u32>> {
 }
 
 /// Splits `slots` at the same boundaries for every download.
-fn list_ranges(slots: Range<u32>) -> impl Iterator<Item = Range<u32>> {
-    let starts = (0..RANGE_COUNT).map(|index| index * RANGE_STRIDE % RANGE_COUNT * SLOTS_PER_RANGE);
+fn list_ranges(slots: Range<u32>, offset: u32) -> impl Iterator<Item = Range<u32>> {
+    let starts =
+        (offset..offset + RANGE_COUNT).map(|index| index * RANGE_STRIDE % RANGE_COUNT * SLOTS_PER_RANGE);
     let ranges = starts.map(move |start| start.max(slots.start)..(start + SLOTS_PER_RANGE).min(slots.end));
     ranges.filter(|range| !range.is_empty())
 }
@@ -149,7 +155,7 @@ impl Service {
             (request.minimum_revision.is_some(), self.core.view.borrow().map.is_local);
         let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
         let service = self.clone();
-        let mut ranges = stream::iter(list_ranges(slots.clone()))
+        let mut ranges = stream::iter(list_ranges(slots.clone(), self.snapshots.range_offset))
             .map(move |range| service.clone().read_range(revision, range, is_shared))
             .buffered(MAX_CONCURRENT_RANGES);
         Ok(try_stream! {
