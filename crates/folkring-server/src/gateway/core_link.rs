@@ -24,7 +24,7 @@ use super::fleets::Fleet;
 use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::{Metrics, OperationKind, WriteRecorder};
 use super::overload::Overload;
-use super::result_queue::ResultSender;
+use super::result_queue::{ResultSender, TaggedResult};
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 512;
@@ -91,6 +91,8 @@ pub struct FrontEnd {
     reads: Slab<ReadSender>,
     /// Tickets with their results.
     delayed_results: Vec<(u64, WriteResult)>,
+    /// Consecutive results of one batch, which cross to its stream as one message.
+    unsent_results: Option<(Arc<BatchOrigin>, Vec<TaggedResult>)>,
     next_result_time: folkring_protocol::Instant,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
@@ -111,6 +113,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         writes: Slab::new(),
         reads: Slab::new(),
         delayed_results: Vec::new(),
+        unsent_results: None,
         next_result_time: Default::default(),
         log_events,
         view,
@@ -293,6 +296,13 @@ impl FrontEnd {
             results.drain(..).for_each(|(ticket, result)| self.complete_write(ticket, result, now));
             self.delayed_results = results;
         }
+        self.send_results();
+    }
+
+    fn send_results(&mut self) {
+        if let Some((origin, results)) = self.unsent_results.take() {
+            origin.results.send_results(results);
+        }
     }
 
     fn complete_write(&mut self, ticket: u64, result: WriteResult, now: Instant) {
@@ -309,7 +319,13 @@ impl FrontEnd {
             }
             Reply::Stream { origin, tag } => {
                 origin.fleet.count_result(kind, reason);
-                origin.results.send_result(tag, result);
+                if self.unsent_results.as_ref().is_some_and(|(other, _)| !Arc::ptr_eq(other, &origin)) {
+                    self.send_results();
+                }
+                self.unsent_results
+                    .get_or_insert_with(|| (origin, Vec::with_capacity(16)))
+                    .1
+                    .push((tag, result));
             }
         }
     }

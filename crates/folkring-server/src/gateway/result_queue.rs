@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use folkring_api::MAX_BATCH_WRITE_COUNT;
 use folkring_book::{Commit, Effect, WriteResult};
 use tokio::sync::mpsc;
 
 use super::fleets::Fleet;
 
-type TaggedResult = (u64, WriteResult);
+const MAX_RECEIVED_LIST_COUNT: usize = 256;
+
+pub type TaggedResult = (u64, WriteResult);
 
 /// A share of the fleet's unread bytes, which is released on drop.
 struct UnreadBytes {
@@ -45,12 +46,12 @@ impl Drop for UnreadBytes {
 
 #[derive(Clone)]
 pub struct ResultSender {
-    channel: mpsc::UnboundedSender<TaggedResult>,
+    channel: mpsc::UnboundedSender<Vec<TaggedResult>>,
     queued: Arc<UnreadBytes>,
 }
 
 pub struct ResultReceiver {
-    channel: mpsc::UnboundedReceiver<TaggedResult>,
+    channel: mpsc::UnboundedReceiver<Vec<TaggedResult>>,
     queued: Arc<UnreadBytes>,
 }
 
@@ -60,19 +61,19 @@ pub fn create_result_queue(fleet: Arc<Fleet>) -> (ResultSender, ResultReceiver) 
 }
 
 impl ResultSender {
-    /// Discards `result` if the client has disconnected.
-    pub fn send_result(&self, tag: u64, result: WriteResult) {
-        self.queued.add_bytes(compute_size(&result));
-        let _ = self.channel.send((tag, result));
+    /// Discards `results` if the client has disconnected.
+    pub fn send_results(&self, results: Vec<TaggedResult>) {
+        self.queued.add_bytes(results.iter().map(compute_size).sum());
+        let _ = self.channel.send(results);
     }
 }
 
 impl ResultReceiver {
-    /// Fills the empty `results`, and returns 0 after the last one. Cancelling the future loses no result.
-    pub async fn receive_results(&mut self, results: &mut Vec<TaggedResult>) -> usize {
-        let result_count = self.channel.recv_many(results, MAX_BATCH_WRITE_COUNT).await;
-        self.queued.release_bytes(results.iter().map(|(_, result)| compute_size(result)).sum());
-        result_count
+    /// Fills the empty `lists`, and returns false after the last one. Cancelling the future loses no result.
+    pub async fn receive_results(&mut self, lists: &mut Vec<Vec<TaggedResult>>) -> bool {
+        let list_count = self.channel.recv_many(lists, MAX_RECEIVED_LIST_COUNT).await;
+        self.queued.release_bytes(lists.iter().flatten().map(compute_size).sum());
+        list_count > 0
     }
 
     /// Counts encoded `messages` as unread until the returned value is dropped.
@@ -94,7 +95,7 @@ impl AsRef<[u8]> for TrackedMessages {
     }
 }
 
-fn compute_size(result: &WriteResult) -> usize {
+fn compute_size((_, result): &TaggedResult) -> usize {
     let heap_byte_count = match result {
         WriteResult::Committed(Commit { effect: Effect::Offer(offer), .. }) => size_of_val(&*offer.wants),
         WriteResult::Committed(Commit { effect: Effect::Receipt(receipt), .. }) => {
@@ -120,10 +121,10 @@ mod tests {
         let mut queues: Vec<_> = (0..2).map(|_| create_result_queue(fleet.clone())).collect();
         for (sender, _) in &queues {
             assert!(fleet.check_unread_results().is_ok());
-            (0..3000).for_each(|tag| sender.send_result(tag, result.clone()));
+            sender.send_results(vec![(0, result.clone()); 3000]);
         }
         assert!(fleet.check_unread_results().is_err());
-        assert_eq!(queues[0].1.receive_results(&mut Vec::new()).await, 3000);
+        assert!(queues[0].1.receive_results(&mut Vec::new()).await);
         assert!(fleet.check_unread_results().is_ok());
 
         let messages = queues[0].1.track_messages(Bytes::from_static(b"12345"));

@@ -72,13 +72,14 @@ impl Service {
             loop {
                 tokio::select! {
                     biased;
-                    result_count = receiver.receive_results(&mut results) => {
-                        if result_count == 0 {
+                    is_open = receiver.receive_results(&mut results) => {
+                        if !is_open {
                             break;
                         }
-                        for (tag, result) in results.drain(..) {
-                            writer.push_element(&v1::TaggedResult { tag, result: Some(encode_compact_result(&result)) });
+                        for (tag, result) in results.iter().flatten() {
+                            writer.push_element(&v1::TaggedResult { tag: *tag, result: Some(encode_compact_result(result)) });
                         }
+                        results.clear();
                     }
                     message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
                         input_status = match message {
