@@ -92,8 +92,8 @@ now writes through an in-memory pipe. Its gain alone was not measured either.
 ## Does the load stay the same?
 
 22 generators cleared 8,275 loops/s at scale 1; one generator had cleared 8,294. 350 generators at scale 0.3 cleared 2,313
-and 2,328, 7% below that in proportion, and only 71% of their proposals had a recent leg instead of 80%. The likely cause
-is that each then holds only about 12 recent offers.
+and 2,328, 7% below that in proportion, and only 71% of their proposals had a recent leg instead of 80%. Each then holds
+only about 12 recent offers: the serial reference at one such share also gives 72%, and at a 350th of scale 1 it gives 80.5%.
 
 A rank's owner posts only every 28 ms at scale 1 with 350 generators, so top ranks would stay vacant and contention
 would fall. For the top 1,000 ranks it sends its next post early. One difference remains: all copies of a herd group come
