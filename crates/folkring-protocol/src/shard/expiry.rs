@@ -26,7 +26,9 @@ pub struct ExpiryNotifier {
 
 impl ExpiryNotifier {
     pub fn poll(&mut self, context: &mut Context, state: &ShardState) {
-        if !context.is_due(self.next_check_at) {
+        if state.offers.list_expiries(Default::default()).next().is_none()
+            || !context.is_due(self.next_check_at)
+        {
             return;
         }
         let (tick, limit) = (context.settings.shard_tick(), context.settings.shard_step_count);

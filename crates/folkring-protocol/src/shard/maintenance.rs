@@ -138,7 +138,8 @@ impl Maintenance {
         let tick = context.settings.shard_tick();
         let is_tick = context.now >= self.next_tick_at;
         self.next_tick_at = context.now.round_up(tick);
-        context.request_poll(self.next_tick_at);
+        // A heartbeat of the log usually arrives first, and saves the wakeup.
+        context.request_poll(self.next_tick_at + tick);
         if !self.is_checking_space && context.now >= self.next_space_check_at {
             self.next_space_check_at = context.now.round_up(tick * SLOW_TICK_COUNT);
             self.is_checking_space = true;

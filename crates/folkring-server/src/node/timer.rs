@@ -1,12 +1,13 @@
 //! A deadline timer with microsecond resolution.
 //!
 //! Tokio's timer rounds up to the next millisecond, which is several batch intervals. A `timerfd` is exact,
-//! but setting it is a system call, so it is set only when the deadline moves earlier.
+//! but setting it is a system call, so it is set only when the deadline moves earlier, or so much later that the
+//! node would probably wake for nothing.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
@@ -15,6 +16,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::transport::register_descriptor;
+
+const MAX_EARLY_WAKEUP: Duration = Duration::from_millis(20);
 
 pub struct DeadlineTimer {
     descriptor: AsyncFd<OwnedFd>,
@@ -40,7 +43,7 @@ impl DeadlineTimer {
             readiness.clear_ready();
             self.armed_deadline = None;
         }
-        if self.armed_deadline.is_none_or(|armed| deadline < armed) {
+        if self.armed_deadline.is_none_or(|armed| deadline < armed || deadline - armed > MAX_EARLY_WAKEUP) {
             let it_value = Timespec::try_from(delay).map_err(io::Error::other)?;
             let setting = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.descriptor, TimerfdTimerFlags::empty(), &setting)?;
