@@ -133,7 +133,7 @@ define_settings! {
     shard_unsynced_bytes: usize = 32 << 20;
     shard_segment_bytes: u64 = 8 << 20;
     shard_memtable_bytes: usize = 8 << 20;
-    /// The least log between two checkpoints. A large shard waits for twice its checkpoint's size.
+    /// The least log between two checkpoints. A large shard waits for its checkpoint's size.
     shard_checkpoint_log_bytes: u64 = 32 << 20;
     /// Offers that one step of a scan or checkpoint visits, and transactions that one step applies.
     shard_step_count: usize = 2_048;
@@ -154,7 +154,7 @@ impl Settings {
         let batch_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
         Self {
             batch_interval_us,
-            tick_step_transactions_per_s: 45 * batch_interval_us,
+            tick_step_transactions_per_s: 80 * batch_interval_us,
             max_tick_multiple: 8_000 / batch_interval_us,
             ..Self::default()
         }

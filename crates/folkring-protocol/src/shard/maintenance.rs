@@ -191,7 +191,7 @@ impl Maintenance {
         let log_bytes = self.log.count_bytes_from(self.durable_log_position);
         let checkpoint_bytes =
             self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
-        let threshold = context.settings.shard_checkpoint_log_bytes.max(2 * checkpoint_bytes);
+        let threshold = context.settings.shard_checkpoint_log_bytes.max(checkpoint_bytes);
         let can_free_space = self.is_disk_full && log_bytes > context.settings.shard_segment_bytes;
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots

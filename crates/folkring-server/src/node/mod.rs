@@ -28,7 +28,7 @@ use crate::stop_record::StopRecord;
 use crate::tls::MachineCredentials;
 use crate::transport::{Identity, Listener, Transport};
 
-const MAX_GATEWAY_WORKER_COUNT: usize = 4;
+const MAX_GATEWAY_WORKER_COUNT: usize = 6;
 
 /// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
 pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Result<()> {
@@ -127,8 +127,9 @@ fn start_gateway_front_end(
     let is_on_this_host =
         |gateway: &NodeId| map.machines[&map.nodes[gateway].machine_id].address.host == address.host;
     let gateway_count = map.list_nodes(Role::Gateway).filter(is_on_this_host).count();
-    // Gateways get a third of a host's cores for their connections, so a small host has no such thread.
-    let worker_thread_count = std::thread::available_parallelism()?.get() / gateway_count / 3;
+    // Gateways get about half of a host's cores for their connections, but no such thread with two cores or fewer.
+    let core_count = std::thread::available_parallelism()?.get() / gateway_count;
+    let worker_thread_count = if core_count > 2 { core_count / 2 } else { 0 };
     start_front_end(FrontEndConfig {
         listener: bind_host_port(&address.host, address.client_port)?,
         tls,
