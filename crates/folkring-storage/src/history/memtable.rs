@@ -12,7 +12,13 @@ const CHUNK_ENTRY_COUNT: usize = 512;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chunk {
     headers: Vec<EntryHeader>,
+    /// The table and slot of each header, so that a read of one slot scans a twelfth of the memory.
+    prefixes: Vec<u32>,
     values: Vec<u8>,
+}
+
+fn compute_prefix(key: &HistoryKey) -> u32 {
+    u32::from(key.table) << 16 | u32::from(key.slot)
 }
 
 /// Returns the entry at `entry_index`, which counts [`CHUNK_ENTRY_COUNT`] entries for each chunk.
@@ -25,10 +31,15 @@ pub(super) fn get_entry(chunks: &[Arc<Chunk>], entry_index: u32) -> HistoryEntry
 pub(super) fn sort_entries(chunks: &[Arc<Chunk>], range: &RangeInclusive<HistoryKey>) -> Vec<u32> {
     // Integers sort without branches. They hold all of the key but `low`, which is compared only for ties.
     let mut sort_keys: Vec<u128> = Vec::new();
+    let prefixes = compute_prefix(range.start())..compute_prefix(range.end()) + 1;
     for (chunk_index, chunk) in chunks.iter().enumerate() {
-        for (header_index, EntryHeader { key, .. }) in chunk.headers.iter().enumerate() {
-            if range.contains(key) {
-                let prefix = u128::from(key.table) << 80 | u128::from(key.slot) << 64 | u128::from(key.high);
+        for (header_index, &prefix) in chunk.prefixes.iter().enumerate() {
+            // One comparison, which rarely holds. Each bound alone would be an unpredictable branch.
+            if prefix.wrapping_sub(prefixes.start) < prefixes.len() as u32
+                && let key = &chunk.headers[header_index].key
+                && range.contains(key)
+            {
+                let prefix = u128::from(prefix) << 64 | u128::from(key.high);
                 sort_keys.push(prefix << 32 | (chunk_index * CHUNK_ENTRY_COUNT + header_index) as u128);
             }
         }
@@ -80,6 +91,7 @@ impl Memtable {
         if (entry_index as usize).is_multiple_of(CHUNK_ENTRY_COUNT) {
             let chunk = self.chunks.last().map(|full_chunk| Chunk {
                 headers: Vec::with_capacity(CHUNK_ENTRY_COUNT),
+                prefixes: Vec::with_capacity(CHUNK_ENTRY_COUNT),
                 values: Vec::with_capacity(full_chunk.values.len() * 9 / 8),
             });
             self.chunks.push(Arc::new(chunk.unwrap_or_default()));
@@ -89,6 +101,7 @@ impl Memtable {
         chunk.values.extend_from_slice(value);
         let end = u32::try_from(chunk.values.len()).expect("the values of one chunk are below 4 GiB");
         chunk.headers.push(EntryHeader { key, indexing, value_range: start..end });
+        chunk.prefixes.push(compute_prefix(&key));
         self.entry_count += 1;
         self.byte_count += size_of::<EntryHeader>() + value.len();
         if indexing != Indexing::Scan {

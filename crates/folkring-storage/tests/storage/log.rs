@@ -163,3 +163,30 @@ fn full_disk_fails_the_sync_and_keeps_earlier_records() {
     assert!(log.sync().unwrap_err().is_disk_full());
     assert_eq!(read_records(&open_log(&file_system).unwrap()).unwrap(), records);
 }
+
+/// Returns how much each maintenance call adds to the disk while 8 MiB are logged in groups of `group_bytes`.
+fn list_preallocated_bytes(group_bytes: usize) -> Vec<u64> {
+    let (disk, file_system, _) = create_disk(0);
+    let options = LogOptions { maximum_segment_bytes: 2 << 20, ..LogOptions::default() };
+    let (log, group_count) = (Log::open(&file_system, "test", options).unwrap(), (8 << 20) / group_bytes);
+    let write_group = |_| {
+        log.append(&vec![1; group_bytes]);
+        log.sync().unwrap();
+        let used_bytes = disk.get_used_bytes();
+        log.run_maintenance().unwrap();
+        disk.get_used_bytes() - used_bytes
+    };
+    let increments = (0..group_count).map(write_group).collect();
+    assert!((7..=10).contains(&disk.list_files().unwrap().len()));
+    disk.lose_power();
+    assert_eq!(read_records(&Log::open(&file_system, "test", options).unwrap()).unwrap().len(), group_count);
+    increments
+}
+
+#[test]
+fn preallocates_in_small_steps_and_only_for_small_groups() {
+    let increments = list_preallocated_bytes(16 << 10);
+    assert_eq!(increments.iter().max(), Some(&(256 << 10)));
+    assert!(increments.iter().sum::<u64>() >= 8 << 20);
+    assert!(list_preallocated_bytes(64 << 10).iter().sum::<u64>() < 4096);
+}
