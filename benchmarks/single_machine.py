@@ -13,7 +13,6 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -33,12 +32,17 @@ FULL_BOOK_CASES = {
     "scale-1": (1, ""),
     "shards-2": (1, "--shards 2"),
     "shards-1": (1, "--shards 1"),
-    **{f"scale-{scale}": (scale, "--shards 4") for scale in (2, 3, 4, 5, 8)},
     "snapshot": (
         1,
         "--override pass.max_resync_s=10 "
         "--override events=[{kind='fleet_resync',start_s=1,period_s=0,duration_s=1,fraction=0.0034}]",
     ),
+}
+# Name: (workload, scale). These run for the workload's own duration.
+COMPLETE_CASES = {
+    f"{workload}-{scale}": (workload, scale)
+    for workload in ("folkring", "faults", "overload")
+    for scale in range(1, 11)
 }
 SMALL_BOOK_CASES = {
     "exact": (1, ""),
@@ -76,6 +80,8 @@ def format_report(report: Report) -> str:
         },
         "efficiency": measured.get("min_clear_efficiency"),
         "cores": servers.get("cores"),
+        "cpu_s/M": servers.get("cpu_s_per_million_requests"),
+        "p99.9": measured.get("cleared_p999_ms"),
         "MiB": measured.get("max_memory_mib"),
         "violations": report["check"]["violation_count"],
         **{key: measured[key] for key in ("max_resync_s", "max_in_doubt_ms") if key in measured},
@@ -191,14 +197,9 @@ class Runner:
         report = self.run_on_restricted_servers(passing_scale, options)
         return f"({', '.join(probes)}) 5 x scale {passing_scale}: {format_report(report)}"
 
-    def measure_faults(self) -> str:
-        """Run faults.toml and overload.toml concurrently, on two clusters."""
-
-        def measure_workload(workload: str) -> str:
-            return run_case(workload, lambda: format_report(self.run_bench(0.3, "--shards 2", workload)))
-
-        with ThreadPoolExecutor() as executor:
-            return "\n  ".join(["", *executor.map(measure_workload, ("faults", "overload"))])
+    def measure_complete_workload(self, name: str) -> str:
+        workload, scale = COMPLETE_CASES[name]
+        return format_report(self.run_bench(scale, "--shards 2", workload))
 
     def measure_idle_request(self) -> str:
         with self.start_cluster() as directory, tempfile.TemporaryFile(dir=directory) as file:
@@ -224,22 +225,29 @@ class Runner:
             )
 
 
+def read_stolen_s() -> float:
+    """Return for how long the hypervisor has kept this machine's cores waiting."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def run_case(name: str, measure: Callable[[], str]) -> str:
     """Return the line for a case. An error is part of that line, so that later cases still run."""
-    start = time.monotonic()
+    start, initial_stolen_s = time.monotonic(), read_stolen_s()
     try:
         result = measure()
     except (RuntimeError, subprocess.CalledProcessError) as error:
         result = f"ERROR {error}"
-    return f"{name} ({time.monotonic() - start:.0f} s): {result}"
+    elapsed_s = time.monotonic() - start
+    stolen_cores = (read_stolen_s() - initial_stolen_s) / elapsed_s
+    return f"{name} ({elapsed_s:.0f} s, {stolen_cores:.2f} cores stolen): {result}"
 
 
 def main() -> None:
     cases: dict[str, Callable[[Runner], str]] = {
         **{name: partial(Runner.measure_full_book, name=name) for name in FULL_BOOK_CASES},
         **{name: partial(Runner.measure_small_book, name=name) for name in SMALL_BOOK_CASES},
+        **{name: partial(Runner.measure_complete_workload, name=name) for name in COMPLETE_CASES},
         "overload": Runner.measure_overload,
-        "faults": Runner.measure_faults,
         "idle": Runner.measure_idle_request,
     }
     parser = argparse.ArgumentParser(description=__doc__)
