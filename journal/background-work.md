@@ -49,6 +49,8 @@ These four were measured only together, against the previous commit on another m
 At the rates of scale 6, a burst during a merge then reached 920 MB/s and a p99 of 369 ms. So merges and checkpoints
 now fall to their minimum rate while slices wait for a sync, until four merges' worth of runs has accumulated, and a
 log whose groups exceed 48 KiB appends instead of preallocating. Their gain alone was not measured.
+The first version of the latter kept appending for up to two segments after a bulk load, which we noticed only by
+reading it. Such a segment now ends after 342 groups.
 
 `SCHED_IDLE` was not adopted. Background threads share locks with the role's thread, and a busy neighbour could stop
 every flush. They keep niceness 10.

@@ -18,6 +18,8 @@ const MINIMUM_FREE_FILE_LIMIT: usize = 4;
 const FREE_SPACE_DIVISOR: u64 = 32;
 /// For larger groups, writing every byte twice costs more than the metadata write of an append.
 const MAXIMUM_PREALLOCATED_GROUP_BYTES: u64 = 48 << 10;
+/// Preallocation resumes below this size. The gap keeps a steady load from alternating between the two.
+const MINIMUM_APPENDED_GROUP_BYTES: u64 = 24 << 10;
 
 #[derive(Debug)]
 pub(super) struct SegmentAllocator {
@@ -71,7 +73,7 @@ impl SegmentAllocator {
         self.file_system.sync_directory()?;
         let file_length = file.get_length()?;
         let file = Arc::new(RecordFile { name, file, salt });
-        Ok(Segment { number, file, file_length, end_offset: FILE_HEADER_BYTES })
+        Ok(Segment { number, file, file_length, is_preallocated: true, end_offset: FILE_HEADER_BYTES })
     }
 
     /// Durably removes the oldest segment, so that a crash never leaves a gap between segments.
@@ -100,15 +102,44 @@ impl SegmentAllocator {
     }
 }
 
+pub(super) fn is_nearly_complete(file_length: u64, planned_length: u64) -> bool {
+    file_length >= planned_length / 8 * 7
+}
+
+/// The next step in preparing a spare segment.
+struct SparePlan {
+    length: u64,
+    should_preallocate: bool,
+    /// How much of the file should be filled with zeros after this step.
+    step_end: u64,
+}
+
 impl SegmentSet {
-    /// Returns the length of the next spare, and how much of it should be filled with zeros in the next step. Filling
-    /// runs while the active segment is between a quarter and three quarters full.
-    fn plan_spare(&mut self, maximum_segment_bytes: u64) -> Option<(u64, u64)> {
-        let &mut Segment { end_offset, file_length, .. } = self.get_active_segment();
-        let length = (file_length * 2).min(maximum_segment_bytes);
-        let due_bytes = end_offset.saturating_sub(file_length / 4) * (2 * length).div_ceil(file_length);
+    /// A segment that is not preallocated counts every group as large, so that it ends soon when the load falls.
+    pub(super) fn count_used_bytes(&mut self) -> u64 {
+        let &mut Segment { end_offset, is_preallocated, .. } = self.get_active_segment();
+        end_offset.max(if is_preallocated { 0 } else { self.group_count * MINIMUM_APPENDED_GROUP_BYTES })
+    }
+
+    /// The spare is prepared while the active segment is between a quarter and three quarters full.
+    fn plan_spare(&mut self, maximum_segment_bytes: u64) -> Option<SparePlan> {
+        let &mut Segment { end_offset, file_length, is_preallocated, .. } = self.get_active_segment();
+        let group_limit =
+            if is_preallocated { MAXIMUM_PREALLOCATED_GROUP_BYTES } else { MINIMUM_APPENDED_GROUP_BYTES };
+        let should_preallocate = end_offset <= self.group_count.max(1) * group_limit;
+        let length = match should_preallocate && !is_preallocated {
+            true => WRITE_INCREMENT_BYTES as u64,
+            false => file_length * 2,
+        }
+        .min(maximum_segment_bytes);
+        let due_bytes =
+            self.count_used_bytes().saturating_sub(file_length / 4) * (2 * length).div_ceil(file_length);
         let step_end = due_bytes.next_multiple_of(WRITE_INCREMENT_BYTES as u64).min(length);
-        (self.spare.is_none() && step_end > self.zeroed_bytes).then_some((length, step_end))
+        (self.spare.is_none() && step_end > self.zeroed_bytes).then_some(SparePlan {
+            length,
+            should_preallocate,
+            step_end,
+        })
     }
 }
 
@@ -135,14 +166,13 @@ impl Log {
             }
         }
         let mut locked_segments = segments.lock();
-        let Some((length, step_end)) = locked_segments.plan_spare(maximum_segment_bytes) else {
+        let Some(SparePlan { length, should_preallocate, step_end }) =
+            locked_segments.plan_spare(maximum_segment_bytes)
+        else {
             return Ok(());
         };
         let salt_source = locked_segments.salt_source;
         locked_segments.zeroed_bytes = 0;
-        let mean_group_bytes =
-            locked_segments.get_active_segment().end_offset / locked_segments.group_count.max(1);
-        let should_preallocate = mean_group_bytes <= MAXIMUM_PREALLOCATED_GROUP_BYTES;
         drop(locked_segments);
         if should_preallocate && step_end < length && allocator.free_files.is_empty() {
             allocator.new_file = Some(allocator.take_new_file(step_end)?);
@@ -152,6 +182,7 @@ impl Log {
             let mut spare =
                 allocator.create_segment(if should_preallocate { length } else { 0 }, salt_source)?;
             if may_be_short {
+                spare.is_preallocated = is_nearly_complete(spare.file_length, length);
                 spare.file_length = spare.file_length.max(length);
             }
             segments.lock().spare = Some(spare);

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use iterator::LogIterator;
+use maintenance::is_nearly_complete;
 
 use crate::{
     FileSystem, Result,
@@ -79,6 +80,7 @@ struct Segment {
     file: Arc<RecordFile>,
     /// The planned length, if the file is not preallocated.
     file_length: u64,
+    is_preallocated: bool,
     /// The end of the synced records.
     end_offset: u64,
 }
@@ -115,11 +117,16 @@ impl SegmentSet {
         let appender = Appender {
             writer: RecordWriter::open_after_header(segment.file.clone()),
             segment_number: segment.number,
-            preallocated_bytes: segment.file_length,
             unwritten_link: Some(self.live.back().map(Segment::get_end_position).unwrap_or_default()),
             previous_group_bytes: 0,
         };
         self.group_count = 0;
+        if let Some(previous) = self.live.back_mut()
+            && !previous.is_preallocated
+            && !is_nearly_complete(previous.end_offset, previous.file_length)
+        {
+            previous.file_length = previous.end_offset;
+        }
         self.live.push_back(segment);
         appender
     }
@@ -129,7 +136,6 @@ impl SegmentSet {
 struct Appender {
     writer: RecordWriter,
     segment_number: u64,
-    preallocated_bytes: u64,
     unwritten_link: Option<LogPosition>,
     previous_group_bytes: usize,
 }
@@ -176,12 +182,12 @@ impl Log {
         let mut appender = self.shared.appender.lock();
         if appender.writer.unsynced_data().is_empty() && appender.unwritten_link.is_none() {
             let expected_bytes = compute_record_length(payload.len()).max(appender.previous_group_bytes);
-            if appender.writer.get_length() + expected_bytes as u64 > appender.preallocated_bytes {
-                // Without a spare the active segment grows, which is slower but does not block.
-                let mut segments = self.shared.segments.lock();
-                if let Some(spare) = segments.spare.take() {
-                    *appender = segments.activate_segment(spare);
-                }
+            let mut segments = self.shared.segments.lock();
+            let is_full = segments.count_used_bytes() + expected_bytes as u64
+                > segments.get_active_segment().file_length;
+            // Without a spare the active segment grows, which is slower but does not block.
+            if let Some(spare) = segments.spare.take_if(|_| is_full) {
+                *appender = segments.activate_segment(spare);
             }
         }
         if let Some(link) = appender.unwritten_link.take() {

@@ -38,7 +38,7 @@ pub(super) fn recover_segments(file_system: &dyn FileSystem, log_name: &str) -> 
             continue;
         }
         link = Some(read_link(&file)?);
-        recovered.live.push_front(Segment { number, file, file_length, end_offset });
+        recovered.live.push_front(Segment { number, file, file_length, is_preallocated: true, end_offset });
     }
     Ok(recovered)
 }

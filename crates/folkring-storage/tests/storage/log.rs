@@ -190,3 +190,19 @@ fn preallocates_in_small_steps_and_only_for_small_groups() {
     assert!(increments.iter().sum::<u64>() >= 8 << 20);
     assert!(list_preallocated_bytes(64 << 10).iter().sum::<u64>() < 4096);
 }
+
+#[test]
+fn preallocates_again_soon_after_the_groups_become_small() {
+    let (disk, file_system, _) = create_disk(0);
+    let options = LogOptions { maximum_segment_bytes: 1 << 20, ..LogOptions::default() };
+    let log = Log::open(&file_system, "test", options).unwrap();
+    for index in 0..300 {
+        let used_bytes = disk.get_used_bytes();
+        log.append(&vec![1; if index < 40 { 64 << 10 } else { 100 }]);
+        log.sync().unwrap();
+        assert!(index < 140 || disk.get_used_bytes() == used_bytes, "group {index} extended its file");
+        log.run_maintenance().unwrap();
+    }
+    disk.lose_power();
+    assert_eq!(read_records(&Log::open(&file_system, "test", options).unwrap()).unwrap().len(), 300);
+}
