@@ -32,6 +32,10 @@ were measured only together.
   One length nibble per word keeps the size close to that of varints, and no load depends on the previous one.
 - **The ring buffer** also shrank the table that each new leader allocates, from 37-45 ms to 9-10 ms.
 
+Committed verdicts and the details of posts, edits and loops were the last values that passed through serde. On a
+quiet 32-core machine, one run each, writing them directly took a candidate from 426 to 384 ns, which is 0.134 core.
+Fat LTO gave 369 ns. So most of the earlier miss was the busy host.
+
 ## Window size
 
 A full set's oldest write is its eviction floor, so a set needs no field for it and fits one cache line. Share of

@@ -65,6 +65,11 @@ The aim was nearly no idle CPU, and 19% of a core misses it. The wakeups are the
 repeated durable reports. mimalloc requests transparent huge pages, which costs about 7 MiB per process.
 30 machines with 64 shards (222 nodes) start in 1.3 s, report their status in 0.09 s and stop in 0.18 s (debug build).
 
+A timer that a heartbeat had postponed still fired, and replicas woke for ticks without work. The timer is now also set
+when its deadline moves more than 20 ms later, and a replica's tick shares the heartbeat's wakeup. A replica then wakes 36
+times per second and the cluster 1,720 times, instead of 2,390. Half of a replica's remaining wakeups are the heartbeats
+that detect a silent relay within 250 ms.
+
 ## Mistakes
 
 - The first loop ran under Tokio's cooperative budget of 128 operations. A gateway with more than that much input

@@ -9,7 +9,7 @@ one replica with all 4,096 slots, batches of 200, uniformly random offers, real 
 mixed phase is 40% posts, 20% loops and 40% other writes. Unless stated, each figure is one run on a shared
 8-core virtual machine at load 15 to 70, where equal code varied by up to 40%.
 
-## Layout
+## First layout
 
 - Offer ids ascend within a slot, so appending keeps a slot sorted. Segments of 1,023 records have their own
   2-byte hash index, so no rehash or compaction is larger than that.
@@ -65,3 +65,26 @@ the kernel, 44% on the log thread, and no apply function reached 1%. The cost is
 sync. A 1 KB write and `fdatasync` took 125-230 µs of CPU; `O_DIRECT` with `fdatasync` took 146-184 µs, and with
 `O_DSYNC` 128-155 µs (three rounds of 1,000), too close to justify a second write path. What helps is fewer
 batches per second and fewer replicas per disk.
+`background-work.md` has the later change to `O_DIRECT`, and
+explains the difference between the two machines.
+
+## Encoded terms
+
+The record took 96 bytes because every number had its full width, and serde was about 12% of the role
+thread's profile. The log, checkpoints and validation answers all use the same encoding of an offer's terms, so the
+record now keeps that encoding: 38 bytes inline, more in a box, and fixed fields only for what a fill changes.
+
+| 3 million offers, both builds at once on a quiet machine | 96-byte record | 72-byte record |
+|---|---|---|
+| Resident bytes per offer after the posts; with old versions | 116; 140 | 109; 131 |
+| Role thread per post; per mixed transaction | 1,071; 1,985 ns | 961; 1,727 ns |
+| Per check | 190 ns | 240 ns |
+| Per scanned offer | 57 ns | 89 ns |
+
+The second build also has memtables of twice the size and the direct transaction decoder, so the columns do not isolate
+the record. **Checks and scans became slower**, against our expectation: decoding a varint waits for the length of
+the previous one. We kept the change, because three replicas apply a transaction and only one validates it.
+
+With a 20-byte undo entry and smaller merge buffers, a later run gave 118 and 127 bytes, and 97 and 111 bytes with
+6 million offers. The difference between the two sizes is about 100 MB of buffers and of memory that the allocator has
+not yet returned; it varies by 30 MB between runs.
