@@ -60,6 +60,20 @@ Two of the five pauses had a second gap when the machine resumed, of 240 and 178
 reproduce it. The catch-up of eleven processes on an overloaded host would explain it, but that is unconfirmed.
 A separate run of 156 s at a load average of 65 to 78 had no election other than the one that it forced.
 
+## Accepting the surviving disks lost data
+
+The command lets empty sequencers resume their old ids if the survivors are no majority. The argument was that just
+enough of them do, so an election still needs the vote of every survivor. That holds only within one membership.
+
+The simulator had always sent the command through a gateway, to one sequencer, while the command line sends it to all.
+After the simulator did the same, seed 6802884 at `3a70cff` forked the log; it was the only failure in about 34,000 seeds.
+A voter that had missed a membership change took itself for the only survivor, revived an empty node, and was elected
+by it, although a running third voter had every commit.
+
+Sequencers now state the end of their log in each message, and only a voter with the longest executes the command. That
+alone is not enough: during joint consensus the outgoing voters can need a revived node, and then outvote an incoming
+voter. So every accepted node also refuses candidates with a shorter log. `surviving_disks.rs` has a scenario for each.
+
 ## Cost
 
 With three voters, a lost disk followed by a restart of another voter before the replacement completes stops the

@@ -17,4 +17,5 @@ mod placement;
 mod recovery;
 mod retries;
 mod snapshots;
+mod surviving_disks;
 mod validation;

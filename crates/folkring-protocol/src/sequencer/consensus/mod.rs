@@ -158,7 +158,9 @@ impl Consensus {
                     self.admit_message(context, sender, is_for_this_incarnation, message);
                 }
             }
-            Body::AcceptDisk(raft_id) if is_for_this_incarnation => self.accept_own_disk(context, raft_id),
+            Body::AcceptDisk(raft_id) if is_for_this_incarnation => {
+                self.accept_own_disk(context, raft_id, sender.log_end)
+            }
             Body::RequestLeadership => self.begin_handover(context, sender.raft_id),
             Body::AcceptDisk(_) | Body::Hello => {}
         }
@@ -277,6 +279,7 @@ impl Consensus {
                 raft_id: self.raft_id(),
                 incarnation: context.incarnation,
                 is_recovering: self.is_recovering(),
+                log_end: self.get_log_end(),
                 wall_clock: context.wall_clock,
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),

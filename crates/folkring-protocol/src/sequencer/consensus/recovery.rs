@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     is_complete: bool,
     /// Of the first committed entry that names this incarnation.
     entry_index: Option<u64>,
+    /// The longest log when the operator accepted the disks. No candidate with a shorter one gets a vote.
+    pub min_log_end: Option<(u64, u64)>,
     /// The granted votes of the current campaign, each with its sender's recovering flag.
     withheld_votes: BTreeMap<RaftId, (Message, bool)>,
 }
@@ -77,6 +79,11 @@ impl Consensus {
             // A candidate with an old disk may already have led this term, and a voter repeats its vote.
             MessageType::MsgRequestVote if sender.is_recovering && message.term <= self.raft.term => {
                 return context.count_event("sequencer_reused_terms_refused");
+            }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if Some((message.log_term, message.index)) < self.recovery.min_log_end =>
+            {
+                return context.count_event("sequencer_short_logs_refused");
             }
             // The commit index assumes the log that the previous incarnation acknowledged.
             MessageType::MsgHeartbeat if !is_for_this_incarnation => message.commit = 0,
@@ -165,13 +172,22 @@ impl Consensus {
         self.membership.list_voters().filter_map(describe_voter).collect()
     }
 
-    /// A sequencer without a log leaves the command unanswered, so that its sender tries another.
+    /// See [`Sender::log_end`].
+    pub(super) fn get_log_end(&self) -> Option<(u64, u64)> {
+        let raft_log = &self.raft.raft_log;
+        self.membership.is_voter(self.raft_id()).then(|| (raft_log.last_term(), raft_log.last_index()))
+    }
+
+    /// Only a voter with the longest log answers the command, because the others' memberships may be outdated.
     pub fn can_accept_disks(&self) -> bool {
-        self.get_leader().is_none() && self.membership.is_voter(self.raft_id())
+        let log_end = self.get_log_end();
+        self.get_leader().is_none()
+            && log_end.is_some()
+            && self.list_live_peers().all(|peer| peer.sender.log_end <= log_end)
     }
 
     /// Ends the recovery of every running voter. If they are no majority, just enough sequencers without a log
-    /// resume their old Raft ids, so that an election still needs the vote of every surviving log.
+    /// resume their old Raft ids. All of them then elect only a log that is at least as long as this one.
     pub fn accept_surviving_disks(&mut self, context: &mut Context) -> Result<(), String> {
         let membership = self.membership.clone();
         let is_surviving = |voter: &RaftId| *voter == self.raft_id() || self.get_live_peer(*voter).is_some();
@@ -190,11 +206,16 @@ impl Consensus {
             let message = self.build_message(context, voter.node_id(), Body::AcceptDisk(voter));
             context.send_message(voter.node_id(), crate::Message::Sequencer(message));
         }
-        self.accept_own_disk(context, self.raft_id());
+        self.accept_own_disk(context, self.raft_id(), self.get_log_end());
         Ok(())
     }
 
-    pub(super) fn accept_own_disk(&mut self, context: &mut Context, raft_id: RaftId) {
+    pub(super) fn accept_own_disk(
+        &mut self,
+        context: &mut Context,
+        raft_id: RaftId,
+        min_log_end: Option<(u64, u64)>,
+    ) {
         // The sender's membership is outdated if it takes this voter for one that has lost its log.
         if raft_id != self.raft_id() && self.membership.is_voter(self.raft_id()) {
             return;
@@ -204,7 +225,7 @@ impl Consensus {
             "the operator has accepted this sequencer's disk"
         );
         context.count_event("sequencer_disks_accepted");
-        self.recovery.is_complete = true;
+        (self.recovery.is_complete, self.recovery.min_log_end) = (true, min_log_end);
         if raft_id != self.raft_id() {
             self.raft.id = raft_id.0;
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);

@@ -73,7 +73,11 @@ impl Consensus {
         }
         // A voter whose disk is stalled could not announce its campaign.
         let is_synced = self.log().count_required_writes() == self.log().completed_write_count();
-        if is_timed_out && is_synced && self.raft.promotable() {
+        if is_timed_out
+            && is_synced
+            && self.raft.promotable()
+            && self.get_log_end() >= self.recovery.min_log_end
+        {
             self.timers.failed_election_count += u32::from(self.raft.state == StateRole::Candidate);
             // A pre-vote disturbs nobody, so it is repeated sooner than an election.
             self.raft.election_elapsed = ELECTION_TICKS / 2;

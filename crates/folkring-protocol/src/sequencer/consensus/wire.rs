@@ -70,6 +70,8 @@ pub(super) struct Sender {
     pub raft_id: RaftId,
     pub incarnation: u64,
     pub is_recovering: bool,
+    /// The term and index of the last entry, if the sender is a voter in its own membership.
+    pub log_end: Option<(u64, u64)>,
     pub wall_clock: UnixMillis,
 }
 
@@ -78,7 +80,7 @@ pub(super) enum Body {
     Raft(Box<RaftMessage>),
     /// From a sequencer that hears no leader. It is how a leader learns of a new Raft id.
     Hello,
-    /// The operator has accepted the recipient's disk as that of this voter.
+    /// The operator has accepted the recipient's disk as that of this voter. The sender has the longest log.
     AcceptDisk(RaftId),
     /// From a follower that hears nodes which cannot reach the leader.
     RequestLeadership,
