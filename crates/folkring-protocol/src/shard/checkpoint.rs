@@ -6,15 +6,15 @@
 
 use std::sync::Arc;
 
-use folkring_book::store::{OfferStore, StoredOffer};
-use folkring_book::{OfferId, Revision, SLOT_COUNT, Slot};
+use folkring_book::store::{OfferRecord, OfferStore};
+use folkring_book::{OfferId, OfferIdentity, Revision, SLOT_COUNT, Slot, Wants};
 use folkring_storage::{
     CheckpointReader, CheckpointWriter, FileSystem, HistoryManifest, LogPosition, Result, StorageError,
 };
 use serde::{Deserialize, Serialize};
 
 use super::state::{ShardState, StateMetadata};
-use crate::codec::{decode_values, encode_value};
+use crate::codec::{encode_value, take_value};
 
 const CHECKPOINT_NAME: &str = "checkpoint";
 /// The first byte of each record: any number of offer records, then one summary.
@@ -37,12 +37,26 @@ pub fn report_corruption(file_name: &str, reason: &'static str) -> StorageError 
     StorageError::Corrupt { file_name: file_name.to_owned(), offset: 0, reason }
 }
 
+/// Decodes `StoredOffer`s, and keeps their terms encoded.
+fn decode_offers(mut data: &[u8]) -> impl Iterator<Item = OfferRecord> {
+    let mut buffer = Vec::new();
+    std::iter::from_fn(move || {
+        let (offer_id, state) = (!data.is_empty()).then(|| take_value(&mut data))?;
+        let start = data;
+        take_value::<(OfferIdentity, Wants)>(&mut data);
+        let terms = &start[..start.len() - data.len()];
+        Some(OfferRecord::from_encoded(offer_id, &state, &mut buffer, |buffer| {
+            buffer.extend_from_slice(terms)
+        }))
+    })
+}
+
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
-            Some((&OFFERS_RECORD, data)) => decode_values::<StoredOffer>(data)
+            Some((&OFFERS_RECORD, data)) => decode_offers(data)
                 .try_for_each(|offer| offers.insert_offer(offer))
                 .map_err(|_| report_corruption(CHECKPOINT_NAME, "an offer is invalid or out of order"))?,
             Some((&SUMMARY_RECORD, data)) => {
