@@ -25,8 +25,9 @@ pub const BATCH_FIELD_NUMBER: u32 = 1;
 /// A write weighs 1, plus 1 for each of these.
 const BYTES_PER_WEIGHT: usize = 256;
 const MAX_GROUP_WEIGHT: usize = 256;
-/// Per class: submitted, but not yet taken by the event loop.
-const MAX_SUBMITTED_WEIGHT: usize = 4 * MAX_GROUP_WEIGHT;
+/// Submitted but not yet taken by the event loop, per class. That queue has no timeout, so beyond this weight of all
+/// streams together, each may have only one group in it.
+const MAX_SUBMITTED_WEIGHT: usize = 8 * MAX_GROUP_WEIGHT;
 /// Beyond this the stream stops reading.
 const MAX_BACKLOG_WEIGHT: usize = 8 * MAX_REQUEST_BYTES / BYTES_PER_WEIGHT;
 
@@ -56,10 +57,20 @@ impl WriteGroup {
     }
 }
 
+pub type ClassWeights = [AtomicUsize; WriteClass::COUNT];
+
 #[derive(Default)]
 struct SubmittedWeights {
-    by_class: [AtomicUsize; WriteClass::COUNT],
+    of_stream: ClassWeights,
+    of_gateway: Arc<ClassWeights>,
     decreased: Notify,
+}
+
+impl SubmittedWeights {
+    /// Returns the stream's weight and the gateway's.
+    fn get_weights(&self, class: WriteClass) -> [&AtomicUsize; 2] {
+        [&self.of_stream[class as usize], &self.of_gateway[class as usize]]
+    }
 }
 
 /// Counts a group toward its stream's and its subject's limits until the event loop drops it.
@@ -70,12 +81,13 @@ pub struct SubmissionPermit {
 
 impl Drop for SubmissionPermit {
     fn drop(&mut self) {
-        self.submitted.by_class[self.group.class as usize].fetch_sub(self.group.weight, Relaxed);
+        for weight in self.submitted.get_weights(self.group.class) {
+            weight.fetch_sub(self.group.weight, Relaxed);
+        }
         self.submitted.decreased.notify_one();
     }
 }
 
-#[derive(Default)]
 pub struct Intake {
     backlogs: [VecDeque<WriteGroup>; WriteClass::COUNT],
     backlog_weight: usize,
@@ -83,6 +95,12 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// All streams of a gateway share `gateway_weights`.
+    pub fn new(gateway_weights: Arc<ClassWeights>) -> Self {
+        let submitted = Arc::new(SubmittedWeights { of_gateway: gateway_weights, ..Default::default() });
+        Self { backlogs: Default::default(), backlog_weight: 0, submitted }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.backlog_weight == 0
     }
@@ -118,12 +136,15 @@ impl Intake {
 
     /// Takes the oldest group of the most urgent class that may submit.
     pub fn take_group(&mut self) -> Option<SubmissionPermit> {
-        let group =
-            (self.backlogs.iter_mut().zip(&self.submitted.by_class)).find_map(|(backlog, weight)| {
-                backlog.pop_front_if(|_| weight.load(Relaxed) < MAX_SUBMITTED_WEIGHT)
-            })?;
+        let may_submit = |group: &mut WriteGroup| {
+            let [stream_weight, gateway_weight] = self.submitted.get_weights(group.class);
+            stream_weight.load(Relaxed) == 0 || gateway_weight.load(Relaxed) < MAX_SUBMITTED_WEIGHT
+        };
+        let group = self.backlogs.iter_mut().find_map(|backlog| backlog.pop_front_if(may_submit))?;
         self.backlog_weight -= group.weight;
-        self.submitted.by_class[group.class as usize].fetch_add(group.weight, Relaxed);
+        for weight in self.submitted.get_weights(group.class) {
+            weight.fetch_add(group.weight, Relaxed);
+        }
         Some(SubmissionPermit { group, submitted: self.submitted.clone() })
     }
 
@@ -207,7 +228,7 @@ mod tests {
 
     #[test]
     fn cancel_passes_the_backlog_of_its_own_stream() {
-        let (mut intake, fleet) = (Intake::default(), Arc::default());
+        let (mut intake, fleet) = (Intake::new(Arc::default()), Arc::default());
         for operation in [Operation::Propose(Default::default()), Operation::Post(Default::default())] {
             intake.add_message(encode_batch(operation, 4096), &fleet).unwrap();
         }
@@ -218,6 +239,10 @@ mod tests {
         intake.add_message(encode_batch(Operation::Cancel(Default::default()), 1), &fleet).unwrap();
         assert_eq!(intake.take_group().unwrap().group.class, WriteClass::Cancel);
         assert!(intake.take_group().is_none());
+
+        let mut other_intake = Intake::new(intake.submitted.of_gateway.clone());
+        other_intake.add_message(encode_batch(Operation::Post(Default::default()), 4096), &fleet).unwrap();
+        assert!(matches!((other_intake.take_group(), other_intake.take_group()), (Some(_), None)));
 
         permits.pop();
         assert!(intake.wait_for_permit().now_or_never().is_some());

@@ -62,6 +62,7 @@ struct Service {
     fleets: Arc<fleets::FleetRegistry>,
     metrics: Arc<metrics::Metrics>,
     snapshots: snapshot::Snapshots,
+    submitted_weights: Arc<intake::ClassWeights>,
 }
 
 /// Starts serving. The caller must be inside a tokio runtime and must drive the returned [`FrontEnd`]; dropping it
@@ -81,6 +82,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
         fleets,
         metrics,
         snapshots,
+        submitted_weights: Arc::default(),
     });
 
     // A socket belongs to the runtime that registered it.

@@ -67,7 +67,7 @@ impl Service {
             let mut sender = Some(sender);
             // `None` until the input ends.
             let mut input_status = None;
-            let (mut intake, mut results) = (Intake::default(), Vec::new());
+            let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
             let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
             loop {
                 tokio::select! {
