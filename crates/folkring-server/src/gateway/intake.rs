@@ -26,8 +26,9 @@ pub const BATCH_FIELD_NUMBER: u32 = 1;
 const BYTES_PER_WEIGHT: usize = 256;
 const MAX_GROUP_WEIGHT: usize = 256;
 /// Submitted but not yet taken by the event loop, per class. That queue has no timeout, so beyond this weight of all
-/// streams together, each may have only one group in it.
+/// streams together, only a stream below `GUARANTEED_STREAM_WEIGHT` may add a group.
 const MAX_SUBMITTED_WEIGHT: usize = 8 * MAX_GROUP_WEIGHT;
+const GUARANTEED_STREAM_WEIGHT: usize = MAX_GROUP_WEIGHT / 2;
 /// Beyond this the stream stops reading.
 const MAX_BACKLOG_WEIGHT: usize = 8 * MAX_REQUEST_BYTES / BYTES_PER_WEIGHT;
 
@@ -138,7 +139,8 @@ impl Intake {
     pub fn take_group(&mut self) -> Option<SubmissionPermit> {
         let may_submit = |group: &mut WriteGroup| {
             let [stream_weight, gateway_weight] = self.submitted.get_weights(group.class);
-            stream_weight.load(Relaxed) == 0 || gateway_weight.load(Relaxed) < MAX_SUBMITTED_WEIGHT
+            stream_weight.load(Relaxed) < GUARANTEED_STREAM_WEIGHT
+                || gateway_weight.load(Relaxed) < MAX_SUBMITTED_WEIGHT
         };
         let group = self.backlogs.iter_mut().find_map(|backlog| backlog.pop_front_if(may_submit))?;
         self.backlog_weight -= group.weight;
