@@ -10,6 +10,9 @@ use folkring_sim::{BudgetRun, FaultKind, RunOptions, SECOND, SeedFailure, Summar
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// The fault kinds from which each seed selects, separated by commas. The default is all.
+    #[arg(long, global = true, value_delimiter = ',')]
+    include: Vec<FaultKind>,
     /// Fault kinds to skip, separated by commas.
     #[arg(long, global = true, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
@@ -63,8 +66,14 @@ fn print_failures(summary: &Summary) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, exclude: excluded_faults, machines } = Arguments::parse();
-    let options = RunOptions { is_traced: false, excluded_faults, machine_count: machines.map(usize::from) };
+    let Arguments { command, include: included_faults, exclude: excluded_faults, machines } =
+        Arguments::parse();
+    let options = RunOptions {
+        is_traced: false,
+        included_faults,
+        excluded_faults,
+        machine_count: machines.map(usize::from),
+    };
     match command {
         Command::Replay { seed } => {
             println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, ..options }));

@@ -18,6 +18,8 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
     pub is_traced: bool,
+    /// The kinds from which a seed selects. Empty means all.
+    pub included_faults: Vec<FaultKind>,
     /// Faults of these kinds are skipped, which helps to isolate a failure.
     pub excluded_faults: Vec<FaultKind>,
     /// Replaces the random cluster with the production topology of this size.
@@ -52,8 +54,12 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     }
     // A few kinds at a high rate reach deeper states than all kinds at once.
     let kind_count = random.random_range(1..=6);
-    let fault_kinds: Vec<FaultKind> =
-        FaultKind::value_variants().sample(random, kind_count).copied().collect();
+    let candidates = if options.included_faults.is_empty() {
+        FaultKind::value_variants()
+    } else {
+        &options.included_faults
+    };
+    let fault_kinds: Vec<FaultKind> = candidates.sample(random, kind_count).copied().collect();
     if options.is_traced {
         println!("{config:?}\n{fault_kinds:?}");
     }
