@@ -8,9 +8,6 @@ use proptest::prelude::*;
 use prost::Message;
 use serde_json::json;
 
-const STATUSES: [OfferStatus; 4] =
-    [OfferStatus::Open, OfferStatus::Filled, OfferStatus::Cancelled, OfferStatus::Expired];
-
 prop_compose! {
     fn generate_offer()(
         numbers in any::<[u64; 7]>(),
@@ -18,7 +15,7 @@ prop_compose! {
         wants in vec(any::<(u32, u64, u64)>(), 1..4),
         expires_at in proptest::option::of(1..1u64 << 44),
         client_reference in "|.{1,16}",
-        status in proptest::sample::select(&STATUSES),
+        status in proptest::sample::select(&OfferStatus::ALL),
     ) -> Offer {
         let [offer_id, version, member_id, quantity, filled_quantity, lot_size, minimum_fill] = numbers;
         let create_want = |(good, limit_give, limit_receive)| Want { good: Good(good), limit_give, limit_receive };

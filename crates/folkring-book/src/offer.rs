@@ -34,6 +34,9 @@ pub enum OfferStatus {
 }
 
 impl OfferStatus {
+    /// In the order of the variants, which is their encoding.
+    pub const ALL: [Self; 4] = [Self::Open, Self::Filled, Self::Cancelled, Self::Expired];
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Open => "OPEN",

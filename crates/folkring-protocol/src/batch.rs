@@ -17,6 +17,10 @@ pub use self::decoding::take_transaction;
 use crate::ClusterMap;
 use crate::codec::{append_value, append_varints, decode_value, take_value, take_varint};
 
+/// The variants of [`Detail`] that are encoded and decoded without serde.
+const TERMS_VARIANT_INDEX: u8 = 0;
+const LOOP_VARIANT_INDEX: u8 = 4;
+
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -117,16 +121,15 @@ pub fn append_transaction(
         append_varints(buffer, [bytes.len() as u64]);
         buffer.extend_from_slice(bytes);
     };
-    // The first byte is the index of the variant.
     match *detail {
         Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants }) => {
-            buffer.push(0);
+            buffer.push(TERMS_VARIANT_INDEX);
             append_constraints(buffer, lot_size, minimum_fill, expires_at);
             append_bytes(buffer, identity);
             append_bytes(buffer, wants);
         }
         Detail::Loop { body } => {
-            buffer.push(4);
+            buffer.push(LOOP_VARIANT_INDEX);
             append_bytes(buffer, body);
         }
         _ => append_value(buffer, detail),

@@ -157,6 +157,12 @@ impl ClusterMap {
         self.slot_owners[slot.index()]
     }
 
+    /// One slot of each shard that owns any.
+    pub fn list_representative_slots(&self) -> Vec<Slot> {
+        let slots_by_shard: BTreeMap<_, _> = self.slot_owners.iter().zip((0..).map(Slot)).collect();
+        slots_by_shard.into_values().collect()
+    }
+
     pub fn get_replicas(&self, shard_id: ShardId) -> &[NodeId; REPLICA_COUNT] {
         &self.shards[shard_id.index()].replicas
     }

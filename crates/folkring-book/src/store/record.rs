@@ -82,8 +82,9 @@ fn take_identity<'a>(bytes: &mut &'a [u8]) -> (MemberId, Good, &'a [u8]) {
     (member_id, give_good, bytes.split_off(..reference_length).expect("the identity contains its reference"))
 }
 
+/// Decodes one postcard-encoded [`Want`] and advances `bytes` past it.
 #[inline(always)]
-fn take_want(bytes: &mut &[u8]) -> Want {
+pub fn take_want(bytes: &mut &[u8]) -> Want {
     Want {
         good: Good(take_varint(bytes) as u32),
         limit_give: take_varint(bytes),

@@ -1,18 +1,17 @@
 //! Reads transactions without serde, because every gateway and storage machine decodes the whole log.
 
 use folkring_book::columns::Encoder;
+use folkring_book::store::take_want;
 use folkring_book::{
-    Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, Slot, Want, Wants,
+    Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, Slot, Wants,
 };
 use smallvec::SmallVec;
 
-use super::{Change, CommittedBatch, Detail, LoggedTerms, RequestDigest, Transaction};
+use super::{
+    Change, CommittedBatch, Detail, LOOP_VARIANT_INDEX, LoggedTerms, RequestDigest, TERMS_VARIANT_INDEX,
+    Transaction,
+};
 use crate::codec::{decode_value, take_value, take_varint};
-
-const TERMS_VARIANT_INDEX: u8 = 0;
-const LOOP_VARIANT_INDEX: u8 = 4;
-const STATUSES: [OfferStatus; 4] =
-    [OfferStatus::Open, OfferStatus::Filled, OfferStatus::Cancelled, OfferStatus::Expired];
 
 /// Decodes one transaction and advances `bytes` past it.
 #[inline]
@@ -51,7 +50,7 @@ impl<'a> Transaction<'a> {
                 previous_version: Revision(take_varint(bytes)),
                 quantity: take_varint(bytes),
                 filled_quantity: take_varint(bytes),
-                status: STATUSES[usize::from(take_array::<1>(bytes)[0])],
+                status: OfferStatus::ALL[usize::from(take_array::<1>(bytes)[0])],
             });
         }
         self.detail = take_detail(bytes);
@@ -71,11 +70,7 @@ impl<'a> Transaction<'a> {
                 give_good: Good(take_varint(identity) as u32),
                 client_reference: if *identity == [0] { Default::default() } else { decode_value(identity) },
             };
-            let wants = (0..take_varint(wants) as usize).map(|_| Want {
-                good: Good(take_varint(wants) as u32),
-                limit_give: take_varint(wants),
-                limit_receive: take_varint(wants),
-            });
+            let wants = (0..take_varint(wants) as usize).map(|_| take_want(wants));
             let state = terms.build_state(self.revision, change);
             encoder.push_offer_with_wants(
                 &Offer::from_parts(change.offer_id, identity, Wants::new(), &state),
@@ -137,6 +132,8 @@ fn take_detail<'a>(bytes: &mut &'a [u8]) -> Detail<'a> {
 
 #[cfg(test)]
 mod tests {
+    use folkring_book::Want;
+
     use super::*;
     use crate::codec::encode_value;
 
@@ -165,7 +162,7 @@ mod tests {
                 previous_version: Revision(value / 5),
                 quantity: value,
                 filled_quantity: value / 7,
-                status: STATUSES[index % 4],
+                status: OfferStatus::ALL[index % 4],
             };
             for detail in
                 [Detail::Terms(terms), Detail::Loop { body: &wants }, Detail::OwnerFill { quantity: value }]

@@ -14,10 +14,8 @@ use crate::codec::{append_value, take_value};
 
 /// Any `u8` offset leaves room for a word, so no access needs a bounds check.
 const RECORD_BUFFER_BYTES: usize = 256 + 8;
-const STATUSES: [OfferStatus; 4] =
-    [OfferStatus::Open, OfferStatus::Filled, OfferStatus::Cancelled, OfferStatus::Expired];
 
-// The low two bits of an offer's flags index `STATUSES`.
+// The low two bits of an offer's flags index `OfferStatus::ALL`.
 const HAS_EXPIRY: u64 = 4;
 const IS_SPEND: u64 = 8;
 const IS_EXACT: u64 = 16;
@@ -172,7 +170,7 @@ impl CandidateOffer {
             lot_size,
             minimum_fill,
             expires_at: (flags & HAS_EXPIRY != 0).then_some(expires_at),
-            status: STATUSES[flags as usize % STATUSES.len()],
+            status: OfferStatus::ALL[flags as usize % OfferStatus::ALL.len()],
         };
         let operation = if flags & IS_SPEND == 0 {
             take_value(bytes)
@@ -204,7 +202,7 @@ mod tests {
             let request =
                 (shift % 5 != 1).then_some((RequestDigest { key, body_hash: build_word(5) }, validated_at));
             let [quantity, filled_quantity, lot_size, minimum_fill] = [6, 7, 8, 9].map(build_word);
-            let status = STATUSES[shift as usize % 4];
+            let status = OfferStatus::ALL[shift as usize % 4];
             let state = OfferState {
                 version,
                 terms_version,

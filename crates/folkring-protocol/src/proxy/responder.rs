@@ -45,8 +45,7 @@ impl Responder {
             return;
         }
         if self.durability.as_ref().is_none_or(|(map, _)| map.version != durability.map_version) {
-            let slots: BTreeMap<_, _> = context.map().slot_owners.iter().zip((0..).map(Slot)).collect();
-            self.representative_slots = slots.into_values().collect();
+            self.representative_slots = context.map().list_representative_slots();
         }
         self.durability = Some((context.map().clone(), durability.shard_revisions));
         for (request, commit) in std::mem::take(&mut self.held) {

@@ -1,9 +1,6 @@
 //! The call through which `folkring backup` reads slots and the log.
 
-use std::collections::BTreeMap;
-
 use folkring_api::v1;
-use folkring_book::Slot;
 use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::query::{Scan, ScanItems, ScanTable};
@@ -27,9 +24,8 @@ impl Service {
         let data = match request {
             BackupRequest::Start => {
                 read_core!(let ReadResponse::Revision(revision) = self, ReadRequest::Revision);
-                let map = self.core.view.borrow().map.clone();
-                let slots_by_shard: BTreeMap<_, _> = map.slot_owners.iter().zip((0..).map(Slot)).collect();
-                encode_value(&BackupStart { revision, shard_slots: slots_by_shard.into_values().collect() })
+                let shard_slots = self.core.view.borrow().map.list_representative_slots();
+                encode_value(&BackupStart { revision, shard_slots })
             }
             BackupRequest::Page { revision, cursor, end_slot, limit } => {
                 let scan = Scan { table: ScanTable::Backup, cursor, end_slot, limit };

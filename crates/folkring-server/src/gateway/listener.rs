@@ -22,6 +22,7 @@ use tower::ServiceExt;
 use super::metrics::GaugeGuard;
 use super::parse_errors::JsonErrorSocket;
 use super::{Service, grpc, http};
+use crate::transport::select_congestion_control;
 
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -69,8 +70,7 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         if socket.set_nodelay(true).is_err() {
             continue;
         }
-        // BBR spreads each frame over milliseconds. A failure only costs that latency.
-        let _ = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
+        select_congestion_control(&socket);
         let (server, tls) = (server.clone(), tls.clone());
         tokio::spawn(async move {
             let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));

@@ -118,11 +118,15 @@ async fn connect_tcp(host: &str, port: u16) -> io::Result<TcpStream> {
     }
 }
 
+/// BBR, the default of some hosts, spreads each batch over time; see `journal/batch-ticks.md`. Every Linux kernel
+/// has Reno. If an administrator has restricted it, the failure only costs latency.
+pub(crate) fn select_congestion_control(stream: &TcpStream) {
+    let _ = sockopt::set_tcp_congestion(stream, "reno");
+}
+
 fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
     stream.set_nodelay(true)?;
-    // BBR, the default of some hosts, spreads each batch over time. Reno is the one algorithm that every Linux
-    // kernel has and allows without privileges. See `journal/batch-ticks.md`.
-    sockopt::set_tcp_congestion(&stream, "reno")?;
+    select_congestion_control(&stream);
     sockopt::set_tcp_user_timeout(&stream, ACKNOWLEDGEMENT_TIMEOUT.as_millis() as u32)?;
     sockopt::set_socket_keepalive(&stream, true)?;
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
