@@ -15,7 +15,7 @@ use clap::Parser;
 #[command(about)]
 enum Command {
     /// Search each system's highest request rate within the latency limit, and plot latency against load
-    Compare(compare::Arguments),
+    Compare(Box<compare::Arguments>),
     /// Run a workload against one peer, as `folkring bench` does against Folkring
     Bench(Box<bench::Arguments>),
 }
