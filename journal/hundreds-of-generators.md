@@ -18,7 +18,8 @@ generator process pinned to one of the other 22. "Derived" means computed, not m
 
 The fixed window probably also explains why eight generators needed 55 s for 6 million offers: 16,384 posts per 150 ms
 are 110,000 per second. We did not measure that latency. The window now grows until a round takes 250 ms. The local
-cluster then accepts 320,000 to 630,000 posts/s.
+cluster then accepts 320,000 to 630,000 posts/s. On 100 real machines the gain was small, 37 to 44 s for 6 million offers and
+95 s for 12 million more, so the window was not the only limit there.
 
 ## The initial book
 
@@ -88,6 +89,13 @@ idle. A worker now adds gateways while it is refused.
 
 h2 writes each data frame of 256 bytes or more separately, so a batch on three streams was up to three packets. The link
 now writes through an in-memory pipe. Its gain alone was not measured either.
+
+## Late external faults
+
+A fault that another tool injects starts seconds late, so results are kept unclassified until its real time is known. On
+100 real machines the first effects came 1.3, 5 and 6.5 s after the planned times, and five of eight faults had none. The
+5 s case, the loss of a failure domain, coincided with a burst, so its recovery time of 1,250 ms holds only if the fault really
+began then. Clearing fell by 12% in the second before, which suggests that it did. Reported times avoid this doubt.
 
 ## Does the load stay the same?
 
