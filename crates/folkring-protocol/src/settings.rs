@@ -164,7 +164,7 @@ impl Settings {
     pub fn for_network(machine_count: usize) -> Self {
         // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
         let is_large = machine_count >= crate::topology::LARGE_MACHINE_COUNT;
-        let interval_us = if is_large { 12_000 } else { 10_000 };
+        let interval_us = if is_large { 14_000 } else { 10_000 };
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,

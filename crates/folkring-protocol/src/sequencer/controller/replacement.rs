@@ -25,8 +25,11 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
     node_ids.sort_by_key(|&node_id| !must_leave(map, assessment, node_id));
     for node_id in node_ids {
         let role = placement.map.nodes[&node_id].role;
-        if let Some(host) = placement.select_host(role, Some(node_id))
-            && (must_leave(placement.map, assessment, node_id) || is_better_host(placement, node_id, host))
+        let is_leaving = must_leave(placement.map, assessment, node_id);
+        // Selecting a host visits every machine, which is too slow to repeat for every node in every run.
+        if (is_leaving || is_misplaced(placement, node_id))
+            && let Some(host) = placement.select_host(role, Some(node_id))
+            && (is_leaving || is_better_host(placement, node_id, host))
             && (receivers.len() < max_receiver_count || receivers.contains(&host))
         {
             receivers.insert(host);
@@ -51,13 +54,24 @@ fn is_better_host(placement: &Placement, node_id: NodeId, host: MachineId) -> bo
     let peer_counts = placement.count_peers(spec.role, Some(node_id));
     let [new_count, old_count] =
         [host, spec.machine_id].map(|machine_id| peer_counts[placement.get_zone_index(machine_id)]);
-    let gains_own_machine = map.machines.len() >= DEDICATED_MACHINE_COUNT
+    let gains_own_machine = placement.hosts[&host].is_empty() && needs_own_machine(map, node_id);
+    new_count < old_count || (new_count == old_count && gains_own_machine)
+}
+
+fn is_misplaced(placement: &Placement, node_id: NodeId) -> bool {
+    let spec = &placement.map.nodes[&node_id];
+    let peer_counts = placement.count_peers(spec.role, Some(node_id));
+    let own_count = peer_counts[placement.get_zone_index(spec.machine_id)];
+    peer_counts.iter().any(|&count| count < own_count) || needs_own_machine(placement.map, node_id)
+}
+
+fn needs_own_machine(map: &ClusterMap, node_id: NodeId) -> bool {
+    let spec = &map.nodes[&node_id];
+    map.machines.len() >= DEDICATED_MACHINE_COUNT
         && !matches!(spec.role, Role::Shard(_))
-        && placement.hosts[&host].is_empty()
         && map.nodes.iter().any(|(&other, other_spec)| {
             other != node_id && other_spec.machine_id == spec.machine_id && is_movable(map, other)
-        });
-    new_count < old_count || (new_count == old_count && gains_own_machine)
+        })
 }
 
 /// Completes each join whose node has caught up, and abandons each one whose node has died or must leave.
