@@ -91,10 +91,18 @@ question of who makes the copies. For 300 fleets, 65 gateways and about two revi
 | The gateways, each owning some pages | 2, besides 4.6 to its fleets | Only by its own clients |
 
 A copy is about 150 MB, or 0.75 s of such a core. We had planned the relays, but this arithmetic chose the gateways. They form
-groups of at most 33, which bounds their connections. Sending is paced to 40 MB/s per gateway, but never beyond 20 s per
+groups of at most 33, which bounds their connections. Sending is paced to 25 MB/s per gateway (at first 40), but never beyond 20 s per
 download: at scale 10 a fixed rate would outlast the revision. Both values are derived, not tuned.
 
 One run with 12 local machines and 4 shards on 32 cores, scale 1, all 300 fleets starting within 5 s, and no pacing, as always on loopback:
 the last download ended after 19.7 s. Shards served 1,796 pages, or 3.5 books, and peers 6,143. The cleared p99 of
 single seconds stayed at 12 to 27 ms. Feed lag p99 was 1.5 s; the generator received about 2 GB/s on the threads
 that also read the feeds, but we did not confirm that as the cause.
+
+On 100 one-core machines, 300 downloads then took 32.9 s, and the cleared p99 rose from 60 to 220 ms. All gateways read the
+ranges in the same order, so an owner had to send a page of about 290 KB to 32 peers at once. Each gateway now starts at
+its own offset. We did not confirm this cause by a profile.
+
+One run of that version had 24 hosts with TLS on loopback, one core each, and five fleets per gateway. The median download
+took 21 s, as paced, and the cleared p99 of single seconds rose from about 19 to 27 ms. The slowest download took 41 s, and
+p99 reached 213 ms late in the run. Clients lost connections in that run, and a broken download starts again from its first page.

@@ -1,0 +1,57 @@
+# Cancels in overload
+
+At five times the sustainable load, cancel p99 must stay below 250 ms with 80% of the cleared rate. All runs here are the
+last step of `benchmarks/single_machine.py overload` at a fixed scale of 0.5: servers on 2 cores, the generator on 30, and
+five times the load for 10 s. The window that bounds admitted work is in `admission-window.md`.
+
+## The cause
+
+The first measurement was 1,028 ms. A repetition on the same code was a congestion collapse: 6.9 million timeouts,
+more than a tenth of the cancels never answered, and almost no loop cleared in the two seconds after the burst. The mean time
+inside the cluster was only 152 ms, so the rest was spent before admission. A gateway without spare CPU stopped reading its streams.
+It then served requests that their clients had already resent, and each refusal cost a full decoding.
+
+## Options
+
+We planned a separate cancel stream in each client, and did not build it: it would protect only our own clients, add
+packets, and leave the collapse. Instead each stream reads ahead, sorts its writes by their outer protobuf field, and
+refuses old ones undecoded. Cancels have their own channel to the event loop.
+
+Each row is one run. "Per turn" is the number of other writes that the event loop takes between two reads of its peers. The last column is the
+time for which the virtual CPUs waited for their host; where it is large, the cleared p99 was mostly above 50 ms before the burst.
+
+| Code | Per turn | Cancel p50 | p99 (ms) | Cleared rate | Timeouts | Clearing gaps | Host wait (s) |
+|---|---|---|---|---|---|---|---|
+| Before | 4,096 | 1,008 | no answer | 1.13x | 6,903,000 | 7 | 19 |
+| Read ahead | 1,024 | 102 | 233 | 1.81x | 701,000 | 0 | 0.2 |
+| And shorter queue timeouts | 512 | 96 | 268 | 1.08x | 922,000 | 0 | 5 |
+| | 512 | 106 | 338 | 1.13x | 793,000 | 0 | 33 |
+| | 512 | 114 | 344 | 1.25x | 652,000 | 0 | 90 |
+| And one bound on decoded writes | 256 | 110 | 309 | 1.20x | 198,000 | 1 | 205 |
+| | 512 | 173 | 737 | 1.12x | 250,000 | 0 | 218 |
+| | 1,024 | 158 | 358 | 1.88x | 29,000 | 0 | 16 |
+| | 256 | 60 | 1,106 | 1.96x | 17,000 | 4 | 0.4 |
+| | 512 | 78 | 330 | 1.91x | 0 | 1 | 0.1 |
+| | 1,024 | 93 | 231 | 2.85x | 2,500 | 0 | 0.2 |
+
+Storage, batching and the generator also changed between the four versions.
+
+**A wrong guess.** We blamed the remaining timeouts on the two queue timeouts, which added up to 1.5 s. Shortening them
+removed none. The writes waited in a third queue without a timeout: each of some 50 streams could put 1,024 decoded writes
+before the event loop.
+
+We kept 512 per turn: it had the lowest p90 of the quiet runs (116 ms, against 172 and 161) and no timeout.
+
+## What remains
+
+The cleared rate meets its target, but **the cancel p99 does not meet it reliably**. In the quiet runs it follows the
+clearing gaps, during which nothing commits. Their cause is unconfirmed; replicas refused validations in the same runs, so
+background work that starves on a saturated core is a candidate. At twice the scale, which the servers could not sustain
+even before the burst, retries kept the cluster overloaded to the end of the run (third version, host wait 137 s).
+
+## On small machines
+
+At scale 3 on 100 one-core machines, retries brought a gateway 7,100 packets/s, and it fell 38 s behind the log. So between
+machines an overloaded gateway polls each client socket only every 4 ms, and refuses all proposals while it lags. At any load, stale
+rejections leave with the next commit or every 5 ms, and the streams of a connection share one write. None of these four
+changes was measured alone.
