@@ -1,8 +1,9 @@
 //! Crashes and network faults while loops clear. A killed node loses its unsynced writes.
 
+use folkring_client::v1;
 use folkring_server::local::Fault;
 
-use crate::api::Api;
+use crate::api::{Api, wait_until};
 use crate::support::*;
 use crate::workload::Workload;
 
@@ -105,4 +106,18 @@ fn waits_for_the_operator_when_too_few_sequencers_are_certain() {
     assert_command_fails(directory, "cluster accept-surviving-disks", "--confirm");
     run_command(directory, "cluster accept-surviving-disks --confirm").unwrap();
     workload.verify_results();
+}
+
+/// The gateway could still read the replicas on its own machine, but it may lack a token revocation.
+#[tokio::test]
+async fn partitioned_gateway_refuses_a_snapshot_at_a_known_revision() {
+    let cluster = start_custom_cluster(3, &["revocation_timeout_ms=3000"]);
+    let api = Api::for_gateway(&cluster, 0);
+    cluster.inject_fault(&[0], Fault::Partition).unwrap();
+    wait_until(|| api.get("/v1/offers?offer_ids=1&revision=0").status == 503);
+    let request = v1::StreamSnapshotRequest { revision: Some(0), ..Default::default() };
+    assert_eq!(
+        api.create_stub().stream_snapshot(request).await.unwrap_err().code(),
+        tonic::Code::Unavailable
+    );
 }
