@@ -53,7 +53,8 @@ The first version of the latter kept appending for up to two segments after a bu
 reading it. Such a segment now ends after 342 groups.
 
 `SCHED_IDLE` was not adopted. Background threads share locks with the role's thread, and a busy neighbour could stop
-every flush. They keep niceness 10.
+every flush. Niceness 10, a tenth of an ordinary share, was already less than a flush needs beside a saturated
+replica, and overloaded servers on 2 cores showed pauses in clearing. It is now 3; that cause was not confirmed.
 
 ## Ways to sync a log
 

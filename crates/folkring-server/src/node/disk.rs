@@ -9,8 +9,8 @@ use std::task::{Context, Poll};
 use folkring_protocol::{DiskCompletion, DiskJob, DiskLane};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// About a tenth of a contended core. At 19 a saturated machine would never finish a checkpoint.
-const BACKGROUND_NICENESS: i32 = 10;
+/// Half the share of an ordinary thread. Flushes need about that to keep up with a replica on a saturated core.
+const BACKGROUND_NICENESS: i32 = 3;
 
 pub struct DiskLanes {
     job_senders: [Option<Sender<DiskJob>>; 3],
