@@ -30,7 +30,7 @@ use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::status::RoleStatus;
-use crate::stream::{FetchReply, Publisher};
+use crate::stream::{FetchReply, FetchRequest, Publisher};
 use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, Pacer, RoleMachine};
 
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
@@ -173,6 +173,10 @@ impl RoleMachine for Sequencer {
                 }
             }
             Message::FetchLog { tag, request } => {
+                // A subscriber that knows the leader fetches from it last.
+                if self.leader.is_some() && matches!(request, FetchRequest::AfterIndex { .. }) {
+                    self.announce_leader(context, from);
+                }
                 self.consensus.log_mut().start_fetch(context, from, tag, request)
             }
             Message::GetStatus { tag } => {
@@ -232,6 +236,7 @@ impl RoleMachine for Sequencer {
             leader.poll(context, &mut self.consensus);
             self.map_sender.poll(context, &leader.health);
         }
+        self.consensus.send_paced_appends(context);
         context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());
         self.consensus.log_mut().start_write(context);
         self.consensus.log_mut().poll_retention(context);

@@ -269,6 +269,10 @@ impl Subscriber {
         if failure_count < sequencers.len() {
             context.count_event("stream_fetches");
             let request = FetchRequest::AfterIndex { index: position.index, slice: self.slice.clone() };
+            // The leader has the least spare CPU, so each rotation ends with it.
+            let is_leader =
+                self.leader.leader() == Some(sequencers[self.fetch_source_index % sequencers.len()]);
+            self.fetch_source_index += usize::from(is_leader && failure_count == 0);
             let source = sequencers[self.fetch_source_index % sequencers.len()];
             context.send_message(source, Message::FetchLog { tag, request });
             timeout *= 4;

@@ -80,3 +80,50 @@ fn rebuild_that_outlasts_the_log_retention_needs_one_copy() {
         assert_eq!(fixture.cluster.collect_counters()["shard_rebuilds_started"], 1);
     });
 }
+
+#[test]
+fn follower_catches_up_at_the_paced_rate_unless_commits_depend_on_it() {
+    for is_needed in [false, true] {
+        run_configured_scenario(
+            |config| config.settings.catch_up_bytes_per_s = 50_000,
+            |fixture| {
+                let sequencers = fixture.list_sequencers();
+                fixture.isolate_node(sequencers[1]);
+                submit_posts(fixture, 2_000, MILLISECOND);
+                fixture.cluster.clear_faults();
+                fixture.cluster.set_disk_stalled(sequencers[2], is_needed);
+                // The log grows faster than `catch_up_bytes_per_s`.
+                let step_count = (0..100).position(|_| {
+                    let revision = fixture.cluster.log.get_last_revision();
+                    submit_posts(fixture, 100, MILLISECOND);
+                    fixture.cluster.get_status(sequencers[1]).unwrap().revision > revision
+                });
+                let expected = if is_needed { 0..5 } else { 15..60 };
+                assert!(
+                    step_count.is_some_and(|count| expected.contains(&count)),
+                    "step_count is {step_count:?}"
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn lagging_replicas_fetch_from_the_leader_at_most_once() {
+    let configure = |config: &mut SimulationConfig| {
+        (config.settings.fetch_bytes, config.settings.stream_buffer_bytes) = (1, 2_000);
+    };
+    run_configured_scenario(configure, |fixture| {
+        let (leader, replicas) = (fixture.list_sequencers()[0], fixture.get_replicas());
+        for replica in replicas {
+            fixture.isolate_node(replica);
+            submit_posts(fixture, 100, 5 * MILLISECOND);
+            fixture.intercept_messages(MessageFate::DeliverAndHold, move |envelope| {
+                (envelope.from, envelope.to) == (replica, leader)
+                    && matches!(envelope.message, Message::FetchLog { .. })
+            });
+            fixture.run_for(SECOND);
+            assert!(is_healthy(fixture, replica) && fixture.cluster.network.take_held_messages().len() <= 1);
+        }
+    });
+}

@@ -4,6 +4,7 @@
 //! index and each new message after every step. `collect_output` is the only place where they leave the
 //! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
 
+mod catch_up;
 mod forwarding;
 mod peers;
 mod recovery;
@@ -17,8 +18,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, MessageType};
-use raft::{Raft, StateRole};
+use raft::{ProgressState, Raft, StateRole};
 
+use self::catch_up::CatchUpTimers;
 use self::peers::Peer;
 use self::recovery::Recovery;
 use self::storage::{RaftStorage, build_tracker};
@@ -50,6 +52,7 @@ pub(super) struct Consensus {
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
     timers: Timers,
+    catch_up_timers: CatchUpTimers,
     held_messages: VecDeque<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
 }
@@ -75,6 +78,7 @@ impl Consensus {
             peers: BTreeMap::new(),
             recovery: Recovery::default(),
             timers: Timers::default(),
+            catch_up_timers: CatchUpTimers::default(),
             held_messages: VecDeque::new(),
             committed_batches: Vec::new(),
         };
@@ -126,6 +130,9 @@ impl Consensus {
     ) -> u64 {
         header.recovering_incarnations = self.list_recovering_incarnations(context);
         let entry = Entry { context: encode_value(&header).into(), data: transactions, ..Entry::default() };
+        for peer in self.peers.values_mut() {
+            peer.paced_appends.credit_bytes += (entry.context.len() + entry.data.len()) as i64;
+        }
         let message = raft::eraftpb::Message {
             entries: vec![entry].into(),
             ..build_local_message(MessageType::MsgPropose, self.raft.id)
@@ -257,8 +264,18 @@ impl Consensus {
         // A leader's term is already durable, and a heartbeat response promises nothing. A slow disk
         // therefore never makes a follower look dead.
         let needs_sync = !self.is_leader() && message_type != MessageType::MsgHeartbeatResponse;
+        let paced_bytes = self.measure_paced_append(&message);
+        let is_probe =
+            self.raft.prs().get(message.to).is_some_and(|progress| progress.state == ProgressState::Probe);
         let body = Body::Raft(Box::new(RaftMessage::encode(message)));
         let message = SequencerMessage { route, ..self.build_message(context, to, body) };
+        if let Some((byte_count, peer)) = paced_bytes.zip(self.peers.get_mut(&to)) {
+            // The library repeats a probe at each heartbeat, and sends everything after it again.
+            if is_probe {
+                peer.paced_appends.queue.clear();
+            }
+            return peer.paced_appends.queue.push_back((byte_count, message));
+        }
         let required_write_count = self.log().count_required_writes();
         if !needs_sync || required_write_count == self.log().completed_write_count() {
             return context.send_message(to, Message::Sequencer(message));

@@ -3,6 +3,7 @@
 use folkring_book::UnixMillis;
 use raft::Progress;
 
+use super::catch_up::PacedAppends;
 use super::timers::ELECTION_TICKS;
 use super::wire::Sender;
 use super::{Consensus, MAX_INFLIGHT_APPEND_COUNT};
@@ -20,6 +21,7 @@ pub(super) struct Peer {
     /// The tick of that response.
     pub response_tick: usize,
     pub is_loading_entries: bool,
+    pub paced_appends: PacedAppends,
     /// Before this tick the peer takes no part in forwarding.
     pub direct_until_tick: usize,
 }
@@ -39,6 +41,7 @@ impl Consensus {
             is_response_recovering: true,
             response_tick: heard_tick,
             is_loading_entries: false,
+            paced_appends: PacedAppends::default(),
             direct_until_tick: 0,
         };
         self.peers.insert(sender.raft_id.node_id(), peer);
