@@ -12,14 +12,14 @@ generator, and pass the full history check.
 - **Redis:** a counter in the Lua function, and one stream entry per call.
 - **PostgreSQL:** a sequence, drawn while the row locks are held. Transactions commit out of that order, so every
   drawn revision gets an entry, even that of a duplicate that lost, and the reader waits for gaps to close.
-- **etcd:** a batch has one revision, so a request's revision is that times 64 plus its index in the batch.
+- **etcd:** a batch has one revision, so the driver's watch cache numbers the requests in the order of the watch.
 
 Choices that favour the peers: no checkpoint, vacuum, log rewrite or compaction; no authentication per request;
 one want per offer; driver CPU is not charged, which for etcd includes all clearing rules; Redis's feed and
 rejections may show writes that are not yet replicated. The book is three offers per request/s, so that the cleared
 share (6.6%) is the same at every rate; the fastest system therefore has the largest book.
 
-## Tuning
+## First tuning
 
 32-core AMD EPYC virtual machines, single 3-second runs. A pool is connections, requests per call and milliseconds
 of batching delay. p99 is the highest of cleared, rejected and edit. Series B had several times the host CPU wait
@@ -45,19 +45,65 @@ of series A, and later drivers, so compare within a series only.
 - Replacing its upsert of offers by a plain update was not measured by itself.
 - Wrong guess: Redis misses 50 ms at about 60,000/s because `hz 500` makes active rehashing take half of the main
   thread. With `activerehashing no`, six rounds reached 64,000 batched (p99 49 ms) and 29,000 unbatched, against
-  56,000 and 32,000. That is within the noise, so it was reverted. **The cause of those tails is not known.** Redis
-  still answers everything at 80,000 to 100,000/s, at the earlier study's CPU cost, but with p99 above 120 ms.
-  Larger calls (400) had about half that tail in overload, but were not tried near 60,000/s.
-- Unbatched etcd reaches about a quarter of the earlier study. conda-forge has only 3.4.16, and the study used
-  3.5.16; whether the version explains the gap was not tested.
+  56,000 and 32,000. That is within the noise, so it was reverted.
+
+That left Redis at 56,000 batched and 32,000 unbatched requests/s, and etcd at 21,000 and 6,400: far below the study.
+Folkring with 2 shards had 645,000 and 649,000, and PostgreSQL 205,000 and 35,000 (commit 202916a, 5 s runs).
+
+## Why Redis and etcd were slow
+
+Single runs of 3 s after 1 s of warmup, four at a time on 6 to 10 cores each and one disk, so differences below about
+20% in capacity mean little. Cells are p99 in ms, and CPU s per million requests.
+
+**Redis.** Its latency monitor showed no fsync or command above 26 ms, so the tails were no stalls. They were queueing
+at a saturated primary. Our function received about six arguments per request, and Lua interns each argument and
+each value that it reads; `luaS_newlstr` is still the top symbol.
+
+| Change | Offered/s | Before | After |
+|---|---|---|---|
+| One string per call; read a proposal's newest leg first and the others only if it is current; one stream field | 65,000 | 83, 21.9 | 19, 18.3 |
+| The same, unbatched | 40,000 | 232, 37.0 | 50, 37.1 |
+| Huge pages through `JE_MALLOC_CONF`; with the kernel at `madvise`, `disable-thp no` had done nothing. Unbatched. | 40,000 | 240, 37.1 | 35, 31.7 |
+| Three I/O threads (rejected), unbatched | 40,000 | 240, 37.1 | 313, 101 |
+
+The feed moved to a replica, which was not measured alone. Calls of 100, 300 and 800 requests did not differ beyond the
+noise. The warmup was also unfair to any system near saturation: the first second clears a quarter more loops than
+the steady state, and that backlog drains slowly. At 100,000/s, p99 was 232 ms after 1 s of warmup beside other runs,
+and 39 ms after 3 s alone.
+
+**etcd.**
+
+| Change | Offered/s | Before | After |
+|---|---|---|---|
+| 3.5.16 from Debian 13 instead of conda-forge's 3.4.16 | 25,000 | 416, 193 | 43, 123 |
+| The same, unbatched | 8,000 | 320, 661 | 18, 566 |
+| Validate against a watch cache, as Kubernetes does, instead of reading | 25,000 | 43, 123 | 20, 93 |
+| The same, unbatched and without nesting a single transaction | 8,000 | 18, 566 | 13, 405 |
+| The default `backend-batch-limit` instead of 500 (no gain; the default is kept) | 45,000 | 57, 80 | 53, 78 |
+| 128 instead of 512 unbatched calls in flight | 24,000 | 176, 207 | 30, 216 |
+
+One cause was in the measurement. We had numbered a request as etcd's revision times 64 plus its index. The generator
+keeps submit times in a ring that is sized by the request rate, so these gaps overran it, and stale proposals counted
+as missed: unbatched clear efficiency was 0.90 at 22,000/s. With consecutive revisions it is 1.00 at 24,000/s.
 
 ## Result
 
-Commit 202916a, five or six interleaved runs of 5 s for each system and mode (four for unbatched two-phase commit),
-in `benchmarks/peers/results/results.csv`. Folkring sustains 645,000 batched requests/s, 3.2 times PostgreSQL's
-205,000, and 649,000 unbatched, 18.5 times PostgreSQL's 35,000 (13 times the earlier study's best, pipelined Redis).
-Folkring's unbatched requests are single messages on a gRPC stream, not unary calls or HTTP.
+`docs/performance.md` has the table, and `benchmarks/peers/results/results.csv` every point: interleaved runs of 4 s
+after 3 s of warmup. The first 18 rows are commit 73cc6da, with 84 s of host CPU wait in 303 s. The others are 2f79c75
+on another machine of the same type, with 46 s in 295 s. They include the passing batched points of Folkring's defaults,
+which had missed at 400,000 and 560,000 in the first series; we did not separate the commit from the host.
 
-The CPU target of 6 s per million requests is missed: 21 s at the highest passing rate and 19 to 20 s in overload,
-which is no better than Redis. The total grows only from 13.0 cores at 300,000/s to 13.7 at 645,000/s, so at these
-rates the cost is mostly per batch and per wake-up, over many processes, and not per request.
+| Folkring | Batched, against PostgreSQL's 189,000 | Unbatched, against Redis's 34,000 |
+|---|---|---|
+| Defaults | 3.0 times | 9.4 times |
+| 2 shards | 4.0 times | 13 times |
+
+- etcd now exceeds the study (53,000 and 31,000 against 34,000 and 23,000).
+- Batched Redis has the study's CPU cost, 13 s per million, at 83% of its rate. An open loop with random arrivals must stay
+  below saturation, which a closed loop need not. Unbatched Redis reaches only 68%, at 38 s against 29; that gap is
+  not explained. Against the study's 50,000, Folkring's defaults are 6.4 times as fast.
+- The CPU target of 6 s per million requests is missed: 18 s with 2 shards and 26 s with 8. Redis is cheaper.
+- With 2 shards, unbatched Folkring failed at 620,000/s (p99 2.2 s, efficiency 0.85), where 202916a had passed at
+  649,000 with 47 ms. Batched, 950,000/s cleared half as many loops as 750,000/s. The generator shares the cores and
+  had changed too; neither result was diagnosed.
+- The rival designs were not rerun; `rival-designs.md` has their figures from 202916a.

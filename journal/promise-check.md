@@ -74,6 +74,8 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 | 11 | 3 machines, 11 s retention; the rules about time and the link faults from here on | 40 | 105,734 | 7,769 | 15,116 (3,226) | 0 |
 | 12 | 6 machines, small, 11 s retention; `80277db` | 32 | 78,575 | 4,436 | 11,414 (2,128) | 0 |
 | 13 | 3 machines, overloaded by a window and queues of one request (5,110 refusals); `80277db` | 40 | 96,967 | 5,805 | 13,426 (2,506) | 0 |
+| 14 | 6 machines, small, 11 s retention; `2f79c75` | 27 | 111,855 | 6,426 | 16,248 (3,394) | **1** (finding 6) |
+| 15 | 3 machines, defaults; `2f79c75` | 32 | 107,526 | 11,362 | 14,177 (2,821) | 0 |
 
 Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
 interval, so the harness's own process had stalled; run 10 repeated only that fault.
@@ -113,6 +115,10 @@ A local run of `fc3ab08` with every local fault also passed, with 53,411 exchang
    three restarts and a replacement, neither of two moves ended in 220 s. So the runs before 11 probably never
    tested a change of owner. With a retention of 15 s, moves took 17 s undisturbed, and 24 and 34 s across a restart.
    `--retention-s` now lets the check run with a short retention.
+6. **A loop that was sent 29 ms after an offer's `expires_at` cleared**, during a restart with an empty disk. Its
+   `committed_at` was 44 ms before it was sent; for the run's other 3,393 loops that lag was at most 8 ms. The leader
+   estimated each other sequencer's clock from that sequencer's last message, so the cluster's time lags by the
+   message's delay. Some lag is the price of never expiring on one fast clock. The rule's tolerance was not changed.
 
 The longest time that a read showed an offer `OPEN` after `expires_at` was 0.3 to 0.9 s in runs 11 to 13, and 1.8 s
 in a run with a 3 s outage of all machines.
