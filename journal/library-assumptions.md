@@ -38,11 +38,11 @@ We drive `Raft` directly, so its internal assertions are our contract. No mismat
 I expected a truncated snapshot to look complete, because the client trusts the end of the stream. It does not: this
 tonic reports a missing `grpc-status`, and an end inside a message, as errors.
 
-| Finding | Consequence |
+| Finding | Change |
 |---|---|
-| A compressed request got `INVALID_ARGUMENT` | The gRPC specification requires `UNIMPLEMENTED` and `grpc-accept-encoding` |
-| The connection window was four stream windows | Four write streams that the gateway had stopped reading blocked every call of their connection, cancels included |
-| `Endpoint::tls_config` builds a TLS configuration at once | A client built one for each advertised gateway, although it uses three |
+| A compressed request got `INVALID_ARGUMENT` | `UNIMPLEMENTED` with `grpc-accept-encoding`, as the gRPC specification requires |
+| The connection window is four stream windows, so four write streams that the gateway had stopped reading blocked every call of their connection, cancels included | A stream reads ahead, and the client gives it a connection of its own |
+| `Endpoint::tls_config` builds a TLS configuration at once, and a client did so for every advertised gateway | A stub is created on first use |
 
 The TLS configurations were read against rustls's interface only. Links flush after writing, as its buffering requires.
 
@@ -54,6 +54,8 @@ The TLS configurations were read against rustls's interface only. Links flush af
 | A failed write or `fdatasync`, `ENOSPC` included | Holds: the writer refuses later calls, and recovery rewrites the last group before it syncs |
 | `rename` | `folkring export` did not sync the directory, and left its temporary file after Ctrl-C. Both are fixed. |
 | `mkdir` | A process that is killed between it and the parent's sync does not repeat the sync. A power loss could then remove a new node's directory, which is the empty-disk case. Not changed. |
+| `O_DIRECT` | Holds: memory, offsets and lengths are aligned, `fdatasync` follows, and `EINVAL` from `open` selects the page cache |
+| `TCP_CONGESTION` | An administrator can restrict even Reno, and the error failed every node link. It is ignored now. |
 | `PR_SET_PDEATHSIG` follows the parent *thread* | Holds: the supervisor starts nodes from its main thread |
 | Closing any descriptor of a file releases its `fcntl` lock | Holds: the supervisor opens its lock file once |
 

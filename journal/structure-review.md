@@ -33,3 +33,9 @@ surprises, now fixed:
 
 Reading the settings showed that most accepted 0, even `id_retention_ms`, whose neighbour `fill_retention_ms` uses 0
 for "forever". Only those with a meaning for 0 accept it now.
+
+**A second pass** read most of the next 12,000 added lines' server, protocol and client code. The duplicate search again
+reported only lists of constants. Reading found two copies each of the decoder of a want, the table of statuses, the
+variant indexes of a transaction, the choice of one slot per shard and the choice of congestion control; each has one
+now. It also found a gap between two changes: a gateway that may lack a token revocation refuses reads, but the new
+page cache gave snapshots at a named revision a path around that check.

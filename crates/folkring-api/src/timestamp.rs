@@ -4,6 +4,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::ConversionError;
 
+/// The upper limit is that of `jiff`, and excludes the common placeholder 9999-12-31.
+const TIME_RANGE: &str = "after 1970-01-01T00:00Z and before 9999-12-30T22:00Z";
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash, prost::Message)]
 pub struct Timestamp {
     #[prost(int64, tag = "1")]
@@ -27,7 +30,7 @@ pub(crate) fn decode_time(field: &str, time: Option<Timestamp>) -> Result<Option
     let Some(time) = time else { return Ok(None) };
     // The column encoding uses 0 for an absent time.
     time.to_unix_ms().filter(|unix_ms| *unix_ms > 0).map(Some).ok_or_else(|| {
-        ConversionError(format!("{field} at Unix time {} s is not after 1970 and before 10000", time.seconds))
+        ConversionError(format!("{field} at Unix time {} s is not {TIME_RANGE}", time.seconds))
     })
 }
 
@@ -43,7 +46,7 @@ impl<'de> Deserialize<'de> for Timestamp {
         let time: jiff::Timestamp = text.parse().map_err(|_| {
             de::Error::invalid_value(
                 de::Unexpected::Str(&text),
-                &"an RFC 3339 time such as 2030-01-31T12:00:00Z",
+                &format!("an RFC 3339 time such as 2030-01-31T12:00:00Z, {TIME_RANGE}").as_str(),
             )
         })?;
         Ok(Self { seconds: time.as_second(), nanos: time.subsec_nanosecond() })

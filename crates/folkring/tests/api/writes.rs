@@ -156,6 +156,7 @@ fn rejects_invalid_bodies_with_field_and_value() {
         (json!({ "wants": vec![want; 1025] }), "wants count 1025"),
         (json!({ "request_id": "x".repeat(65) }), "request_id byte length 65"),
         (json!({ "client_reference": "ü".repeat(33) }), "client_reference byte length 66"),
+        (json!({ "expires_at": "9999-12-31T23:59:59Z" }), "before 9999-12-30"),
         (json!({ "expires_at": "1969-01-01T00:00:00Z" }), "expires_at"),
         (json!({ "price": 3 }), "price with value 3"),
     ] {
