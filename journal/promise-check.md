@@ -76,6 +76,7 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 | 13 | 3 machines, overloaded by a window and queues of one request (5,110 refusals); `80277db` | 40 | 96,967 | 5,805 | 13,426 (2,506) | 0 |
 | 14 | 6 machines, small, 11 s retention; `2f79c75` | 27 | 111,855 | 6,426 | 16,248 (3,394) | **1** (finding 6) |
 | 15 | 3 machines, defaults; `2f79c75` | 32 | 107,526 | 11,362 | 14,177 (2,821) | 0 |
+| Fixed plan | 10 machines in network namespaces, TLS, 15 s retention; `feb8a26`. Three completed slot moves, old and empty disks, SIGKILL of all, a lost machine | 7 | 102,987 | 3,810 | 15,935 (2,875) | 0 |
 
 Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
 interval, so the harness's own process had stalled; run 10 repeated only that fault.
