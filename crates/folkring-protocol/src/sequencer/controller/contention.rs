@@ -9,7 +9,9 @@ use super::placement::{Placement, STORAGE_RELAY};
 use crate::Role;
 use crate::topology::DEDICATED_MACHINE_COUNT;
 
-const MIN_CONTENTION_PERCENT: u8 = 12;
+/// Contention is judged only this often, since every map change costs each machine some work.
+pub(super) const CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(20);
+const MIN_CONTENTION_PERCENT: u8 = 20;
 const MIN_IMPROVEMENT_FACTOR: u8 = 3;
 /// Each move ends a gateway, whose clients must reconnect.
 const MACHINES_PER_MOVE: usize = 100;

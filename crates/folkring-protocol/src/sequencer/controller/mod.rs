@@ -57,6 +57,7 @@ pub(super) struct Controller {
     /// Durations add one `health_interval` per run, so a pause of the leader does not count.
     silences: BTreeMap<NodeId, Duration>,
     load_duration: Duration,
+    contention_duration: Duration,
     /// The commit index at the previous run. A replica that has not synced it is not caught up.
     previous_index: Option<u64>,
 }
@@ -65,6 +66,7 @@ pub(super) struct Controller {
 pub(super) struct ControllerRun {
     map: Arc<ClusterMap>,
     assessment: Assessment,
+    checks_contention: bool,
     /// At the end of a `rebalance_interval`: the load of each slot, and the least load of a hot shard.
     loads: Option<(Vec<u32>, u64)>,
 }
@@ -72,14 +74,16 @@ pub(super) struct ControllerRun {
 impl ControllerRun {
     /// The result still has the version from which it was derived.
     pub fn plan_map(self) -> Option<ClusterMap> {
-        let Self { map: current, assessment, loads } = self;
+        let Self { map: current, assessment, checks_contention, loads } = self;
         let mut map = (*current).clone();
         replacement::finish_joins(&mut map, &assessment);
         replacement::remove_surplus_sequencer(&mut map, &assessment);
         let mut placement = Placement::new(&mut map, &assessment);
         growth::add_roles(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
-        contention::leave_contended_machines(&mut placement);
+        if checks_contention {
+            contention::leave_contended_machines(&mut placement);
+        }
         companions::adjust_machine_relays(&mut map);
         companions::adjust_gateways(&mut map, &assessment);
         slots::finish_moves(&mut map, &assessment);
@@ -99,8 +103,17 @@ impl Controller {
     /// Call it once per `health_interval`.
     pub fn prepare_run(&mut self, context: &Context, observations: Observations) -> ControllerRun {
         let (map, settings) = (observations.state.map.clone(), &context.settings);
-        let mut run =
-            ControllerRun { map, assessment: self.assess_cluster(context, &observations), loads: None };
+        self.contention_duration += settings.health_interval();
+        let checks_contention = self.contention_duration >= contention::CHECK_INTERVAL;
+        if checks_contention {
+            self.contention_duration = Duration::ZERO;
+        }
+        let mut run = ControllerRun {
+            map,
+            assessment: self.assess_cluster(context, &observations),
+            checks_contention,
+            loads: None,
+        };
         let is_moving = !run.map.slot_moves.is_empty();
         self.load_duration += settings.health_interval();
         if self.load_duration >= settings.rebalance_interval() || is_moving {

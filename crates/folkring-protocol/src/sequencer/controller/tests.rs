@@ -443,7 +443,9 @@ fn learner_without_a_pending_join_is_removed() {
     let voters = map.list_nodes(Role::Sequencer).collect();
     let learner = crate::topology::add_node(&mut map, crate::MachineId(5), Role::Sequencer);
     let assessment = super::Assessment { voters, ..Default::default() };
-    let next = super::ControllerRun { map: map.into(), assessment, loads: None }.plan_map().unwrap();
+    let next = super::ControllerRun { map: map.into(), assessment, checks_contention: false, loads: None }
+        .plan_map()
+        .unwrap();
     assert!(!next.nodes.contains_key(&learner));
 }
 
@@ -462,6 +464,17 @@ fn proxy_leaves_a_contended_machine_and_only_its_gateways_reconnect() {
         assert_eq!(new.log_sources[0], old.log_sources[0]);
         assert_eq!(new.request_targets[0] != old.request_targets[0], old.request_targets[0] == proxy);
     }
+}
+
+#[test]
+fn contention_that_follows_the_proxies_moves_them_at_a_bounded_rate() {
+    let mut model = Model::new(100);
+    for _ in 0..60 {
+        let proxies = model.state.map.list_nodes(Role::Proxy);
+        model.contention_percents = proxies.map(|proxy| (model.get_machine(proxy), 50)).collect();
+        model.run_for(1);
+    }
+    assert_eq!(model.state.map.version, 1 + 3 * 2, "each of three moves has two maps");
 }
 
 #[test]
