@@ -56,6 +56,7 @@ The TLS configurations were read against rustls's interface only. Links flush af
 | `mkdir` | A process that is killed between it and the parent's sync does not repeat the sync. A power loss could then remove a new node's directory, which is the empty-disk case. Not changed. |
 | `O_DIRECT` | Holds: memory, offsets and lengths are aligned, `fdatasync` follows, and `EINVAL` from `open` selects the page cache |
 | `TCP_CONGESTION` | An administrator can restrict even Reno, and the error failed every node link. It is ignored now. |
+| SIGINT ends a process | Not under a shell's background job, which passes it on as ignored. The rival designs' test then waited forever for its replicas; they now install a handler. Found by running, not reading. |
 | `PR_SET_PDEATHSIG` follows the parent *thread* | Holds: the supervisor starts nodes from its main thread |
 | Closing any descriptor of a file releases its `fcntl` lock | Holds: the supervisor opens its lock file once |
 

@@ -70,11 +70,13 @@ fn main() -> Result<()> {
                 true => tokio::runtime::Builder::new_multi_thread(),
                 false => tokio::runtime::Builder::new_current_thread(),
             };
-            builder
-                .worker_threads(thread_count)
-                .enable_all()
-                .build()?
-                .block_on(run_replica(design, &addresses, index))
+            builder.worker_threads(thread_count).enable_all().build()?.block_on(async {
+                tokio::select! {
+                    result = run_replica(design, &addresses, index) => result,
+                    // Without a handler, a process under a shell's background job ignores SIGINT.
+                    result = tokio::signal::ctrl_c() => Ok(result?),
+                }
+            })
         }
         Command::Bench { design, mut addresses, shard_count, run } => {
             let (workload, options) = (run.load_workload()?, run.options.clone());
