@@ -112,3 +112,31 @@ unbatched HTTP has a tail of 250 ms at a median of 7.5. `old-snapshots` was not 
 
 Scale 3 stalled again (cleared p99 1,311 ms, p50 17 ms), so that was no accident. Cancel p99 was only 87 ms, and
 cancels bypass the admission window. That suggests that the window shrinks too far and refuses work; we have not checked.
+
+## After the storage changes
+
+`background-work.md` explains that stall and its fix. `old-snapshots` then passed with 5,081 loops/s and a cleared p99 of 9.0 ms.
+
+**The host decided more than any option.** In one series, the same scale-1 run had a p99 of 15 ms, and 31 ms a minute
+later. The variations between those two prove nothing: pinned replicas 14 ms (shard CPU 3.8 cores instead of 5.1),
+`SCHED_BATCH` 38 ms, a 2.2 ms tick 24 ms. The script now prints the stolen CPU time of each case.
+
+The rates of scale 5 with 3 million offers, 8 s with one burst, in this order while the host became quieter:
+
+| Shards | Generator priority | Other change | Cleared p50 | p99 | Send delay p99 | Server cores |
+|---|---|---|---|---|---|---|
+| 4 | Real-time | | 647 ms | 2,032 ms | 92 ms | 10.0 |
+| 4 | Ordinary | | 24 | 68 | 22 | 12.0 |
+| 4 | Ordinary | 5 gateway workers instead of 3 | 20 | 54 | 6.1 | 12.4 |
+| 2 | Ordinary | | 16 | 46 | 4.7 | 12.1 |
+| 2 | Ordinary | 5 workers, a tick of 2 ms instead of 4 | 11 | 28 | 3.0 | 12.4 |
+
+We adopted the last row's workers and tick. All five runs are invalid because of their send delay. The rates of scale 3
+passed every criterion in three runs of 10 s with the same book size (p99 18 to 28 ms). The rates of scale 8 collapsed:
+retries produced 1.4 million refusals per second.
+
+**With the full book, the final runs of scales 3, 4 and 5 all failed** (`docs/performance.md`). Two had 3 to 4 stolen
+cores, but scale 4 had a quiet host and still needed 13 s to leave an overload that began with the workload. Every collapse
+since the admission window was fixed had the generator's threads at real-time priority. In the two that we profiled, the
+kernel workers that complete disk requests waited 0.5 s per second for a core, against 0.04 to 0.09 s with ordinary
+priority. So a generator that is busy with retries may starve the disk path that would end them.
