@@ -101,3 +101,27 @@ and the relays above storage groups would also exceed their budget (`simulator.m
   report within the 28 s that we allowed. So even a path of four hops missed 50 ms on these machines, though under more load per machine.
 - **Memory** over 30 minutes at scale 0.1, on one 8-core machine with 4 shards: all nodes together had 1,565 MiB after
   3 minutes and 1,597 after 30, and `max_memory_growth_ratio` was 1.00. No violation in 16.3 million requests.
+
+## Second series
+
+`batch-ticks.md` has the changes, `thousand-machines.md` the run that this file had put off, and `docs/scaling.md` the results.
+
+| Runs | Commit |
+|---|---|
+| `overload` with 300 simultaneous downloads; the first attempt at `faults` | e62b61a |
+| Five times the load, scale 3, growth, 25 and 40 servers | ebd2791; the first two with `target_latency_ms=70`, now the default |
+| `folkring` on 50 and 100 servers, `hot-herd`, `faults`, `folkring solve` | 169b1b8 |
+
+- **Cancels at five times the load** had a p99 of 412 ms in the first of these. Gateways then spent their core on
+  refusing retries and fell behind the log. With paced reads in overload, retries in the generator's batches and a
+  target of 70 instead of 100 ms, all changed together, it was 187 ms.
+- **Scale 3** first collapsed, with a p99 of 3.3 s and 19% refused. With twice the tick and those same fixes it has a
+  median of 60 ms in most seconds, and episodes of 200 ms.
+- **50 servers almost passed.** The 30 s before the growth had a p99 of 41 to 55 ms in each second. A whole run ten minutes later
+  gave 62 ms. On 100 servers, three storage groups instead of six gave 55 ms against 56, also with three proxies.
+- **Growth.** Slot copies now pause for seven times each page's round trip, and a map change keeps existing links. The worst
+  second fell from 900 to 256 ms. It is not diagnosed, and it comes before the copies start.
+- **`faults.toml`.** In the first attempt we issued the partition 80 s late and left out two faults. In the second, the
+  failure domain was cut off, then its processes were killed, and only its seven machines with data lost power. A sequencer that
+  returned after 15 s raised the median to 313 ms; it fetched its 45 MB from the leader at full speed. That is now
+  paced, but was not measured again on these machines.
