@@ -129,9 +129,30 @@ index. The leader now also hands over when that index stays constant and below a
 No seed violated a promise or showed diverged replicas. 19 did not make progress in time.
 [Stalled recovery](stalled-recovery.md) gives their five causes.
 
+## After those fixes
+
+| Code | Seeds | Failures |
+|---|---|---|
+| `318d2e0` | 17,913; 1,053 on 100 machines; 164 on 320 | 0 |
+| `43ec3b4` | 6,405 | 0 |
+| `3a70cff` | 4,429 | 1, a [loss of commits](old-disk-rule.md#accepting-the-surviving-disks-lost-data) |
+| `77edeff` | 76,152; 761 on 100 machines | 0 |
+| `1b59923` | 28,000 | 0 |
+
+Of the last 104,152 seeds, 413 repaired a running log and 5,203 accepted the surviving disks. None needed the permitted
+wait for a broken machine, so no run has executed that branch of the oracle.
+
+An independent review of the changed oracle found two weaknesses. A node that discarded an intact log and rejoined by
+itself would have passed; `verify_discarded_files` now checks every start. And the permitted wait also excused the
+rejection of a valid write; it now excuses only `REFUSED` and `UNKNOWN`.
+
+Mutation fuzzing, with 30 times the inputs of the test suite, found no defect.
+
 ## Message budget
 
-The budget is 4,000 messages and 100 MB per second for a one-core machine. The table gives writes in both
+The budget is 4,000 messages and 100 MB per second for a one-core machine. The current figures are in
+`docs/simulator.md`; their scale-10 run was stopped before its history check finished.
+This table predates [batch ticks](batch-ticks.md). It gives writes in both
 directions for the busiest machine of each role, from `folkring-sim budget` at scale 1.
 
 | Cluster | Proxy | Leader | Storage group relay | Any other role |
