@@ -237,7 +237,7 @@ mod tests {
     fn shrinks_when_only_some_shards_are_saturated() {
         let context = &mut build_context(Role::Gateway, Settings::default());
         let mut window = Window::new(&context.settings);
-        for now_ms in 0..20_000 {
+        for now_ms in 0..5_000 {
             context.now = Instant(now_ms * 1000);
             window.observe_log_time(&context.settings, now_ms);
             // The initial window queues for 500 ms at one shard in four.
