@@ -91,6 +91,7 @@ each time. The harness ran with `--skip-whole-book`, so only that other check co
 | Before the cancel-all change | Leader paused; two-way and one-way partition; two disks at 15 IOPS; an emptied storage disk; power loss of all sequencers; a storage machine left off | 5,440 (921) | 0 |
 | `0512cf5` | Power loss on all machines at once; both partitions; two slow disks; a storage machine destroyed | 5,179 (804) | 0 |
 | `fc3ab08` | The same | 5,380 (858) | 0 |
+| `5c1e63b` | Three completed slot moves; two disks at 20 IOPS; both partitions; a sequencer and a storage machine with old disks, and another two with empty ones; the leader's clock 600 s ahead; power loss on all; a storage machine destroyed | 11,121 (1,795) | 0 |
 
 A local run of `fc3ab08` with every local fault also passed, with 53,411 exchanges.
 

@@ -48,3 +48,16 @@ combination has a fault of its own. Two conditions reproduce the symptom in both
 |---|---|---|---|
 | Replicas restart on the same ports, 150 ms apart | The new leader connects to an old follower, which exits with "a second leader connected". The leader exits too, and the generator retries its first posts forever. | The loss of a leader's connection ends the run; each run gets its own ports | An error after 1 s |
 | Overload: leaders run for 1 ms in every 200 | Every retry joins an unbounded queue, and a run ends only when each request has a verdict. The 8 s load took more than 23 s to drain. | A link refuses writes beyond 4,096 in flight | Serial drains 14 s after the start. Two-phase commit still needs 26 s, because each of its hops waits for a leader to run. |
+
+## On one-core machines
+
+All four combinations then finished, at the rates of scale 1 with 300,000 offers, four feeds, no bursts and one
+8-core generator. Each is one run of 6 s, and none had a violation.
+
+| Design | Machines | `folkring`: cleared p50, p99 | `hot-herd` |
+|---|---|---|---|
+| Serial executor | 3 | 12 ms, 55 ms | 16 ms, 61 ms |
+| Two-phase commit | 9 | 94 ms, 248 ms | 76 ms, 166 ms |
+
+The serial executor has a third of Folkring's median and about its p99, with four
+feeds instead of 300 and a book that fits one machine. Two-phase commit loses, as the message counts predicted.
