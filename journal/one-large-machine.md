@@ -140,3 +140,6 @@ cores, but scale 4 had a quiet host and still needed 13 s to leave an overload t
 since the admission window was fixed had the generator's threads at real-time priority. In the two that we profiled, the
 kernel workers that complete disk requests waited 0.5 s per second for a core, against 0.04 to 0.09 s with ordinary
 priority. So a generator that is busy with retries may starve the disk path that would end them.
+With ordinary priority, one
+more run of scale 4 did not collapse: p99 102 ms instead of 1,663, all from its burst, and a send delay of 2.4 ms instead of
+1.2. The generator now takes real-time priority only with up to 8 cores. What limits that burst was not measured.

@@ -219,9 +219,13 @@ impl Driver {
 
     /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
     fn set_stage(&mut self, stage: Stage) {
-        let is_running = matches!(stage, Stage::Running(_));
-        Handle::current().spawn(async move { set_real_time_priority(is_running) });
-        self.is_real_time = set_real_time_priority(is_running);
+        // A large machine has idle cores, and often runs the servers too, whose disk requests these threads would
+        // delay; see `journal/one-large-machine.md`.
+        const MAX_PREEMPTING_CORE_COUNT: usize = 8;
+        let should_preempt =
+            matches!(stage, Stage::Running(_)) && super::count_cores() <= MAX_PREEMPTING_CORE_COUNT;
+        Handle::current().spawn(async move { set_real_time_priority(should_preempt) });
+        self.is_real_time = set_real_time_priority(should_preempt);
         self.stage = stage;
     }
 
