@@ -111,6 +111,7 @@ and the relays above storage groups would also exceed their budget (`simulator.m
 | `overload` with 300 simultaneous downloads; the first attempt at `faults` | e62b61a |
 | Five times the load, scale 3, growth, 25 and 40 servers | ebd2791; the first two with `target_latency_ms=70`, now the default |
 | `folkring` on 50 and 100 servers, `hot-herd`, `faults`, `folkring solve` | 169b1b8 |
+| `folkring` and `overload` again, on 100 new machines in the order in which they came | 5c1e63b |
 
 - **Cancels at five times the load** had a p99 of 412 ms in the first of these. Gateways then spent their core on
   refusing retries and fell behind the log. With paced reads in overload, retries in the generator's batches and a
@@ -125,3 +126,7 @@ and the relays above storage groups would also exceed their budget (`simulator.m
   failure domain was cut off, then its processes were killed, and only its seven machines with data lost power. A sequencer that
   returned after 15 s raised the median to 313 ms; it fetched its 45 MB from the leader at full speed. That is now
   paced, but was not measured again on these machines.
+- **The last runs were worse:** a p99 of 94 instead of 61 ms. The machines, their order and the code all differed. The generators'
+  send delay rose from 1.5 to 2.0 ms, which suggests busier hosts, but the higher threshold for leaving a contended machine
+  (`thousand-machines.md`) may also cost at this size. Staggering the order of snapshot pages did not shorten the 300 downloads: 35 s
+  against 33.
