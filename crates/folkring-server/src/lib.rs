@@ -15,7 +15,7 @@ pub mod logging;
 pub mod machine;
 pub mod node;
 pub mod operator;
-mod process_usage;
+pub mod process_usage;
 pub mod status;
 mod stop_record;
 pub mod supervisor;

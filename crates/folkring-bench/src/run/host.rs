@@ -1,6 +1,7 @@
 //! The generator's own machine: the priority of its threads, and its load.
 
 use folkring_server::host_usage::CpuTimes;
+use folkring_server::process_usage::read_process_usage;
 use serde::{Deserialize, Serialize};
 
 /// Lets the calling thread preempt all ordinary threads, or makes it ordinary again. Returns whether it now has
@@ -36,12 +37,11 @@ pub(super) struct HostLoad {
 
 /// Returns the load since `start` was read.
 pub(super) fn measure_load(start: CpuTimes) -> Option<HostLoad> {
-    let (end, status) = (CpuTimes::read()?, std::fs::read_to_string("/proc/self/status").ok()?);
-    let peak_kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    let (end, usage) = (CpuTimes::read()?, read_process_usage(std::process::id())?);
     let to_percent = |time: f64| time * 100.0 / (end.total - start.total).max(1.0);
     Some(HostLoad {
         busy_percent: 100.0 - to_percent(end.idle - start.idle),
         stolen_percent: to_percent(end.stolen - start.stolen),
-        peak_memory_mib: peak_kib / 1024.0,
+        peak_memory_mib: usage.peak_resident_bytes as f64 / f64::from(1 << 20),
     })
 }
