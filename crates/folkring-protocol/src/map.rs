@@ -53,20 +53,20 @@ pub enum Retirement {
 /// A relay's level in the distribution tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RelayTier {
-    /// The leader's only subscriber in a very large cluster.
-    Root,
     /// The top of one zone.
     Zone,
-    /// Above several storage machines.
+    /// Above several storage machines, of whose slots it receives a slice.
     StorageGroup,
     /// On a storage machine, above its shards.
     Machine,
-    /// Above several `Feed` and `StorageGroup` relays.
+    /// Above the `Trunk` relays of one zone.
+    FeedRoot,
+    /// Above several `FeedGroup` relays.
+    Trunk,
+    /// Above several `Feed` relays.
     FeedGroup,
     /// Above several gateways.
     Feed,
-    /// Above several `FeedGroup` and `StorageGroup` relays in a very large cluster.
-    Trunk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,6 +93,8 @@ impl Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogSource {
     Leader,
+    /// The sequencer with this rank among those that do not lead.
+    Follower(usize),
     Relay(NodeId),
 }
 
@@ -169,6 +171,12 @@ impl ClusterMap {
 
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(&node_id, _)| node_id)
+    }
+
+    /// Resolves [`LogSource::Follower`]. With too few followers, the result is `leader`.
+    pub fn select_follower(&self, rank: usize, leader: NodeId) -> NodeId {
+        let is_follower = |node_id: &NodeId| *node_id != leader && !self.joining_nodes.contains_key(node_id);
+        self.list_nodes(Role::Sequencer).filter(is_follower).nth(rank).unwrap_or(leader)
     }
 
     /// The slots that `shard_id` owns or is receiving.

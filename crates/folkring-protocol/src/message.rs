@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminCommand, AdminResult};
 use crate::certification::VerdictBatch;
 use crate::query::{ShardQuery, ShardReply};
-use crate::sequencer::SequencerMessage;
+use crate::sequencer::{CommitNotice, SequencerMessage};
 use crate::shard::ShardMessage;
 use crate::status::{ClusterStatus, NodeHealth};
 use crate::stream::{DurableReport, FetchReply, FetchRequest, PublisherMessage, SubscriberMessage};
@@ -82,6 +82,9 @@ pub enum Message {
     FromPublisher(PublisherMessage),
     /// Shard replica to leader, aggregated by each relay on the way.
     Durable(Vec<DurableReport>),
+    /// To the leader, repeatedly, from a follower that has subscribers.
+    RequestCommitNotices,
+    CommitNotice(CommitNotice),
     /// To any sequencer: committed log that is too old for the relays.
     FetchLog {
         tag: u64,

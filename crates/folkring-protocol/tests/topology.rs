@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::map::{LogSource, MachineAddress};
-use folkring_protocol::topology::{TopologyError, TopologyOptions, plan_cluster};
+use folkring_protocol::map::{LogSource, MachineAddress, RelayTier};
+use folkring_protocol::topology::{TopologyError, TopologyOptions, collect_relayed_slots, plan_cluster};
 use folkring_protocol::{ClusterMap, NodeId, Role};
 
 fn plan_machines(machine_count: usize, domain_count: usize) -> Result<ClusterMap, TopologyError> {
@@ -51,7 +51,9 @@ fn fan_out_does_not_grow_with_the_cluster() {
         for spec in map.nodes.values().filter(|spec| !matches!(spec.role, Role::Shard(_))) {
             match spec.log_sources.first() {
                 Some(LogSource::Relay(relay)) => *subscribers.entry(Some(*relay)).or_default() += 1,
-                Some(LogSource::Leader) => *subscribers.entry(None).or_default() += 1,
+                Some(LogSource::Leader | LogSource::Follower(_)) => {
+                    *subscribers.entry(None).or_default() += 1
+                }
                 None => {}
             }
             spec.request_targets.first().inspect(|&&target| *submitters.entry(target).or_default() += 1);
@@ -80,5 +82,22 @@ fn children_of_a_failed_relay_use_different_alternates() {
             panic!("gateway {gateway} has no three relays");
         };
         assert!(pairs.insert((preferred, alternate)), "gateway {gateway}");
+    }
+}
+
+#[test]
+fn storage_relays_receive_only_their_share_of_the_slots() {
+    for machine_count in [50, 100, 300, 650, 1000] {
+        let map = plan_machines(machine_count, 3).unwrap();
+        for tier in [RelayTier::StorageGroup, RelayTier::Machine] {
+            let relays: Vec<_> = map.list_nodes(Role::Relay(tier)).collect();
+            let count_slots = |&relay: &NodeId| collect_relayed_slots(&map, relay).unwrap().iter().count();
+            let expected = if relays.is_empty() { 0 } else { 3 * map.slot_owners.len() };
+            assert_eq!(
+                relays.iter().map(count_slots).sum::<usize>(),
+                expected,
+                "{machine_count} machines, {tier:?}"
+            );
+        }
     }
 }

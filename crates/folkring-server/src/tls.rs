@@ -20,6 +20,8 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// A log entry leaves in one write. With the default of 64 KiB, each of many writes would end in a short packet.
+const LINK_BUFFER_BYTES: usize = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// An expired certificate would partition the cluster, so rotation is a command rather than a deadline.
 const CERTIFICATE_LIFETIME_DAYS: u32 = 3650;
@@ -145,7 +147,9 @@ impl MachineCredentials {
         stream: S,
     ) -> io::Result<tokio_rustls::client::TlsStream<S>> {
         let name = ServerName::try_from(format_machine_name(machine_id)).map_err(io::Error::other)?;
-        self.link_connector.connect(name, stream).await
+        self.link_connector
+            .connect_with(name, stream, |connection| connection.set_buffer_limit(Some(LINK_BUFFER_BYTES)))
+            .await
     }
 
     /// Also returns the machine id in the peer's certificate.
@@ -153,7 +157,10 @@ impl MachineCredentials {
         &self,
         stream: S,
     ) -> io::Result<(tokio_rustls::server::TlsStream<S>, u32)> {
-        let stream = self.link_acceptor.accept(stream).await?;
+        let stream = self
+            .link_acceptor
+            .accept_with(stream, |connection| connection.set_buffer_limit(Some(LINK_BUFFER_BYTES)))
+            .await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let machine_id = certificate.and_then(read_machine_id);
         Ok((stream, machine_id.ok_or_else(|| io::Error::other("the peer's certificate names no machine"))?))

@@ -80,6 +80,11 @@ impl SimulationConfig {
         config.topology.is_local = random.random();
         config.topology.storage_group_count =
             Some(random.random_range(1..=if config.machine_count < 6 { 1 } else { 2 }));
+        // Nine storage groups get `StorageGroup` relays, and make the zones subscribe to followers.
+        if config.machine_count == 36 && random.random() {
+            config.machine_count = 54;
+            (config.topology.storage_group_count, config.topology.shard_count) = (Some(9), Some(9));
+        }
         config.maximum_network_latency = select_value(random, &[100, 1_000, 5_000]);
         config.maximum_disk_latency = select_value(random, &[200, 2_000, 20_000]);
         config.maximum_poll_delay = select_value(random, &[0, 100, 2_000]);

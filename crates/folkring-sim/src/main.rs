@@ -16,7 +16,7 @@ struct Arguments {
     /// Fault kinds to skip, separated by commas.
     #[arg(long, global = true, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
-    /// Uses the production topology of this size. By default a seed selects 3 to 36 machines, and `budget` has 100.
+    /// Uses the production topology of this size. By default a seed selects 3 to 54 machines, and `budget` has 100.
     #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(3..=2_000))]
     machines: Option<u16>,
 }

@@ -10,15 +10,19 @@ use folkring_book::Revision;
 use self::reports::ReportAggregator;
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::send_parts;
+use crate::batch::Control;
 use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{GapPolicy, Publisher, PublisherMessage, StreamEvent, Subscriber};
+use crate::topology::collect_relayed_slots;
 use crate::{Context, Message, NodeId, Pacer, RoleMachine};
 
 pub struct Relay {
     subscriber: Subscriber,
     publisher: Publisher,
     revision: Revision,
+    /// The map version from which the subscribed slots were derived.
+    slots_map_version: u64,
     reports: ReportAggregator,
     scatter: ValidationScatter,
     submits: Vec<Message>,
@@ -33,6 +37,7 @@ impl Relay {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Skip),
             publisher: Publisher::default(),
             revision: Revision::default(),
+            slots_map_version: 0,
             reports: ReportAggregator::default(),
             scatter: ValidationScatter::default(),
             submits: Vec::new(),
@@ -47,7 +52,11 @@ impl Relay {
             match event {
                 StreamEvent::Batch(batch) => {
                     self.revision = batch.position.revision;
+                    let is_map = matches!(batch.control, Some(Control::Map(_)));
                     self.publisher.append_batch(context, batch);
+                    if is_map {
+                        self.update_slots(context);
+                    }
                 }
                 StreamEvent::Started(position) => {
                     self.revision = position.revision;
@@ -56,8 +65,22 @@ impl Relay {
                 StreamEvent::Truncated => unreachable!("GapPolicy::Skip never fetches"),
             }
         }
+        self.update_slots(context);
         self.publisher.poll(context);
         self.subscriber.poll(context);
+    }
+
+    /// Subscribes again, directly after the last published batch, if the map has changed the children's slots.
+    fn update_slots(&mut self, context: &Context) {
+        let map = context.map();
+        if std::mem::replace(&mut self.slots_map_version, map.version) == map.version {
+            return;
+        }
+        let slots = collect_relayed_slots(map, context.node_id);
+        if slots.as_ref() != self.publisher.slots() {
+            self.subscriber.restart_with_slots(self.publisher.end(), slots.clone());
+            self.publisher.set_slots(slots);
+        }
     }
 
     /// A relay uses only its preferred proxy. If that fails, its gateways switch to other relays.

@@ -12,6 +12,7 @@ mod health;
 mod leader;
 mod log;
 mod membership;
+mod publication;
 mod reachability;
 #[cfg(test)]
 mod tests;
@@ -26,12 +27,14 @@ use self::health::MapSender;
 use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
 use self::membership::RaftId;
+pub use self::publication::CommitNotice;
+use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::status::RoleStatus;
-use crate::stream::{FetchReply, FetchRequest, Publisher};
-use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, Pacer, RoleMachine};
+use crate::stream::{FetchReply, FetchRequest, SubscriberMessage};
+use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, RoleMachine};
 
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
 
@@ -53,9 +56,7 @@ pub struct Sequencer {
     leader: Option<Leader>,
     /// Messages for the leader that arrived between its election and its first commit.
     deferred_messages: Vec<(NodeId, Message)>,
-    /// A follower fills the buffer too, so that subscribers resume from memory after a failover.
-    publisher: Publisher,
-    heartbeat_pacer: Pacer,
+    publication: Publication,
     map_sender: MapSender,
     reachability: LeaderReachability,
     /// The last term in which this sequencer proposed the first map of a new cluster.
@@ -70,8 +71,7 @@ impl Sequencer {
             consensus,
             leader: None,
             deferred_messages: Vec::new(),
-            publisher: Publisher::default(),
-            heartbeat_pacer: Pacer::default(),
+            publication: Publication::default(),
             map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
             initial_map_term: 0,
@@ -87,14 +87,12 @@ impl Sequencer {
 
     /// Takes over what Raft has committed, and starts or ends the leader's work to match Raft's state.
     fn follow_consensus(&mut self, context: &mut Context) {
-        for batch in self.consensus.drain_committed_batches() {
-            self.publisher.append_batch(context, batch);
-        }
+        self.publication.append_committed_batches(context, &mut self.consensus);
         let (term, state) = (self.consensus.term(), self.consensus.applied());
         context.update_map(&state.map);
         if self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader()).is_some() {
             tracing::info!(term, "this sequencer is no longer the leader");
-            self.publisher.clear_subscriptions();
+            self.publication.clear_subscriptions();
         }
         if !self.consensus.is_leader() {
             return self.deferred_messages.clear();
@@ -128,12 +126,27 @@ impl Sequencer {
     fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match (&mut self.leader, message) {
             (Some(_), Message::FromSubscriber(message)) => {
-                self.publisher.handle_message(context, from, message)
+                self.publication.handle_subscriber_message(context, from, message)
             }
             (Some(leader), message) => leader.handle_message(context, &mut self.consensus, from, message),
-            (None, _) if !self.consensus.is_leader() => self.announce_leader(context, from),
+            (None, message) if !self.consensus.is_leader() => self.handle_as_follower(context, from, message),
             (None, _) if self.deferred_messages.len() >= MAX_DEFERRED_MESSAGE_COUNT => {}
             (None, message) => self.deferred_messages.push((from, message)),
+        }
+    }
+
+    fn handle_as_follower(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        if !is_served_by_followers(context, from) {
+            return self.announce_leader(context, from);
+        }
+        if let Message::FromSubscriber(message) = message {
+            // The subscriber's choice of a follower depends on which sequencer leads.
+            if matches!(message, SubscriberMessage::Subscribe { .. }) {
+                self.announce_leader(context, from);
+            }
+            self.publication.handle_subscriber_message(context, from, message);
+        } else if let Some(leader) = self.consensus.get_leader() {
+            context.send_message(leader, message);
         }
     }
 
@@ -164,6 +177,8 @@ impl RoleMachine for Sequencer {
                 self.consensus.handle_message(context, from, message);
                 self.follow_consensus(context);
             }
+            Message::RequestCommitNotices => self.publication.handle_notice_request(context, from),
+            Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
             Message::FindLeader => {
                 self.announce_leader(context, from);
                 if let Some(leader) = self.consensus.get_leader().filter(|&leader| leader != context.node_id)
@@ -229,12 +244,11 @@ impl RoleMachine for Sequencer {
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {
-            if self.heartbeat_pacer.poll_periodic(context, context.settings.stream_heartbeat()) {
-                self.publisher.request_heartbeat();
-            }
-            self.publisher.poll(context);
+            self.publication.poll_leader(context, &self.consensus);
             leader.poll(context, &mut self.consensus);
             self.map_sender.poll(context, &leader.health);
+        } else {
+            self.publication.poll_follower(context, &mut self.consensus);
         }
         self.consensus.send_paced_appends(context);
         context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());

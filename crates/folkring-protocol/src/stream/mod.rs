@@ -53,7 +53,7 @@ pub enum PublisherMessage {
         clock_us: u64,
         map_version: u64,
     },
-    /// The publisher no longer holds the next batch, and has dropped the subscription.
+    /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription.
     TooOld { subscription_id: u64 },
 }
 

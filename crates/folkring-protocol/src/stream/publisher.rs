@@ -4,6 +4,7 @@
 //! further budget, so a whole zone that returns from a partition cannot saturate the relays of the others.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::slice::SliceIndex;
@@ -23,8 +24,16 @@ const INITIAL_INTERVAL_COUNT: i64 = 8;
 
 struct BufferedBatch {
     batch: CommittedBatch,
+    /// The slots of which `batch` is a slice, or `None` if it is whole.
+    slots: Option<Arc<SlotSet>>,
     /// Total bytes appended before this batch.
     byte_offset: u64,
+}
+
+impl BufferedBatch {
+    fn contains_slots(&self, slots: Option<&SlotSet>) -> bool {
+        self.slots.as_ref().is_none_or(|own_slots| slots.is_some_and(|slots| slots.is_subset(own_slots)))
+    }
 }
 
 struct Subscription {
@@ -43,6 +52,7 @@ struct Subscription {
 #[derive(Default)]
 pub struct Publisher {
     buffer: LogBuffer,
+    slots: Option<Arc<SlotSet>>,
     subscriptions: BTreeMap<NodeId, Subscription>,
     depth: u8,
     catch_up_pacer: Pacer,
@@ -75,7 +85,20 @@ impl Publisher {
         self.buffer.end = Some(position);
     }
 
-    /// Appends the next whole batch. One that does not follow the last batch resets the buffer.
+    pub fn end(&self) -> Option<Position> {
+        self.buffer.end
+    }
+
+    pub fn slots(&self) -> Option<&SlotSet> {
+        self.slots.as_deref()
+    }
+
+    /// Declares later batches to be slices of `slots`. A subscriber that needs other slots of one gets `TooOld`.
+    pub fn set_slots(&mut self, slots: Option<SlotSet>) {
+        self.slots = slots.map(Arc::new);
+    }
+
+    /// Appends the next log entry. One that does not follow the last batch resets the buffer.
     pub fn append_batch(&mut self, context: &Context, batch: CommittedBatch) {
         assert_eq!(batch.position.index, batch.previous.index + 1, "a published batch is one log entry");
         if self.buffer.end != Some(batch.previous) {
@@ -101,7 +124,7 @@ impl Publisher {
         let byte_offset = buffer.end_byte_offset;
         buffer.end_byte_offset += batch.count_bytes() as u64;
         buffer.end = Some(batch.position);
-        buffer.batches.push_back(BufferedBatch { batch, byte_offset });
+        buffer.batches.push_back(BufferedBatch { batch, slots: self.slots.clone(), byte_offset });
     }
 
     /// Makes the next poll send every subscriber a message, with or without batches.
@@ -116,6 +139,10 @@ impl Publisher {
         if self.depth <= MAX_DEPTH {
             self.request_heartbeat();
         }
+    }
+
+    pub fn has_subscriptions(&self) -> bool {
+        !self.subscriptions.is_empty()
     }
 
     pub fn clear_subscriptions(&mut self) {
@@ -203,16 +230,16 @@ impl Subscription {
             self.acknowledged_index = end.index;
         }
         let sent_index = self.sent_index.get_or_insert(end.index);
-        if *sent_index < end.index && buffer.get_batch_after(*sent_index).is_none() {
+        let get_batch_after =
+            |index| buffer.get_batch_after(index).filter(|next| next.contains_slots(self.slots.as_ref()));
+        if *sent_index < end.index && get_batch_after(*sent_index).is_none() {
             return Some(PublisherMessage::TooOld { subscription_id });
         }
         let window_end =
             buffer.get_byte_offset(self.acknowledged_index) + context.settings.stream_window_bytes as u64;
         let message_end = buffer.get_byte_offset(*sent_index) + MAX_MESSAGE_BYTES;
         let mut batches = Vec::new();
-        while let Some(next) =
-            buffer.get_batch_after(*sent_index).filter(|next| next.byte_offset < window_end)
-        {
+        while let Some(next) = get_batch_after(*sent_index).filter(|next| next.byte_offset < window_end) {
             if self.credit_bytes <= 0 {
                 break;
             }
@@ -286,6 +313,26 @@ mod tests {
         assert_eq!(publisher.buffer.batches.len(), 2);
         publisher.poll(context);
         assert!(publisher.subscriptions.is_empty());
+    }
+
+    #[test]
+    fn slice_is_sent_only_to_subscribers_whose_slots_it_contains() {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let build_slots = |count| Some((0..count).map(folkring_book::Slot).collect());
+        let mut publisher = Publisher::default();
+        append_batch(&mut publisher, context, 1);
+        publisher.set_slots(build_slots(2));
+        append_batch(&mut publisher, context, 2);
+        publisher.buffer.batches.iter_mut().for_each(|entry| entry.batch.transactions.clear());
+        for (node_id, slots) in [(1, build_slots(2)), (2, build_slots(3)), (3, None)] {
+            let message = SubscriberMessage::Subscribe { subscription_id: 1, after_index: Some(0), slots };
+            publisher.handle_message(context, NodeId(node_id), message);
+        }
+        publisher.poll(context);
+        let sent_indexes: Vec<_> = publisher.subscriptions.values().map(|entry| entry.sent_index).collect();
+        assert_eq!(sent_indexes, [Some(2), Some(1), Some(1)]);
+        publisher.poll(context);
+        assert!(publisher.subscriptions.keys().eq([&NodeId(1)]));
     }
 
     #[test]

@@ -54,6 +54,8 @@ pub struct Subscriber {
     /// The position after the last queued event.
     position: Option<Position>,
     slice: Option<(ShardId, SlotSet)>,
+    /// The slots of a relay, which serves several shards and never fetches.
+    relayed_slots: Option<SlotSet>,
     gap_policy: GapPolicy,
     events: VecDeque<StreamEvent>,
     links: [Option<Link>; 2],
@@ -83,6 +85,7 @@ impl Subscriber {
         Self {
             position,
             slice,
+            relayed_slots: None,
             gap_policy,
             events: VecDeque::new(),
             links: [None, None],
@@ -105,6 +108,12 @@ impl Subscriber {
         self.events.clear();
         self.links = [None, None];
         self.fetch = None;
+    }
+
+    /// Like [`Self::restart_at`], for a relay. Without `slots` it receives whole batches.
+    pub fn restart_with_slots(&mut self, position: Option<Position>, slots: Option<SlotSet>) {
+        self.restart_at(position, None);
+        self.relayed_slots = slots;
     }
 
     /// Makes [`Self::is_current`] false until a source confirms it again.
@@ -332,12 +341,15 @@ impl Subscriber {
     fn ensure_link(&mut self, context: &mut Context, link_index: usize, source: LogSource, is_silent: bool) {
         let source = match source {
             LogSource::Relay(relay) => relay,
-            LogSource::Leader => {
+            LogSource::Leader | LogSource::Follower(_) => {
                 if is_silent || self.leader.leader().is_none() {
                     self.leader.search_leader(context);
                 }
                 let Some(leader) = self.leader.leader() else { return };
-                leader
+                match source {
+                    LogSource::Follower(rank) => context.map().select_follower(rank, leader),
+                    _ => leader,
+                }
             }
         };
         if self.links[link_index].as_ref().is_some_and(|link| link.source == source) {
@@ -348,7 +360,7 @@ impl Subscriber {
         }
         let subscription_id = self.allocate_id();
         let after_index = self.position.map(|position| position.index);
-        let slots = self.slice.as_ref().map(|(_, slots)| slots.clone());
+        let slots = self.slice.as_ref().map(|(_, slots)| slots).or(self.relayed_slots.as_ref()).cloned();
         let message = SubscriberMessage::Subscribe { subscription_id, after_index, slots };
         context.send_message(source, Message::FromSubscriber(message));
         context.request_poll(context.now + context.settings.stream_timeout());

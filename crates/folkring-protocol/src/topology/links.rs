@@ -1,11 +1,11 @@
 //! Derives each node's neighbours from the placement of roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::FAN_OUT;
-use crate::map::RelayTier::{Feed, FeedGroup, Machine, Root, StorageGroup, Trunk, Zone};
-use crate::map::{LogSource, NodeSpec, REPLICA_COUNT, RelayTier};
-use crate::{ClusterMap, NodeId, Role};
+use crate::map::RelayTier::{Feed, FeedGroup, FeedRoot, Machine, StorageGroup, Trunk, Zone};
+use crate::map::{LogSource, NodeSpec, REPLICA_COUNT, RelayTier, SlotSet};
+use crate::{ClusterMap, NodeId, Role, ShardId};
 
 /// Up to this many shards, a proxy in a local cluster contacts each replica itself, which saves two hops.
 const MAX_DIRECT_SHARD_COUNT: usize = 16;
@@ -18,12 +18,11 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
         Role::Shard(_) => &[Machine],
         Role::Gateway => &[Feed, Zone, Machine],
         Role::Relay(Feed) => &[FeedGroup, Zone, Machine],
-        Role::Relay(StorageGroup) => &[Trunk, FeedGroup, Zone],
+        Role::Relay(StorageGroup | FeedRoot) => &[Zone],
         Role::Relay(FeedGroup) => &[Trunk, Zone],
-        Role::Relay(Trunk) => &[Zone],
+        Role::Relay(Trunk) => &[FeedRoot, Zone],
         Role::Relay(Machine) => &[StorageGroup, Zone],
-        Role::Relay(Zone) => &[Root],
-        Role::Relay(Root) | Role::Proxy | Role::Sequencer => &[],
+        Role::Relay(Zone) | Role::Proxy | Role::Sequencer => &[],
     }
 }
 
@@ -68,14 +67,39 @@ impl ParentSelector {
         for (&child, parents) in children.iter().zip(&mut selections) {
             keep_parent(child).into_iter().for_each(|parent| self.append_parent(parents, parent));
         }
-        for (index, (&child, parents)) in children.iter().zip(&mut selections).enumerate() {
-            // Without the rotation, the children of all parents would choose the same first alternate.
-            let rotated = candidates.iter().copied().cycle().skip(index).take(candidates.len());
-            while let Some(parent) = self.select_next_parent(map, child, parents, rotated.clone()) {
-                self.append_parent(parents, parent);
+        self.add_missing_parents(map, children, &candidates, &mut selections);
+        selections
+    }
+
+    /// Gives every child a preferred parent, and then its alternates. A storage node's alternates are the parents of
+    /// its counterparts in the other zones, which receive its slots anyway.
+    fn add_missing_parents(
+        &mut self,
+        map: &ClusterMap,
+        children: &[NodeId],
+        candidates: &[NodeId],
+        selections: &mut [Vec<NodeId>],
+    ) {
+        let shard_ids: Vec<_> = children.iter().map(|&child| find_first_shard(map, child)).collect();
+        let mut served_shards = BTreeSet::new();
+        for rank in 0..REPLICA_COUNT {
+            for (index, (&child, parents)) in children.iter().zip(&mut *selections).enumerate() {
+                // Without the rotation, the children of all parents would choose the same first alternate.
+                let rotated = candidates.iter().copied().cycle().skip(index).take(candidates.len());
+                let needs_more_slots = |candidate| {
+                    rank > 0
+                        && shard_ids[index].is_some()
+                        && !served_shards.contains(&(candidate, shard_ids[index]))
+                };
+                if parents.len() == rank
+                    && let Some(parent) =
+                        self.select_next_parent(map, child, parents, rotated, needs_more_slots)
+                {
+                    self.append_parent(parents, parent);
+                }
+                served_shards.extend(parents.first().map(|&parent| (parent, shard_ids[index])));
             }
         }
-        selections
     }
 
     /// The preferred parent is on the child's machine or in its zone. Alternates are in other zones.
@@ -85,17 +109,17 @@ impl ParentSelector {
         child: NodeId,
         parents: &[NodeId],
         candidates: impl Iterator<Item = NodeId>,
+        needs_more_slots: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let child_counts = self.child_counts.get(parents);
-        let unused =
-            candidates.filter(|candidate| parents.len() < REPLICA_COUNT && !parents.contains(candidate));
+        let unused = candidates.filter(|candidate| !parents.contains(candidate));
         unused.min_by_key(|&candidate| {
             let distance = if parents.is_empty() {
                 compute_distance(map, child, candidate)
             } else {
                 parents.iter().filter(|&&parent| map.get_zone(parent) == map.get_zone(candidate)).count()
             };
-            (distance, child_counts.and_then(|counts| counts.get(&candidate)))
+            (distance, needs_more_slots(candidate), child_counts.and_then(|counts| counts.get(&candidate)))
         })
     }
 
@@ -108,6 +132,54 @@ impl ParentSelector {
 fn compute_distance(map: &ClusterMap, child: NodeId, parent: NodeId) -> usize {
     let is_remote = map.nodes[&parent].machine_id != map.nodes[&child].machine_id;
     usize::from(is_remote) + usize::from(map.get_zone(parent) != map.get_zone(child))
+}
+
+/// The shard of a replica, or the first shard on the machine of a `Machine` relay.
+fn find_first_shard(map: &ClusterMap, node_id: NodeId) -> Option<ShardId> {
+    let get_shard =
+        |spec: &NodeSpec| if let Role::Shard(shard_id) = spec.role { Some(shard_id) } else { None };
+    let spec = &map.nodes[&node_id];
+    if spec.role != Role::Relay(Machine) {
+        return get_shard(spec);
+    }
+    map.nodes.values().filter(|other| other.machine_id == spec.machine_id).filter_map(get_shard).min()
+}
+
+/// The slots that the nodes below `relay` store, or `None` if it needs whole batches. A relay that may subscribe to
+/// the leader takes whole batches too, because cutting a slice costs the publisher's CPU.
+pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet> {
+    let spec = map.nodes.get(&relay)?;
+    if !matches!(spec.role, Role::Relay(StorageGroup | Machine))
+        || spec.log_sources.contains(&LogSource::Leader)
+    {
+        return None;
+    }
+    let mut slots = SlotSet::default();
+    for (&child, child_spec) in &map.nodes {
+        if child_spec.log_sources.contains(&LogSource::Relay(relay)) {
+            let child_slots = match child_spec.role {
+                Role::Shard(shard_id) => map.collect_stored_slots(shard_id),
+                _ => collect_relayed_slots(map, child)?,
+            };
+            child_slots.iter().for_each(|slot| slots.insert(slot));
+        }
+    }
+    Some(slots)
+}
+
+/// The sources of a node that has fewer than two relays above it. `tier_node_ids` have the same role.
+fn list_top_sources(map: &ClusterMap, node_id: NodeId, tier_node_ids: &[NodeId]) -> Vec<LogSource> {
+    let role = map.nodes[&node_id].role;
+    // A relay that cannot reach a sequencer can still follow a peer of its tier.
+    let is_peer =
+        |peer: &NodeId| *peer != node_id && is_serving(map, *peer) && matches!(role, Role::Relay(_));
+    let peers = tier_node_ids.iter().copied().filter(is_peer).take(REPLICA_COUNT - 1).map(LogSource::Relay);
+    // Only a cluster that is sized for a fast log has this tier. A smaller one saves the two hops through a follower.
+    if role != Role::Relay(Zone) || map.list_nodes(Role::Relay(StorageGroup)).next().is_none() {
+        return [LogSource::Leader].into_iter().chain(peers).collect();
+    }
+    let ranks = [usize::from(map.get_zone(node_id).expect("node_id is in the map")), REPLICA_COUNT];
+    ranks.into_iter().map(LogSource::Follower).chain(peers).chain([LogSource::Leader]).collect()
 }
 
 fn get_preferred_relay(spec: &NodeSpec) -> Option<NodeId> {
@@ -136,7 +208,9 @@ pub fn assign_links(map: &mut ClusterMap) {
         let log_parents = log_selector.select_parents(map, node_ids, candidates, get_preferred_relay);
         let request_parents = match role {
             Role::Gateway if aggregates_requests && tier == Some(Feed) => log_parents.clone(),
-            Role::Gateway | Role::Relay(Feed) | Role::Shard(_) => {
+            Role::Gateway | Role::Relay(Feed) | Role::Shard(_)
+                if aggregates_requests || role != Role::Relay(Feed) =>
+            {
                 request_selector
                     .select_parents(map, node_ids, proxies, |spec| spec.request_targets.first().copied())
             }
@@ -145,12 +219,7 @@ pub fn assign_links(map: &mut ClusterMap) {
         for ((&node_id, parents), request_targets) in node_ids.iter().zip(log_parents).zip(request_parents) {
             let mut log_sources: Vec<_> = parents.iter().copied().map(LogSource::Relay).collect();
             if log_sources.len() < 2 && !matches!(role, Role::Proxy | Role::Sequencer) {
-                log_sources.push(LogSource::Leader);
-                // A relay that cannot reach the leader can still follow a peer of its tier.
-                let peers = node_ids.iter().filter(|&&peer| {
-                    peer != node_id && is_serving(map, peer) && matches!(role, Role::Relay(_))
-                });
-                log_sources.extend(peers.take(REPLICA_COUNT - 1).copied().map(LogSource::Relay));
+                log_sources.extend(list_top_sources(map, node_id, node_ids));
             }
             let validation_relay = match (role, tier) {
                 (Role::Shard(_), _) if !validates_directly => parents.first().copied(),

@@ -11,7 +11,7 @@ use folkring_book::SLOT_COUNT;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-pub use self::links::assign_links;
+pub use self::links::{assign_links, collect_relayed_slots};
 use crate::map::{MachineAddress, MachineSpec, NodeSpec, REPLICA_COUNT, RelayTier, ShardSpec};
 use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
@@ -85,11 +85,8 @@ impl RoleCounts {
         } else {
             0
         };
-        let mut relay_counts = vec![
-            (RelayTier::Root, usize::from(is_large)),
-            (RelayTier::Zone, REPLICA_COUNT),
-            (RelayTier::StorageGroup, storage_relay_count),
-        ];
+        let mut relay_counts =
+            vec![(RelayTier::Zone, REPLICA_COUNT), (RelayTier::StorageGroup, storage_relay_count)];
         let relay_count: usize = relay_counts.iter().map(|(_, count)| count).sum();
         let edge_count =
             machine_count.saturating_sub(sequencer_count + storage_machine_count + proxy_count + relay_count);
@@ -97,14 +94,18 @@ impl RoleCounts {
             let feed_relay_count = count_parents(edge_count * (fan_out - 1) / fan_out);
             relay_counts.push((RelayTier::Feed, feed_relay_count));
             if is_large {
-                let group_count = count_parents(feed_relay_count);
-                relay_counts.push((RelayTier::FeedGroup, group_count));
-                relay_counts.insert(2, (RelayTier::Trunk, count_parents(group_count + storage_relay_count)));
+                let mut child_count = feed_relay_count;
+                for tier in [RelayTier::FeedGroup, RelayTier::Trunk, RelayTier::FeedRoot] {
+                    if child_count > REPLICA_COUNT {
+                        child_count = count_parents(child_count);
+                        relay_counts.push((tier, child_count));
+                    }
+                }
             } else if feed_relay_count > FAN_OUT * REPLICA_COUNT / 2 {
-                relay_counts
-                    .push((RelayTier::FeedGroup, count_parents(feed_relay_count + storage_relay_count)));
+                relay_counts.push((RelayTier::FeedGroup, count_parents(feed_relay_count)));
             }
         }
+        relay_counts.sort_unstable();
         Self { sequencer_count, storage_group_count, proxy_count, relay_counts }
     }
 }

@@ -141,6 +141,16 @@ impl Consensus {
         self.log().get_last_index()
     }
 
+    /// Applies the log up to `index`, which the leader of `term` has proposed and committed. Returns false if this
+    /// follower lacks that entry. By Raft's log matching property, it otherwise holds all earlier ones too.
+    pub fn try_commit(&mut self, context: &mut Context, index: u64, term: u64) -> bool {
+        if self.raft.state != StateRole::Follower || term != self.term() {
+            return false;
+        }
+        self.run_step(context, |raft| _ = raft.raft_log.maybe_commit(index, term));
+        self.applied().index() >= index
+    }
+
     pub fn drain_committed_batches(&mut self) -> impl Iterator<Item = CommittedBatch> {
         self.committed_batches.drain(..)
     }

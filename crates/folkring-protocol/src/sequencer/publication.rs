@@ -1,0 +1,125 @@
+//! Publishes the committed log, from the leader or from a follower.
+//!
+//! A follower already holds each entry, so in a large cluster the zones subscribe to followers, and the leader
+//! sends those only a [`CommitNotice`]. Raft itself would tell them with the next append, a whole tick later.
+//! A follower that lags or hears no leader stays silent, like a relay. See `journal/log-distribution.md`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::consensus::Consensus;
+use crate::map::LogSource;
+use crate::stream::{Publisher, SubscriberMessage};
+use crate::{Context, Instant, Message, NodeId, Pacer};
+
+/// States that the entry at `index`, which the sender proposed in `term`, is committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitNotice {
+    epoch: u32,
+    term: u64,
+    index: u64,
+    /// The leader's cluster clock.
+    clock_us: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Publication {
+    /// Every sequencer fills the buffer, so that subscribers resume from memory after a failover.
+    publisher: Publisher,
+
+    // The leader's state.
+    heartbeat_pacer: Pacer,
+    /// When each follower last requested notices.
+    notice_requests: BTreeMap<NodeId, Instant>,
+    /// The index of the last notice, and when it was sent.
+    last_notice: (u64, Instant),
+
+    // A follower's state.
+    request_pacer: Pacer,
+    requested_term: u64,
+    /// The newest notice, until its entry has arrived.
+    pending_notice: Option<CommitNotice>,
+    current_until: Instant,
+}
+
+/// Whether the map lets `node_id` subscribe to a follower, which then also forwards its reports.
+pub(super) fn is_served_by_followers(context: &Context, node_id: NodeId) -> bool {
+    let is_follower = |source: &LogSource| matches!(source, LogSource::Follower(_));
+    context.map().nodes.get(&node_id).is_some_and(|spec| spec.log_sources.iter().any(is_follower))
+}
+
+impl Publication {
+    pub fn append_committed_batches(&mut self, context: &Context, consensus: &mut Consensus) {
+        consensus.drain_committed_batches().for_each(|batch| self.publisher.append_batch(context, batch));
+    }
+
+    pub fn clear_subscriptions(&mut self) {
+        self.publisher.clear_subscriptions();
+    }
+
+    pub fn handle_subscriber_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
+        self.publisher.handle_message(context, from, message);
+    }
+
+    pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId) {
+        self.notice_requests.insert(follower, context.now);
+    }
+
+    pub fn handle_notice(&mut self, context: &mut Context, consensus: &Consensus, notice: CommitNotice) {
+        let is_from_leader =
+            (notice.epoch, notice.term) == (consensus.applied().position.revision.epoch(), consensus.term());
+        if is_from_leader {
+            context.cluster_clock.record_sample(context.now, notice.clock_us);
+            self.pending_notice = Some(notice);
+        }
+    }
+
+    /// The leader must have committed an entry of its term.
+    pub fn poll_leader(&mut self, context: &mut Context, consensus: &Consensus) {
+        let heartbeat_interval = context.settings.stream_heartbeat();
+        let is_heartbeat_due = self.heartbeat_pacer.poll_periodic(context, heartbeat_interval);
+        if is_heartbeat_due {
+            self.publisher.request_heartbeat();
+        }
+        self.publisher.poll(context);
+
+        let (state, (notified_index, notified_at)) = (consensus.applied(), self.last_notice);
+        let is_quiet = context.now >= notified_at + heartbeat_interval / 2;
+        if state.index() == notified_index && !(is_heartbeat_due && is_quiet) {
+            return;
+        }
+        self.last_notice = (state.index(), context.now);
+        let notice = CommitNotice {
+            epoch: state.position.revision.epoch(),
+            term: state.term,
+            index: state.index(),
+            clock_us: context.cluster_clock.read_us(context.now),
+        };
+        let expiry = context.settings.stream_timeout() * 4;
+        self.notice_requests.retain(|_, requested_at| context.now < *requested_at + expiry);
+        for &follower in self.notice_requests.keys() {
+            context.send_message(follower, Message::CommitNotice(notice));
+        }
+    }
+
+    pub fn poll_follower(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        let is_applied = |notice: &mut CommitNotice| consensus.try_commit(context, notice.index, notice.term);
+        if self.pending_notice.take_if(is_applied).is_some() {
+            self.append_committed_batches(context, consensus);
+            self.current_until = context.now + context.settings.stream_heartbeat() * 2;
+            self.publisher.request_heartbeat();
+        }
+        if context.now < self.current_until {
+            self.publisher.poll(context);
+        }
+        let leader = consensus.get_leader().filter(|&leader| leader != context.node_id);
+        if let Some(leader) = leader.filter(|_| self.publisher.has_subscriptions()) {
+            let is_renewal_due = self.request_pacer.poll_periodic(context, context.settings.stream_timeout());
+            if is_renewal_due || self.requested_term != consensus.term() {
+                self.requested_term = consensus.term();
+                context.send_message(leader, Message::RequestCommitNotices);
+            }
+        }
+    }
+}
