@@ -12,6 +12,7 @@ mod feeds;
 mod fixed_seeds;
 mod fixture;
 mod fuzzing;
+mod log_distribution;
 mod log_time;
 mod old_maps;
 mod placement;

@@ -1,0 +1,71 @@
+//! A cluster whose zones subscribe to followers, and whose storage relays receive slices.
+
+use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::gateway::ReadRequest;
+use folkring_protocol::{Message, ShardId};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
+
+use crate::fixture::{Fixture, carries_log, run_configured_scenario};
+
+fn configure_nine_groups(config: &mut SimulationConfig) {
+    config.machine_count = 54;
+    (config.topology.storage_group_count, config.topology.shard_count) = (Some(9), Some(9));
+    config.settings.revision_retention_ms = 500;
+}
+
+/// A write that waited for a heartbeat or a timeout would take longer.
+#[track_caller]
+fn assert_writes_are_prompt(fixture: &mut Fixture) {
+    for _ in 0..10 {
+        let latency = fixture.measure_write_latency();
+        assert!(latency < 15 * MILLISECOND, "latency is {latency} us");
+    }
+}
+
+#[test]
+fn followers_publish_each_entry_without_waiting_for_the_next_one() {
+    run_configured_scenario(configure_nine_groups, |fixture| {
+        for _ in 0..2 {
+            let leader = fixture.cluster.find_leader().unwrap();
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                envelope.from == leader && carries_log(&envelope.message)
+            });
+            fixture.run_for(SECOND);
+            assert_writes_are_prompt(fixture);
+            fixture.change_leader();
+            fixture.cluster.clear_faults();
+            fixture.wait_until_healthy();
+        }
+    });
+}
+
+#[test]
+fn zones_leave_followers_that_receive_no_commit_notices() {
+    run_configured_scenario(configure_nine_groups, |fixture| {
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::CommitNotice(_))
+        });
+        fixture.run_for(3 * SECOND);
+        assert_writes_are_prompt(fixture);
+    });
+}
+
+#[test]
+fn relays_widen_their_slices_for_a_slot_that_moves_to_another_storage_group() {
+    run_configured_scenario(configure_nine_groups, |fixture| {
+        let slot = fixture.offers[0].offer_id.slot();
+        let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 9);
+        // A read of a sequencer's disk would conceal a slice that is too narrow.
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::FetchLog { .. })
+        });
+        let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+        fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+        fixture.run_workload(100, 20 * MILLISECOND);
+        fixture.wait_until("the slot has moved", |simulation| {
+            simulation.cluster.map.get_slot_owner(slot) == shard_id
+        });
+        fixture.assert_loop_cleared_once();
+        assert_writes_are_prompt(fixture);
+    });
+}
