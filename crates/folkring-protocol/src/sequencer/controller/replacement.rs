@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use super::Assessment;
 use super::placement::{Placement, STORAGE_RELAY};
+use crate::map::REPLICA_COUNT;
 use crate::topology::DEDICATED_MACHINE_COUNT;
 use crate::{ClusterMap, MachineId, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
 const MACHINES_PER_RECEIVER: usize = 8;
 const MIN_RECEIVER_COUNT: usize = 3;
+
 fn must_leave(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -> bool {
     assessment.dead_nodes.contains(&node_id)
         || map.retired_machines.contains_key(&map.nodes[&node_id].machine_id)
@@ -26,10 +28,11 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
     for node_id in node_ids {
         let role = placement.map.nodes[&node_id].role;
         let is_leaving = must_leave(placement.map, assessment, node_id);
+        let peer_counts = placement.count_peers(role, Some(node_id));
         // Selecting a host visits every machine, which is too slow to repeat for every node in every run.
-        if (is_leaving || is_misplaced(placement, node_id))
+        if (is_leaving || is_misplaced(placement, node_id, peer_counts))
             && let Some(host) = placement.select_host(role, Some(node_id))
-            && (is_leaving || is_better_host(placement, node_id, host))
+            && (is_leaving || is_better_host(placement, node_id, host, peer_counts))
             && (receivers.len() < max_receiver_count || receivers.contains(&host))
         {
             receivers.insert(host);
@@ -46,21 +49,26 @@ fn is_movable(map: &ClusterMap, node_id: NodeId) -> bool {
 
 /// A healthy node returns to a zone that it left during an outage. In a cluster that has grown large, it also
 /// leaves a machine that it shares with another job.
-fn is_better_host(placement: &Placement, node_id: NodeId, host: MachineId) -> bool {
+fn is_better_host(
+    placement: &Placement,
+    node_id: NodeId,
+    host: MachineId,
+    peer_counts: [usize; REPLICA_COUNT],
+) -> bool {
     let (map, spec) = (&*placement.map, &placement.map.nodes[&node_id]);
     if !placement.hosts.contains_key(&spec.machine_id) {
         return false;
     }
-    let peer_counts = placement.count_peers(spec.role, Some(node_id));
+
     let [new_count, old_count] =
         [host, spec.machine_id].map(|machine_id| peer_counts[placement.get_zone_index(machine_id)]);
     let gains_own_machine = placement.hosts[&host].is_empty() && needs_own_machine(map, node_id);
     new_count < old_count || (new_count == old_count && gains_own_machine)
 }
 
-fn is_misplaced(placement: &Placement, node_id: NodeId) -> bool {
+fn is_misplaced(placement: &Placement, node_id: NodeId, peer_counts: [usize; REPLICA_COUNT]) -> bool {
     let spec = &placement.map.nodes[&node_id];
-    let peer_counts = placement.count_peers(spec.role, Some(node_id));
+
     let own_count = peer_counts[placement.get_zone_index(spec.machine_id)];
     peer_counts.iter().any(|&count| count < own_count) || needs_own_machine(placement.map, node_id)
 }
