@@ -2,7 +2,7 @@
 //!
 //! Time is divided into ticks of `batch_interval` on a clock that the log stream spreads from the leader. All
 //! gateways send at the start of a tick, and label the batch with it. A later stage has no timer: its
-//! [`TickBarrier`] releases as soon as each source of the previous tick has delivered this one. Ticks affect only
+//! [`TickBarrier`] releases as soon as each regular source has delivered the tick. Ticks affect only
 //! latency and message counts, never a result. See `journal/batch-ticks.md`.
 
 use std::time::Duration;
@@ -17,6 +17,11 @@ use crate::{Context, Instant, NodeId, Pacer};
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// A tick up to this far behind the last released one is late. Any other difference is a clock change.
 const MAX_LATE_TICKS: u64 = 8;
+/// A barrier waits only for a source that has delivered this many consecutive ticks. Among many sources that send
+/// now and then, one would otherwise cause a timeout in nearly every tick.
+const MIN_CONSECUTIVE_TICKS: u64 = 4;
+/// A tick's high bits count its extra intervals, because proxies do not see the log from which its length derives.
+const EXTRA_INTERVAL_SHIFT: u32 = 56;
 
 /// An estimate of the leader's monotonic clock.
 #[derive(Default)]
@@ -75,7 +80,7 @@ impl TickPacer {
     pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
         let interval_us = context.settings.batch_interval_us.max(1) * (1 + self.extra_interval_count);
         let clock_us = context.cluster_clock.read_us(context.now);
-        let tick = clock_us / interval_us;
+        let tick = (clock_us / interval_us) | (self.extra_interval_count << EXTRA_INTERVAL_SHIFT);
         if !self.is_waiting && context.now < self.busy_until {
             self.blocked_tick = Some(tick);
         }
@@ -87,10 +92,16 @@ impl TickPacer {
     }
 }
 
+#[derive(Default)]
+struct TickSource {
+    last_tick: u64,
+    consecutive_count: u64,
+}
+
 /// Decides when a relay, a proxy or the leader passes on what it has collected.
 #[derive(Default)]
 pub struct TickBarrier {
-    source_ticks: FxHashMap<NodeId, u64>,
+    sources: FxHashMap<NodeId, TickSource>,
     /// The tick that a source last advanced to, and when.
     tick: u64,
     advanced_at: Instant,
@@ -109,13 +120,25 @@ impl TickBarrier {
 
     pub fn record_arrival(&mut self, context: &Context, source: NodeId, tick: u64) {
         let is_collecting = self.opened_at.is_some() && !self.is_late(self.tick);
-        if self.source_ticks.insert(source, tick) == Some(tick) || (is_collecting && self.is_late(tick)) {
+        let source = self.sources.entry(source).or_default();
+        if source.consecutive_count > 0 && source.last_tick == tick {
+            return;
+        }
+        let previous_count =
+            if source.last_tick.wrapping_add(1) == tick { source.consecutive_count } else { 0 };
+        *source = TickSource { last_tick: tick, consecutive_count: previous_count + 1 };
+        if is_collecting && self.is_late(tick) {
             return;
         }
         (self.tick, self.advanced_at) = (tick, context.now);
         if !is_collecting {
             self.opened_at = Some(context.now);
         }
+    }
+
+    fn compute_tick_duration(&self, context: &Context) -> Duration {
+        let extra_count = (self.tick >> EXTRA_INTERVAL_SHIFT).min(context.settings.max_tick_multiple);
+        context.settings.batch_interval() * (1 + extra_count as u32)
     }
 
     fn is_late(&self, tick: u64) -> bool {
@@ -134,15 +157,18 @@ impl TickBarrier {
     fn is_complete(&self, context: &mut Context) -> bool {
         // Work that no tick brought, such as a repeated validation, joins the next tick if one is expected.
         let Some(opened_at) = self.opened_at else {
-            return context.is_due(self.advanced_at + context.settings.batch_interval() * 5 / 2);
+            return context.is_due(self.advanced_at + self.compute_tick_duration(context) * 5 / 2);
         };
-        !self.source_ticks.values().any(|tick| tick.wrapping_add(1) == self.tick)
+        let is_awaited = |source: &TickSource| {
+            source.consecutive_count >= MIN_CONSECUTIVE_TICKS && source.last_tick.wrapping_add(1) == self.tick
+        };
+        !self.sources.values().any(is_awaited)
             || context.is_due(opened_at + context.settings.gather_timeout())
     }
 
     /// A late source gets a release of its own, but not in every tick: that would double the messages.
     fn try_acquire(&mut self, context: &mut Context) -> bool {
-        let interval = context.settings.batch_interval();
+        let interval = self.compute_tick_duration(context);
         if self.is_late(self.tick) {
             return self.late_pacer.try_acquire(context, interval * 3 / 2);
         }
@@ -171,7 +197,7 @@ mod tests {
         CommittedBatch { previous, position, log_time, control: None, transactions: Default::default() }
     }
 
-    /// Each arrival is `(time_ms, source, tick)`. Returns the time of each release.
+    /// Each arrival is `(time_ms, source, tick)`. Sources 1 and 2 count as regular. Returns the time of each release.
     fn list_release_times(arrivals: &[(u64, u32, u64)]) -> Vec<u64> {
         let (context, mut barrier) = (&mut build_network_context(), TickBarrier::default());
         let mut has_work = false;
@@ -179,6 +205,10 @@ mod tests {
             context.now = Instant(time_ms * 1_000);
             for &(_, source, tick) in arrivals.iter().filter(|arrival| arrival.0 == time_ms) {
                 barrier.record_arrival(context, NodeId(source), tick);
+                if matches!(source, 1 | 2) {
+                    barrier.sources.get_mut(&NodeId(source)).unwrap().consecutive_count +=
+                        MIN_CONSECUTIVE_TICKS;
+                }
                 has_work = true;
             }
             let is_released = barrier.try_release(context, has_work);
@@ -196,6 +226,21 @@ mod tests {
     #[test]
     fn barrier_waits_for_a_silent_source_only_once() {
         assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 11, 16]);
+    }
+
+    #[test]
+    fn barrier_waits_only_for_a_source_with_four_consecutive_ticks() {
+        for (tick_count, expected_ms) in [(3, 24), (4, 35)] {
+            let mut arrivals: Vec<_> = (0..=tick_count).map(|index| (8 * index, 1, 100 + index)).collect();
+            arrivals.extend((0..tick_count).map(|index| (8 * index, 3, 100 + index)));
+            assert_eq!(list_release_times(&arrivals).last(), Some(&expected_ms));
+        }
+    }
+
+    #[test]
+    fn timeouts_follow_the_length_of_the_tick() {
+        let tick = 100 | (1 << EXTRA_INTERVAL_SHIFT);
+        assert_eq!(list_release_times(&[(0, 1, tick), (2, 1, tick)]), [0, 40]);
     }
 
     #[test]
@@ -239,7 +284,7 @@ mod tests {
                 pacer.observe_entry(context, &build_batch(log_time, revision, revision));
                 pacer.try_acquire(context)
             });
-        assert_eq!(ticks, [Some(20), Some(10), Some(20)]);
+        assert_eq!(ticks, [Some(20), Some(10 | (1 << EXTRA_INTERVAL_SHIFT)), Some(20)]);
     }
 
     #[test]

@@ -36,7 +36,9 @@ define_settings! {
     tick_step_transactions_per_s: u64 = 250_000;
     /// The longest tick, in `batch_interval`s.
     max_tick_multiple: u64 = 2;
-    /// How long a node waits for its slowest source of requests, replies or durable reports.
+    /// How long a relay waits for the durable reports of its slowest child.
+    report_timeout_us: u64 = 1_000 => report_timeout(from_micros);
+    /// How long a node waits for its slowest source of requests or replies.
     gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
     health_interval_ms: u64 = 500 => health_interval(from_millis);
     /// A node whose last report is older than this is not healthy.
@@ -88,8 +90,6 @@ define_settings! {
     max_proxy_requests: usize = 262_144;
     /// Offers that one transaction of a cancel-all closes.
     cancel_all_chunk_size: u32 = 256;
-
-
 
     // Sequencer.
     /// A follower that has not heard the leader for this long may campaign.
@@ -173,10 +173,11 @@ impl Settings {
             verdict_hold_timeout_ms: 60,
             window_entries: if is_large { 1 << 19 } else { 1 << 18 },
             gather_timeout_us: interval_us / 2,
+            report_timeout_us: interval_us / 2,
             hedge_delay_us: 2 * interval_us,
-            min_in_flight_requests: 64,
+            min_in_flight_requests: if is_large { 256 } else { 64 },
             // Solvers' snapshots are seconds old, and at scale 10 the default covers only 2 s of changes.
-            stale_filter_entries: if machine_count < 300 { 1 << 20 } else { 1 << 22 },
+            stale_filter_entries: if is_large { 1 << 22 } else { 1 << 20 },
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
             target_latency_ms: if is_large { 120 } else { 70 },

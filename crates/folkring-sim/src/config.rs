@@ -112,6 +112,7 @@ impl SimulationConfig {
             max_proxy_requests: [16, 1_000],
             cancel_all_chunk_size: [1, 2],
             gather_timeout_us: [0, 8_000],
+            report_timeout_us: [0, 8_000],
             election_timeout_ms: [250],
             verdict_hold_timeout_ms: [0, 200],
             fence_timeout_ms: [300],

@@ -7,7 +7,6 @@ use crate::{Context, Instant, NodeId};
 
 struct Child {
     durable_index: u64,
-
     last_heard: Instant,
 }
 
@@ -36,13 +35,13 @@ impl ReportAggregator {
         let delay = if is_repetition {
             context.settings.batch_interval() * 2
         } else {
-            context.settings.gather_timeout()
+            context.settings.report_timeout()
         };
         self.deadline = Some(self.deadline.unwrap_or(Instant::NEVER).min(context.now + delay));
         self.pending.extend(reports.into_iter().map(|report| (report.replica, report)));
     }
 
-    /// Reports are due when the slowest child has advanced, or after `gather_timeout`.
+    /// Reports are due when the slowest child has advanced, or after `report_timeout`.
     pub(super) fn take_due_reports(&mut self, context: &mut Context) -> Option<Vec<DurableReport>> {
         let deadline = self.deadline?;
         self.children
