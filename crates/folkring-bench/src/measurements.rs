@@ -133,6 +133,8 @@ pub(crate) enum Counter {
     UndeterminedProposals,
     FeedRecords,
     FeedReconnects,
+    /// Replacements of an active gateway, over the whole run.
+    GatewayDepartures,
     /// Time that worker threads spent outside their sleep.
     WorkerBusyUs,
 }
@@ -214,6 +216,27 @@ impl AddAssign for EfficiencyCounts {
     }
 }
 
+/// What one server received in the measured time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GatewayMeasurements {
+    /// Loops that cleared at their first attempt.
+    pub cleared: Latencies,
+    pub worker_count: u64,
+    pub attempt_count: u64,
+    pub failed_attempt_count: u64,
+    pub timeout_count: u64,
+}
+
+impl AddAssign for GatewayMeasurements {
+    fn add_assign(&mut self, other: Self) {
+        self.cleared += other.cleared;
+        self.worker_count += other.worker_count;
+        self.attempt_count += other.attempt_count;
+        self.failed_attempt_count += other.failed_attempt_count;
+        self.timeout_count += other.timeout_count;
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     pub latencies: [Latencies; Series::NAMES.len()],
@@ -230,8 +253,8 @@ pub(crate) struct Measurements {
     pub in_doubt_ms: f64,
     /// The longest time that a fleet needed to catch up after a stall or a snapshot request.
     pub resync_s: Option<f64>,
-    /// Loops that cleared at their first attempt in the measured time, by the name of their server.
-    pub cleared_by_gateway: BTreeMap<String, Latencies>,
+    /// By the name of the server.
+    pub by_gateway: BTreeMap<String, GatewayMeasurements>,
     /// Scheduled times and observations that wait for the real times of the faults. They stay on their generator.
     #[serde(skip)]
     pub deferred_observations: Vec<(u64, Observation)>,
@@ -265,8 +288,8 @@ impl AddAssign for Measurements {
         for (reason, count) in other.reason_counts {
             *self.reason_counts.entry(reason).or_default() += count;
         }
-        for (name, latencies) in other.cleared_by_gateway {
-            *self.cleared_by_gateway.entry(name).or_default() += latencies;
+        for (name, gateway) in other.by_gateway {
+            *self.by_gateway.entry(name).or_default() += gateway;
         }
         self.deferred_observations.extend(other.deferred_observations);
         self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);

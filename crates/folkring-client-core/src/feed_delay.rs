@@ -11,6 +11,9 @@ const MAX_PERIOD_US: u64 = 200_000_000;
 const MIN_SAMPLE_COUNT: u64 = 20;
 /// A feed is slow in a period if more than one in this many revisions is late.
 const SAMPLES_PER_LATE_SAMPLE: u64 = 10;
+/// A feed whose delay stays above this for a fraction of a period moves at once.
+const LAGGING_DELAY_US: u64 = 150_000;
+const LAG_TIMEOUTS_PER_PERIOD: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct FeedDelayMonitor {
@@ -19,6 +22,8 @@ pub struct FeedDelayMonitor {
     sample_count: u64,
     late_count: u64,
     was_slow: bool,
+    is_lagging: bool,
+    lagging_since_us: Option<u64>,
 }
 
 impl FeedDelayMonitor {
@@ -26,11 +31,19 @@ impl FeedDelayMonitor {
     pub fn record_delay(&mut self, delay_us: u64) {
         self.sample_count += 1;
         self.late_count += u64::from(delay_us > LATE_DELAY_US);
+        self.is_lagging = delay_us > LAGGING_DELAY_US;
+        self.lagging_since_us.take_if(|_| !self.is_lagging);
     }
 
-    /// Returns `true` after two consecutive slow periods. The caller then subscribes on another gateway.
+    /// Returns `true` after two consecutive slow periods, or a lasting lag. The caller then subscribes on another gateway.
     pub fn poll_move(&mut self, now_us: u64) -> bool {
         let period_us = (INITIAL_PERIOD_US << self.move_count.min(16)).min(MAX_PERIOD_US);
+        if self.is_lagging
+            && now_us >= *self.lagging_since_us.get_or_insert(now_us) + period_us / LAG_TIMEOUTS_PER_PERIOD
+        {
+            *self = Self { move_count: self.move_count + 1, ..Self::default() };
+            return true;
+        }
         if self.sample_count < MIN_SAMPLE_COUNT
             || now_us < *self.period_start_us.get_or_insert(now_us) + period_us
         {
@@ -66,7 +79,13 @@ mod tests {
     }
 
     #[test]
-    fn tolerates_one_stall() {
-        assert_eq!(list_move_times_s(|time_ms| if time_ms < 2_000 { 1_000_000 } else { 5_000 }), [0; 0]);
+    fn leaves_a_lagging_feed_within_a_second() {
+        assert_eq!(list_move_times_s(|_| 1_000_000), [0, 1, 2, 5, 11, 23, 47]);
+    }
+
+    #[test]
+    fn tolerates_one_slow_period_and_the_backlog_of_one_stall() {
+        assert_eq!(list_move_times_s(|time_ms| if time_ms < 2_000 { 100_000 } else { 5_000 }), [0; 0]);
+        assert_eq!(list_move_times_s(|time_ms| if time_ms < 300 { 1_000_000 } else { 5_000 }), [0; 0]);
     }
 }

@@ -6,6 +6,15 @@
 //! refuse writes, the client uses more of them, because refusing costs a gateway CPU time too.
 //!
 //! Only commits count: a gateway that is cut off from its cluster still rejects stale proposals, and quickly.
+//!
+//! Hundreds of clients see the same events, so no event may lead them to the same gateway: even their trials would
+//! saturate it. Every later choice is therefore random. A client that leaves its only active gateway divides its load
+//! among several others, and returns when that gateway has recovered. See `journal/slow-nodes.md`.
+
+use std::cmp::Ordering;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 /// In a cluster with at most this many gateways, latency moves no client: that would only overload another gateway.
 pub const SMALL_CLUSTER_GATEWAY_COUNT: usize = 4;
@@ -20,12 +29,23 @@ const RELEASE_INTERVAL_US: u64 = 3_000_000;
 /// Two trial batches are at least this many batches and this much time apart.
 const TRIAL_INTERVAL_BATCH_COUNT: u32 = 32;
 const TRIAL_INTERVAL_US: u64 = 50_000;
-/// A comparison needs this many trial batches, and as many commits on each side.
-const MIN_SAMPLE_COUNT: u32 = 20;
-const REQUIRED_WIN_COUNT: u32 = 2;
 /// A smaller difference is noise, or due to the load that the client itself puts on its active gateway.
-const SLOWER_FACTOR: f64 = 1.25;
-const SLOWER_MARGIN_US: f64 = 1000.0;
+const FULL_TRIAL: Threshold = Threshold { sample_count: 20, factor: 1.25, margin_us: 1_000.0 };
+/// A large difference ends a trial early.
+const SHORT_TRIAL: Threshold = Threshold { sample_count: 3, factor: 1.5, margin_us: 30_000.0 };
+/// The load of one gateway is divided among this many when it is left, because each has clients of its own.
+const FAILOVER_ACTIVE_COUNT: usize = 3;
+/// The time after which a client tries the gateway that it started with. It doubles with each departure.
+const RETURN_DELAY_US: u64 = 10_000_000;
+const MAX_RETURN_DELAY_EXPONENT: u32 = 5;
+
+/// When one gateway counts as slower than another.
+struct Threshold {
+    /// The required number of trial batches, and of samples on each side.
+    sample_count: u32,
+    factor: f64,
+    margin_us: f64,
+}
 
 /// The gateway to try after `gateway`. Repeated calls visit all. The step is about a third of the list and no
 /// multiple of 3, which leaves the failure domain whether the list is grouped by domain or alternates three.
@@ -60,9 +80,14 @@ impl Candidate {
         (self.squared_latency_sum / f64::from(self.sample_count.max(1))).sqrt()
     }
 
-    fn is_slower_than(&self, other: &Self) -> bool {
-        self.sample_count.min(other.sample_count) >= MIN_SAMPLE_COUNT
-            && self.get_latency_us() > other.get_latency_us() * SLOWER_FACTOR + SLOWER_MARGIN_US
+    fn is_slower_than(&self, other: &Self, threshold: &Threshold) -> bool {
+        self.sample_count.min(other.sample_count) >= threshold.sample_count
+            && self.get_latency_us() > other.get_latency_us() * threshold.factor + threshold.margin_us
+    }
+
+    fn record_latency(&mut self, latency_us: u64) {
+        self.sample_count = self.sample_count.saturating_add(1);
+        self.squared_latency_sum += (latency_us as f64).powi(2);
     }
 }
 
@@ -81,21 +106,25 @@ pub struct GatewaySelector {
     /// The time of the last reaction to overload, or of the last release.
     resized_at_us: u64,
     gateway_count: usize,
-    /// Where the search for an unused gateway continues.
-    cursor: usize,
+    first_gateway: usize,
+    /// Set while other gateways replace `first_gateway`: when it next becomes the spare on trial.
+    return_at_us: Option<u64>,
+    departure_count: u32,
+    random: SmallRng,
     rotation: usize,
     batches_since_trial: u32,
     last_trial_us: u64,
     trial_count: u32,
-    win_count: u32,
+    /// The spare's latency relative to the slowest active gateway in its previous trial.
+    previous_result: Ordering,
 }
 
 impl GatewaySelector {
-    /// The active gateways start at `first_gateway`, which should differ between clients.
+    /// The active gateways start at `first_gateway`. It and `seed` should differ between clients.
     ///
     /// # Panics
     /// If `gateway_count` is 0.
-    pub fn new(gateway_count: usize, first_gateway: usize, active_count: usize) -> Self {
+    pub fn new(gateway_count: usize, first_gateway: usize, active_count: usize, seed: u64) -> Self {
         let mut selector = Self {
             candidates: Vec::new(),
             active_count: 0,
@@ -103,16 +132,23 @@ impl GatewaySelector {
             max_active_count: active_count,
             resized_at_us: 0,
             gateway_count,
-            cursor: first_gateway % gateway_count,
+            first_gateway: first_gateway % gateway_count,
+            return_at_us: None,
+            departure_count: 0,
+            random: SmallRng::seed_from_u64(seed),
             rotation: 0,
             batches_since_trial: 0,
             last_trial_us: 0,
             trial_count: 0,
-            win_count: 0,
+            previous_result: Ordering::Equal,
         };
         let gateways =
-            (0..active_count.min(gateway_count)).map(|offset| (selector.cursor + offset) % gateway_count);
+            (0..active_count.min(gateway_count)).map(|offset| (first_gateway + offset) % gateway_count);
         selector.candidates = gateways.map(|gateway| Candidate { gateway, ..Candidate::default() }).collect();
+        // Clients with evenly spaced active gateways also get evenly spaced spares.
+        for _ in 0..SPARE_COUNT {
+            selector.candidates.extend(selector.find_unused_gateway(selector.first_gateway));
+        }
         selector.add_candidates();
         selector
     }
@@ -133,24 +169,38 @@ impl GatewaySelector {
             .for_each(|candidate| candidate.is_connected = is_connected(candidate.gateway));
     }
 
-    /// If the list has grown, one of the new gateways becomes a spare.
+    /// How often an active gateway was replaced.
+    pub fn departure_count(&self) -> u32 {
+        self.departure_count
+    }
+
+    /// If the list has grown, a new gateway becomes a spare with the probability that gives it its share of clients.
     pub fn set_gateway_count(&mut self, gateway_count: usize) {
         if gateway_count > self.gateway_count {
-            let added_count = gateway_count - self.gateway_count;
-            self.cursor = self.gateway_count + self.candidates[0].gateway * added_count / self.gateway_count;
-            self.gateway_count = gateway_count;
-            self.candidates.truncate(self.active_count + SPARE_COUNT - 1);
+            let previous_count = std::mem::replace(&mut self.gateway_count, gateway_count);
+            let mut gateways = (0..self.candidates.len()).map(|_| self.random.random_range(0..gateway_count));
+            if let Some(gateway) = gateways.find(|&gateway| gateway >= previous_count) {
+                self.start_trial_of(gateway);
+            }
             self.add_candidates();
         }
     }
 
+    fn get_min_active_count(&self) -> usize {
+        if self.return_at_us.is_some() { FAILOVER_ACTIVE_COUNT } else { self.requested_active_count }
+    }
+
     /// Replaces a gateway that has failed or is slow.
     pub fn advance_time(&mut self, now_us: u64) {
-        if self.active_count > self.requested_active_count
+        if self.active_count > self.get_min_active_count()
             && now_us >= self.resized_at_us + RELEASE_INTERVAL_US
         {
             (self.active_count, self.resized_at_us) = (self.active_count - 1, now_us);
             self.candidates.truncate(self.active_count + SPARE_COUNT);
+        }
+        if self.return_at_us.is_some_and(|time_us| now_us >= time_us) {
+            self.schedule_return(now_us);
+            self.start_trial_of(self.first_gateway);
         }
         let responsive_index = self.candidates.iter().rposition(|candidate| candidate.is_responsive(now_us));
         for candidate in &mut self.candidates {
@@ -164,54 +214,90 @@ impl GatewaySelector {
         if let Some(index) = self.candidates.iter().position(has_failed)
             && self.candidates.len().max(SMALL_CLUSTER_GATEWAY_COUNT) < self.gateway_count
         {
-            self.replace_candidate(index);
+            self.replace_candidate(index, now_us);
         } else if let Some(spare) = self.candidates.get(self.active_count) {
             if !spare.is_responsive(now_us) && responsive_index > Some(self.active_count) {
                 self.start_next_trial();
-            } else if self.trial_count.min(spare.sample_count) >= MIN_SAMPLE_COUNT {
-                self.finish_trial();
+            } else if let Some((slowest_index, result)) = self.evaluate_trial() {
+                self.finish_trial(slowest_index, result, now_us);
             }
         }
     }
 
-    fn finish_trial(&mut self) {
+    /// Once the trial has a result, returns the slowest active candidate's index and the spare's relative latency.
+    fn evaluate_trial(&self) -> Option<(usize, Ordering)> {
         let (active, spare) = (&self.candidates[..self.active_count], &self.candidates[self.active_count]);
-        let (slowest_index, slowest) = (active.iter().enumerate())
-            .max_by_key(|(_, candidate)| candidate.get_latency_us() as u64)
-            .expect("active_count is at least 1");
-        if spare.is_slower_than(slowest) {
-            self.replace_candidate(self.active_count);
-        } else if !slowest.is_slower_than(spare) {
-            self.start_next_trial();
-        } else if self.win_count + 1 < REQUIRED_WIN_COUNT {
-            self.restart_trial(self.win_count + 1);
-        } else {
-            self.replace_candidate(slowest_index);
+        let sample_count = self.trial_count.min(spare.sample_count);
+        let threshold =
+            [FULL_TRIAL, SHORT_TRIAL].into_iter().find(|trial| sample_count >= trial.sample_count)?;
+        let (slowest_index, slowest) =
+            active.iter().enumerate().max_by_key(|(_, candidate)| candidate.get_latency_us() as u64)?;
+        let result =
+            spare.is_slower_than(slowest, &threshold).cmp(&slowest.is_slower_than(spare, &threshold));
+        (result.is_ne() || sample_count >= FULL_TRIAL.sample_count).then_some((slowest_index, result))
+    }
+
+    /// A replacement needs the same result twice, because one stall of the cluster can cause either.
+    fn finish_trial(&mut self, slowest_index: usize, result: Ordering, now_us: u64) {
+        let is_first_gateway = self.candidates[self.active_count].gateway == self.first_gateway;
+        match result {
+            Ordering::Less | Ordering::Equal if is_first_gateway && self.return_at_us.is_some() => {
+                self.candidates[..=self.active_count].rotate_right(1);
+                (self.active_count, self.return_at_us) = (self.requested_active_count, None);
+                self.candidates.truncate(self.active_count + SPARE_COUNT);
+                self.restart_trial(Ordering::Equal);
+            }
+            Ordering::Equal => self.start_next_trial(),
+            _ if result != self.previous_result => self.restart_trial(result),
+            Ordering::Less => self.replace_candidate(slowest_index, now_us),
+            Ordering::Greater => self.replace_candidate(self.active_count, now_us),
         }
     }
 
-    /// The later candidates move up, so the spare on trial takes the place of an active gateway.
-    fn replace_candidate(&mut self, index: usize) {
+    /// The later candidates move up, so the spare on trial succeeds an active gateway.
+    fn replace_candidate(&mut self, index: usize, now_us: u64) {
         let replacement = self.create_candidate();
         let removed = self.candidates.remove(index);
+        if index < self.active_count {
+            self.departure_count += 1;
+            let can_divide_load = self.requested_active_count == 1 && self.max_active_count > 1;
+            if can_divide_load && removed.gateway == self.first_gateway {
+                self.schedule_return(now_us);
+            }
+        }
         self.candidates.push(replacement.unwrap_or(removed));
-        self.restart_trial(0);
+        self.add_candidates();
+        self.restart_trial(Ordering::Equal);
+    }
+
+    fn schedule_return(&mut self, now_us: u64) {
+        let exponent = (self.departure_count - 1).min(MAX_RETURN_DELAY_EXPONENT);
+        self.return_at_us = Some(now_us + (RETURN_DELAY_US << exponent));
+    }
+
+    /// Replaces the last spare, unless `gateway` is a candidate already.
+    fn start_trial_of(&mut self, gateway: usize) {
+        if self.list_gateways().all(|used| used != gateway) {
+            self.candidates.insert(self.active_count, Candidate { gateway, ..Candidate::default() });
+            self.candidates.truncate(self.active_count + SPARE_COUNT);
+            self.restart_trial(Ordering::Equal);
+        }
     }
 
     fn start_next_trial(&mut self) {
         self.candidates[self.active_count..].rotate_left(1);
-        self.restart_trial(0);
+        self.restart_trial(Ordering::Equal);
     }
 
-    fn restart_trial(&mut self, win_count: u32) {
-        (self.trial_count, self.win_count) = (0, win_count);
+    fn restart_trial(&mut self, previous_result: Ordering) {
+        (self.trial_count, self.previous_result) = (0, previous_result);
         for candidate in &mut self.candidates {
             (candidate.sample_count, candidate.squared_latency_sum) = (0, 0.0);
         }
     }
 
     fn add_candidates(&mut self) {
-        self.active_count = self.active_count.max(self.requested_active_count).min(self.gateway_count);
+        self.active_count = self.active_count.max(self.get_min_active_count()).min(self.gateway_count);
         while self.candidates.len() < self.active_count + SPARE_COUNT
             && let Some(candidate) = self.create_candidate()
         {
@@ -219,15 +305,19 @@ impl GatewaySelector {
         }
     }
 
-    /// Returns `None` if every gateway is a candidate already.
     fn create_candidate(&mut self) -> Option<Candidate> {
-        let gateways = std::iter::successors(Some(self.cursor), |&gateway| {
+        let start = self.random.random_range(0..self.gateway_count);
+        self.find_unused_gateway(start)
+    }
+
+    /// Returns `None` if every gateway is a candidate already.
+    fn find_unused_gateway(&self, start: usize) -> Option<Candidate> {
+        let gateways = std::iter::successors(Some(start), |&gateway| {
             Some(get_next_gateway(gateway, self.gateway_count))
         });
         let gateway = gateways
             .take(self.gateway_count)
             .find(|&gateway| self.list_gateways().all(|used| used != gateway))?;
-        self.cursor = get_next_gateway(gateway, self.gateway_count);
         Some(Candidate { gateway, ..Candidate::default() })
     }
 
@@ -290,13 +380,16 @@ impl GatewaySelector {
     pub fn handle_commit(&mut self, gateway: usize, latency_us: Option<u64>) {
         if let Some(candidate) = self.find_candidate(gateway) {
             candidate.waiting_since_us = None;
-            candidate.sample_count = candidate.sample_count.saturating_add(latency_us.is_some().into());
-            candidate.squared_latency_sum += (latency_us.unwrap_or(0) as f64).powi(2);
+            latency_us.into_iter().for_each(|latency_us| candidate.record_latency(latency_us));
         }
     }
 
-    /// Reports a refusal for overload, or a timeout. It has no effect unless `gateway` still commits other writes.
-    pub fn handle_overload(&mut self, gateway: usize, now_us: u64) {
+    /// Reports a refusal for overload, or a timeout, which counts as a slow commit. If `gateway` still commits other
+    /// writes, one more gateway becomes active.
+    pub fn handle_overload(&mut self, gateway: usize, latency_us: u64, now_us: u64) {
+        if let Some(candidate) = self.find_candidate(gateway) {
+            candidate.record_latency(latency_us.max(UNRESPONSIVE_AFTER_US));
+        }
         if now_us >= self.resized_at_us + EXPANSION_INTERVAL_US
             && self.find_candidate(gateway).is_some_and(|candidate| candidate.is_responsive(now_us))
         {
@@ -312,97 +405,4 @@ impl GatewaySelector {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-    use std::ops::Range;
-
-    use super::*;
-
-    /// Sends one write per millisecond and returns the count for each gateway. A gateway without a latency is silent.
-    fn send_writes(
-        selector: &mut GatewaySelector,
-        times_ms: Range<u64>,
-        get_latency_ms: impl Fn(usize) -> Option<u64>,
-    ) -> Vec<u64> {
-        let mut counts = vec![0; selector.gateway_count];
-        for now_us in times_ms.map(|time_ms| time_ms * 1000) {
-            selector.advance_time(now_us);
-            selector.update_connections(|_| true);
-            let selected = selector.select_gateway(now_us, true);
-            counts[selected] += 1;
-            for gateway in selector.find_gateway_to_probe(now_us).into_iter().chain([selected]) {
-                selector.handle_write(gateway, now_us);
-                if let Some(latency_ms) = get_latency_ms(gateway) {
-                    selector.handle_commit(gateway, Some(latency_ms * 1000));
-                }
-            }
-        }
-        counts
-    }
-
-    #[test]
-    fn next_gateway_visits_every_gateway() {
-        for count in 1..100 {
-            let gateways = std::iter::successors(Some(0), |&gateway| Some(get_next_gateway(gateway, count)));
-            assert_eq!(gateways.take(count).collect::<BTreeSet<_>>().len(), count);
-        }
-    }
-
-    #[test]
-    fn stays_on_a_gateway_that_is_slightly_slower() {
-        let mut selector = GatewaySelector::new(60, 7, 1);
-        let counts =
-            send_writes(&mut selector, 0..10_000, |gateway| Some(if gateway == 7 { 45 } else { 40 }));
-        assert!(counts[7] >= 9_800, "{counts:?}");
-        assert_eq!(counts.iter().filter(|&&count| count > 0).count(), 3);
-    }
-
-    #[test]
-    fn leaves_a_slow_gateway() {
-        let mut selector = GatewaySelector::new(60, 7, 1);
-        send_writes(&mut selector, 0..3_000, |gateway| Some(if gateway == 7 { 60 } else { 40 }));
-        assert!(selector.list_gateways().all(|gateway| gateway != 7), "{selector:?}");
-    }
-
-    #[test]
-    fn avoids_and_then_replaces_a_silent_gateway() {
-        let mut selector = GatewaySelector::new(60, 7, 1);
-        let counts = send_writes(&mut selector, 0..6_000, |gateway| (gateway != 7).then_some(40));
-        assert!(counts[7] <= 250, "{counts:?}");
-        assert_eq!(selector.list_gateways().filter(|&gateway| gateway != 7).count(), 3);
-    }
-
-    #[test]
-    fn returns_to_its_gateway_after_an_outage_of_the_cluster() {
-        let mut selector = GatewaySelector::new(60, 7, 1);
-        send_writes(&mut selector, 0..20_000, |_| None);
-        assert!(send_writes(&mut selector, 20_000..22_000, |_| Some(40))[7] > 1_700);
-    }
-
-    #[test]
-    fn moves_to_a_faster_new_gateway() {
-        let mut selector = GatewaySelector::new(20, 7, 1);
-        selector.set_gateway_count(40);
-        let counts =
-            send_writes(&mut selector, 0..10_000, |gateway| Some(if gateway < 20 { 80 } else { 40 }));
-        assert!(counts[27] > 6_000, "{counts:?}");
-    }
-
-    #[test]
-    fn uses_more_gateways_only_during_overload() {
-        let mut selector = GatewaySelector::new(60, 7, 1).with_max_active_count(4);
-        for time_ms in 0..2_000 {
-            send_writes(&mut selector, time_ms..time_ms + 1, |_| Some(40));
-            selector.handle_overload(7, time_ms * 1000);
-        }
-        let counts = send_writes(&mut selector, 2_000..3_000, |_| Some(40));
-        assert_eq!(counts.iter().filter(|&&count| count > 200).count(), 4, "{counts:?}");
-        send_writes(&mut selector, 3_000..12_000, |_| Some(40));
-        assert_eq!((selector.list_gateways().next(), selector.list_gateways().count()), (Some(7), 3));
-    }
-
-    #[test]
-    fn tries_no_spare_in_a_small_cluster() {
-        assert_eq!(send_writes(&mut GatewaySelector::new(3, 1, 2), 0..300, |_| Some(1)), [0, 150, 150]);
-    }
-}
+mod tests;

@@ -118,7 +118,12 @@ impl GatewayPool {
 
     pub fn create_selector(&self) -> GatewaySelector {
         let gateway_count = lock_list(&self.known_gateways).len();
-        GatewaySelector::new(gateway_count, rand::random_range(0..gateway_count), self.max_gateway_count)
+        GatewaySelector::new(
+            gateway_count,
+            rand::random_range(0..gateway_count),
+            self.max_gateway_count,
+            rand::random(),
+        )
     }
 
     /// Returns the gateway for a batch of writes.

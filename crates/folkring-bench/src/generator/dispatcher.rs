@@ -28,7 +28,7 @@ const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
 pub(crate) trait Observer {
     fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64);
     /// An attempt was refused, timed out or has an unknown outcome.
-    fn handle_failed_attempt(&mut self, reason: &'static str, now_us: u64);
+    fn handle_failed_attempt(&mut self, endpoint_index: u16, reason: &'static str, now_us: u64);
     /// The request exhausted its attempts.
     fn handle_failure(&mut self, request: &PendingRequest, now_us: u64);
     /// The request was committed or rejected, possibly after [`Self::handle_failure`].
@@ -317,7 +317,8 @@ impl Dispatcher {
             let latency_us = is_first_attempt.then(|| now_us.saturating_sub(attempt.sent_at_us));
             self.router.selector.handle_commit(attempt.endpoint_index.into(), latency_us);
         } else if matches!(response.reason, "OVERLOADED" | "TIMEOUT" | "SEND_QUEUE_FULL") {
-            self.router.selector.handle_overload(attempt.endpoint_index.into(), now_us);
+            let latency_us = now_us.saturating_sub(attempt.sent_at_us);
+            self.router.selector.handle_overload(attempt.endpoint_index.into(), latency_us, now_us);
         }
         // Another attempt of the request may have delivered its final result.
         if !self.is_pending(attempt.handle) {
@@ -327,7 +328,7 @@ impl Dispatcher {
             observer.handle_verdict(self.get_request(attempt.handle), &response, now_us);
             false
         } else {
-            observer.handle_failed_attempt(response.reason, now_us);
+            observer.handle_failed_attempt(attempt.endpoint_index, response.reason, now_us);
             self.schedule_retry(attempt.handle, &response, now_us, observer)
         };
         let index = attempt.handle.index as usize;

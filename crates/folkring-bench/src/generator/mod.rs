@@ -49,7 +49,7 @@ use self::router::Router;
 use self::traders::Traders;
 use crate::clock::{Clock, ms_to_us};
 use crate::history_file::History;
-use crate::measurements::{Counter, Measurements};
+use crate::measurements::{Counter, GatewayMeasurements, Measurements};
 use crate::options::RunOptions;
 use crate::schedule::Schedule;
 use crate::system::{ResponseSender, System};
@@ -283,8 +283,7 @@ impl Worker {
 
     /// The replica must hold every change of the run.
     pub fn into_measurements(self) -> Measurements {
-        let Records { mut measurements, mut efficiency, reason_counts, cleared_by_endpoint, .. } =
-            self.records;
+        let Records { mut measurements, mut efficiency, reason_counts, by_endpoint, .. } = self.records;
         efficiency.count_candidates(
             u64::MAX,
             usize::MAX,
@@ -293,10 +292,11 @@ impl Worker {
             &self.context.progress,
         );
         measurements += efficiency.measurements;
-        for (endpoint_index, latencies) in cleared_by_endpoint {
+        for (endpoint_index, gateway) in by_endpoint {
             let name = self.dispatcher.router.get_endpoint_name(endpoint_index.into());
-            measurements.cleared_by_gateway.insert(name, latencies);
+            measurements.by_gateway.insert(name, GatewayMeasurements { worker_count: 1, ..gateway });
         }
+        measurements[Counter::GatewayDepartures] = self.dispatcher.router.selector.departure_count().into();
         let reason_counts = reason_counts.into_iter().filter(|entry| entry.1 > 0);
         measurements.reason_counts =
             reason_counts.map(|(reason, count)| (reason.to_owned(), count)).collect();

@@ -10,7 +10,7 @@ use super::progress::LagSample;
 use super::replica::Replica;
 use super::request::{PendingRequest, Purpose};
 use crate::clock::ms_to_us;
-use crate::measurements::{Counter, Latencies, Measurements, Series};
+use crate::measurements::{Counter, GatewayMeasurements, Measurements, Series};
 use crate::observations::Observation;
 use crate::schedule::{Phase, Schedule};
 use crate::system::Response;
@@ -33,7 +33,7 @@ pub(crate) struct Records {
     pub unclaimed_ranks: Vec<u32>,
     /// Cancels to send, each with the scheduled time of the proposal that it tests.
     pub cancel_probes: Vec<(Operation, u64)>,
-    pub cleared_by_endpoint: FxHashMap<u16, Latencies>,
+    pub by_endpoint: FxHashMap<u16, GatewayMeasurements>,
     /// By the number of faults that were planned to have started.
     probe_counts: FxHashMap<usize, usize>,
     commit_count: u64,
@@ -50,7 +50,7 @@ impl Records {
             load_rejection: None,
             unclaimed_ranks: Vec::new(),
             cancel_probes: Vec::new(),
-            cleared_by_endpoint: FxHashMap::default(),
+            by_endpoint: FxHashMap::default(),
             probe_counts: FxHashMap::default(),
             commit_count: 0,
         }
@@ -68,6 +68,9 @@ impl Observer for Recorder<'_> {
     fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64) {
         if !self.schedule.measured_us.contains(&now_us) {
             return;
+        }
+        if let Some(endpoint_index) = request.previous_endpoint {
+            self.records.by_endpoint.entry(endpoint_index).or_default().attempt_count += 1;
         }
         let measurements = &mut self.records.measurements;
         measurements[Counter::Attempts] += 1;
@@ -88,11 +91,14 @@ impl Observer for Recorder<'_> {
         }
     }
 
-    fn handle_failed_attempt(&mut self, reason: &'static str, now_us: u64) {
+    fn handle_failed_attempt(&mut self, endpoint_index: u16, reason: &'static str, now_us: u64) {
         *self.records.reason_counts.entry(reason).or_default() +=
             u64::from(now_us >= self.schedule.measured_us.start);
         if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
             self.records.measurements.get_second_mut(offset_us).failed_attempt_count += 1;
+            let endpoint = self.records.by_endpoint.entry(endpoint_index).or_default();
+            endpoint.failed_attempt_count += 1;
+            endpoint.timeout_count += u64::from(reason == "TIMEOUT");
         }
     }
 
@@ -133,9 +139,10 @@ impl Recorder<'_> {
                         request.previous_endpoint.filter(|_| request.attempt_count == 1)
                     {
                         records
-                            .cleared_by_endpoint
+                            .by_endpoint
                             .entry(endpoint_index)
                             .or_default()
+                            .cleared
                             .record_latency(Some(latency_us));
                     }
                 }

@@ -206,10 +206,10 @@ pub struct GeneratorSummary {
     pub undetermined_proposal_count: u64,
 }
 
-/// How one quantity differs between generators or gateways.
+/// How one quantity differs between generators, gateways or server machines.
 #[derive(Clone, Debug, Serialize)]
 pub struct Spread {
-    /// `generator` or `gateway`.
+    /// `generator`, `gateway` or `machine`.
     pub group: &'static str,
     pub quantity: &'static str,
     /// Names and values, the largest first.
@@ -217,7 +217,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    /// Returns `None` for fewer than two values.
+    /// Returns `None` without values.
     pub(crate) fn new(
         group: &'static str,
         quantity: &'static str,
@@ -225,7 +225,7 @@ impl Spread {
     ) -> Option<Self> {
         values.iter_mut().for_each(|entry| entry.1 = to_finite(entry.1));
         values.sort_by(|left, right| right.1.total_cmp(&left.1));
-        (values.len() > 1).then_some(Self { group, quantity, values })
+        (!values.is_empty()).then_some(Self { group, quantity, values })
     }
 }
 
@@ -309,7 +309,11 @@ impl Report {
             latency_ms: latencies
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
-            spreads: evidence.spreads,
+            spreads: evidence
+                .spreads
+                .into_iter()
+                .chain(evidence.usage.iter().flat_map(UsageMonitor::list_event_spreads))
+                .collect(),
             efficiency: list_efficiency_slices(workload, &measurements.efficiency),
             reason_counts: measurements.reason_counts.clone(),
             faults: evidence.faults.iter().enumerate().map(evaluate_fault).collect(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::Spread;
 use crate::clock::Clock;
 use crate::schedule::Schedule;
 use crate::servers::{NodeSample, Servers};
@@ -12,6 +13,16 @@ use crate::servers::{NodeSample, Servers};
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 /// Large clusters are sampled less often than once per second, to keep this many node samples per second.
 const MAX_NODE_SAMPLES_PER_S: u64 = 200;
+/// Counters that show where a cluster was disturbed.
+const EVENT_COUNTERS: [&str; 7] = [
+    "gateway_overload_refusals",
+    "gateway_proxy_switches",
+    "gateway_slow_path_switches",
+    "gateway_lost_messages",
+    "stream_alternate_subscriptions",
+    "stream_slow_source_switches",
+    "proxy_abandoned_batches",
+];
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct RoleUsage {
@@ -56,6 +67,8 @@ pub(crate) struct UsageMonitor {
     nodes: BTreeMap<(String, u64), NodeTotals>,
     role_counters: BTreeMap<String, BTreeMap<String, u64>>,
     machine_cpu_s: BTreeMap<u32, f64>,
+    /// The increases of `EVENT_COUNTERS` by machine.
+    event_counts: BTreeMap<&'static str, BTreeMap<u32, u64>>,
     peak_machine_bytes: u64,
     peak_total_bytes_by_third: [u64; 3],
     observed_s: f64,
@@ -117,11 +130,22 @@ impl UsageMonitor {
             }
             let totals = self.role_counters.entry(sample.role.clone()).or_default();
             for (name, value) in &sample.counters {
-                *totals.entry(name.clone()).or_default() +=
-                    value.saturating_sub(previous.counters.get(name).copied().unwrap_or(0));
+                let increase = value.saturating_sub(previous.counters.get(name).copied().unwrap_or(0));
+                *totals.entry(name.clone()).or_default() += increase;
+                if let Some(event) = EVENT_COUNTERS.into_iter().find(|event| increase > 0 && event == name) {
+                    *self.event_counts.entry(event).or_default().entry(sample.machine_id).or_default() +=
+                        increase;
+                }
             }
         }
         self.previous_samples.insert(sample.node_id, sample);
+    }
+
+    pub fn list_event_spreads(&self) -> impl Iterator<Item = Spread> {
+        self.event_counts.iter().filter_map(|(event, counts)| {
+            let values = counts.iter().map(|(machine_id, &count)| (machine_id.to_string(), count as f64));
+            Spread::new("machine", event, values.collect())
+        })
     }
 
     /// Returns `None` unless at least two samples succeeded.

@@ -6,6 +6,7 @@ mod coordination;
 mod exchange;
 mod fault_times;
 mod faults;
+mod feed_race;
 mod host;
 mod initial_book;
 mod lag;

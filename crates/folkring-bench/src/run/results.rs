@@ -7,7 +7,7 @@ use super::coordination::Generators;
 use super::fault_times::find_real_faults;
 use super::host::HostLoad;
 use crate::generator::Context;
-use crate::measurements::{Measurements, Series};
+use crate::measurements::{Counter, GatewayMeasurements, Measurements, Series};
 use crate::report::{Evidence, Spread};
 use crate::schedule::Schedule;
 
@@ -68,7 +68,7 @@ pub(super) fn merge_results(
 
 fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
     type Getter = fn(&GeneratorResult) -> Option<f64>;
-    let quantities: [(&str, Getter); 7] = [
+    let quantities: [(&str, Getter); 10] = [
         ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
         ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
         ("feed_lag_p99_ms", |result| result.measurements[Series::FeedLag].get_quantile_ms(0.99)),
@@ -76,19 +76,46 @@ fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
         ("busy_percent", |result| Some(result.load?.busy_percent)),
         ("stolen_percent", |result| Some(result.load?.stolen_percent)),
         ("memory_mib", |result| Some(result.load?.peak_memory_mib)),
+        ("timeouts", |result| {
+            omit_zero(result.measurements.by_gateway.values().map(|gateway| gateway.timeout_count).sum())
+        }),
+        ("gateway_departures", |result| omit_zero(result.measurements[Counter::GatewayDepartures])),
+        ("feed_reconnects", |result| omit_zero(result.measurements[Counter::FeedReconnects])),
     ];
     let create_spread = |(quantity, get_value): (&'static str, Getter)| {
         let values = results.iter().filter_map(|(id, result)| Some((id.to_string(), get_value(result)?)));
-        Spread::new("generator", quantity, values.collect())
+        Spread::new("generator", quantity, values.collect()).filter(|_| results.len() > 1)
     };
     quantities.into_iter().filter_map(create_spread).collect()
 }
 
 fn list_gateway_spreads(measurements: &Measurements) -> impl Iterator<Item = Spread> {
-    [("cleared_p50_ms", 0.5), ("cleared_p99_ms", 0.99)].into_iter().filter_map(|(quantity, quantile)| {
-        let values = (measurements.cleared_by_gateway.iter())
-            .filter(|(_, latencies)| latencies.count_samples() >= MIN_GATEWAY_SAMPLE_COUNT)
-            .filter_map(|(name, latencies)| Some((name.clone(), latencies.get_quantile_ms(quantile)?)));
-        Spread::new("gateway", quantity, values.collect())
+    type Getter = fn(&GatewayMeasurements) -> Option<f64>;
+    let quantities: [(&str, Getter); 6] = [
+        ("cleared_p50_ms", |gateway| get_cleared_quantile_ms(gateway, 0.5)),
+        ("cleared_p99_ms", |gateway| get_cleared_quantile_ms(gateway, 0.99)),
+        ("workers", |gateway| Some(gateway.worker_count as f64)),
+        ("attempts", |gateway| Some(gateway.attempt_count as f64)),
+        ("failed_attempts", |gateway| omit_zero(gateway.failed_attempt_count)),
+        ("timeouts", |gateway| omit_zero(gateway.timeout_count)),
+    ];
+    quantities.into_iter().filter_map(|(quantity, get_value)| {
+        let values = measurements
+            .by_gateway
+            .iter()
+            .filter_map(|(name, gateway)| Some((name.clone(), get_value(gateway)?)));
+        Spread::new("gateway", quantity, values.collect()).filter(|_| measurements.by_gateway.len() > 1)
     })
+}
+
+fn get_cleared_quantile_ms(gateway: &GatewayMeasurements, quantile: f64) -> Option<f64> {
+    gateway
+        .cleared
+        .get_quantile_ms(quantile)
+        .filter(|_| gateway.cleared.count_samples() >= MIN_GATEWAY_SAMPLE_COUNT)
+}
+
+/// The spread of a rare event lists only where it occurred.
+fn omit_zero(count: u64) -> Option<f64> {
+    (count > 0).then_some(count as f64)
 }

@@ -10,9 +10,10 @@ use folkring_checker::ReceivedFrame;
 use folkring_checker::event::{FeedEvent, Partition};
 use folkring_client_core::selection::{SMALL_CLUSTER_GATEWAY_COUNT, get_next_gateway};
 use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use super::feed_race::{FeedRace, Frames};
 use super::lag::LagMeter;
 use super::snapshots::{SnapshotRequest, download_snapshot};
 use super::workers::ChangeSender;
@@ -25,14 +26,12 @@ use crate::system::{FeedFrame, Reader, System};
 use crate::workload::EventKind;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A stream that delivers nothing for this long although it is behind moves to the next server.
+/// A stream that delivers nothing for this long although it is behind races against one from another server.
 const SILENCE_TIMEOUT_US: u64 = 300_000;
 /// The same while the book is loaded, and after a stall, when the server may have to read its log.
 const CATCH_UP_SILENCE_TIMEOUT_US: u64 = 5_000_000;
 /// After this many consecutive errors the position is presumed expired, and the fleet downloads a snapshot.
 const MAX_RESUME_ATTEMPTS: u32 = 4;
-
-type Frames = BoxStream<'static, anyhow::Result<FeedFrame>>;
 
 /// What the subscribers of one generator share.
 pub(super) struct Feeds {
@@ -69,8 +68,8 @@ pub(super) struct Subscriber {
     events: Vec<ScheduledEvent>,
     recovery: Option<Recovery>,
     behind_since_us: Option<u64>,
-    /// Switches of server since the stream last caught up. Each doubles the silence timeout, because a
-    /// reconnect discards buffered frames and so makes a slow stream slower.
+    race: Option<FeedRace>,
+    /// New streams since the feed last caught up. Each doubles the silence timeout, so that a slow one can start.
     failure_count: u32,
     /// The revision that was acknowledged at the last switch.
     catch_up_revision: u64,
@@ -98,6 +97,7 @@ impl Subscriber {
             events,
             recovery: None,
             behind_since_us: None,
+            race: None,
             failure_count: 0,
             catch_up_revision: 0,
             lag: LagMeter::default(),
@@ -111,14 +111,15 @@ impl Subscriber {
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         while !self.has_ended() {
+            let overtaking_frame = self.race.as_mut().map(|race| race.receive_frame_after(self.revision));
             tokio::select! {
                 biased;
                 _ = checks.tick() => {
                     self.measure_lag(false);
                     if self.run_due_event(&mut frames).await {
                         self.behind_since_us = None;
-                    } else if self.is_silent() || self.is_slow() {
-                        frames = self.switch_server().await;
+                    } else {
+                        self.update_race();
                     }
                 }
                 frame = frames.next() => match frame {
@@ -130,6 +131,12 @@ impl Subscriber {
                         frames = self.switch_server().await;
                     }
                 },
+                Some(frame) = OptionFuture::from(overtaking_frame) => {
+                    let race = self.race.take().expect("the frame came from the race");
+                    (frames, self.reader.endpoint_index) = (race.frames, race.endpoint_index);
+                    self.measurements[Counter::FeedReconnects] += 1;
+                    self.handle_frame(frame);
+                }
             }
         }
         self.record_range();
@@ -178,13 +185,33 @@ impl Subscriber {
                 >= (timeout_us << self.failure_count.min(4)).min(2 * CATCH_UP_SILENCE_TIMEOUT_US)
     }
 
+    fn update_race(&mut self) {
+        let (after_revision, now_us) = (self.revision, self.get_time_us());
+        self.race.take_if(|race| race.is_lost(after_revision, now_us));
+        if self.is_silent() || (self.race.is_none() && self.is_slow()) {
+            let endpoint_index = self.start_failover();
+            let frames =
+                self.feeds.system.follow_feed(Reader { endpoint_index, ..self.reader }, after_revision);
+            self.race = Some(FeedRace { frames, endpoint_index, after_revision, started_at_us: now_us });
+        }
+    }
+
+    /// Returns the next server. In a large cluster it is random, so that the feeds of one server do not move together.
+    fn start_failover(&mut self) -> usize {
+        self.failure_count += 1;
+        self.behind_since_us = None;
+        self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
+        let last_index = self.race.take().map_or(self.reader.endpoint_index, |race| race.endpoint_index);
+        match self.feeds.system.get_endpoint_count() {
+            count @ ..=SMALL_CLUSTER_GATEWAY_COUNT => get_next_gateway(last_index, count),
+            count => (self.reader.endpoint_index + rand::random_range(1..count)) % count,
+        }
+    }
+
     async fn switch_server(&mut self) -> Frames {
         tokio::time::sleep(Duration::from_millis(25) * self.failure_count.min(8)).await;
-        self.failure_count += 1;
-        self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
         self.measurements[Counter::FeedReconnects] += 1;
-        self.reader.endpoint_index =
-            get_next_gateway(self.reader.endpoint_index, self.feeds.system.get_endpoint_count());
+        self.reader.endpoint_index = self.start_failover();
         if self.recovery.is_some()
             && self.failure_count >= MAX_RESUME_ATTEMPTS
             && let Some(revision) = self.download_book(&mut futures::stream::empty().boxed()).await
