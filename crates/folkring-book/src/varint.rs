@@ -2,46 +2,64 @@
 //!
 //! Both libraries loop over single bytes, which dominates code that handles every transaction of the log.
 
+use std::hint::select_unpredictable;
+
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
 /// Appends each value.
 #[inline(always)]
 pub fn append_varints(buffer: &mut Vec<u8>, values: impl IntoIterator<Item = u64>) {
     for value in values {
-        if value >> 56 != 0 {
-            append_long_varint(buffer, value);
-            continue;
-        }
-        // Spreads 56 bits into groups of 28, 14 and then 7.
-        let mut word = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0fff_ffff;
-        word = (word & 0x0fff_c000_0fff_c000) << 2 | word & 0x0000_3fff_0000_3fff;
-        word = (word & 0x3f80_3f80_3f80_3f80) << 1 | word & 0x007f_007f_007f_007f;
-        let last_index = (word | 1).ilog2() as usize / 8;
-        let continuation_bits = 0x8080_8080_8080_8080 & ((1_u64 << (8 * last_index)) - 1);
-        let length = buffer.len() + last_index + 1;
-        buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
-        buffer.truncate(length);
+        append_varint_if(buffer, true, value);
     }
 }
 
+/// Appends `value` if `is_present`, without a branch on that condition or on the length.
+#[inline(always)]
+pub fn append_varint_if(buffer: &mut Vec<u8>, is_present: bool, value: u64) {
+    if value >> 56 != 0 {
+        return append_long_varint(buffer, is_present.then_some(value));
+    }
+    // Spreads 56 bits into groups of 28, 14 and then 7.
+    let mut word = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0fff_ffff;
+    word = (word & 0x0fff_c000_0fff_c000) << 2 | word & 0x0000_3fff_0000_3fff;
+    word = (word & 0x3f80_3f80_3f80_3f80) << 1 | word & 0x007f_007f_007f_007f;
+    let last_index = (word | 1).ilog2() as usize / 8;
+    let continuation_bits = CONTINUATION_BITS & ((1_u64 << (8 * last_index)) - 1);
+    let length = buffer.len() + select_unpredictable(is_present, last_index + 1, 0);
+    buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
+    buffer.truncate(length);
+}
+
 #[cold]
-fn append_long_varint(buffer: &mut Vec<u8>, value: u64) {
-    postcard::to_io(&value, buffer).expect("writing to a Vec cannot fail");
+fn append_long_varint(buffer: &mut Vec<u8>, value: Option<u64>) {
+    if let Some(value) = value {
+        postcard::to_io(&value, buffer).expect("writing to a Vec cannot fail");
+    }
 }
 
 /// Decodes one value of trusted input and advances `bytes` past it.
 #[inline(always)]
 pub fn take_varint(bytes: &mut &[u8]) -> u64 {
-    let word = bytes.first_chunk().map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
-    if word & 0x80 == 0 {
-        *bytes = &bytes[1..];
-        return word & 0x7f;
+    if let [value @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return (*value).into();
     }
-    let end_bits = !word & 0x8080_8080_8080_8080;
+    take_varint_if(bytes, true)
+}
+
+/// Decodes one value if `is_present` and otherwise returns 0, without a branch on that condition or on the length.
+#[inline(always)]
+pub fn take_varint_if(bytes: &mut &[u8], is_present: bool) -> u64 {
+    let word = bytes.first_chunk().map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
+    let word = select_unpredictable(is_present, word, 0);
+    let end_bits = !word & CONTINUATION_BITS;
     if end_bits == 0 {
         let value;
         (value, *bytes) = split_varint(bytes);
         return value;
     }
-    *bytes = &bytes[end_bits.trailing_zeros() as usize / 8 + 1..];
+    *bytes = &bytes[end_bits.trailing_zeros() as usize / 8 + usize::from(is_present)..];
     // Joins groups of 7 bits into groups of 14, 28 and then 56.
     let mut word = word & (end_bits ^ (end_bits - 1));
     word = (word & 0x7f00_7f00_7f00_7f00) >> 1 | word & 0x007f_007f_007f_007f;

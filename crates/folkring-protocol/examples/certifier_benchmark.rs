@@ -7,7 +7,7 @@ use std::time::Instant;
 use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
-use folkring_protocol::batch::RequestDigest;
+use folkring_protocol::batch::{LoggedRequest, RequestDigest, TransactionWriter};
 use folkring_protocol::certification::{CandidateKind, CandidateOffer, append_candidate};
 use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
 use folkring_protocol::{Settings, ShardId};
@@ -34,7 +34,7 @@ impl Generator {
         let (identity, wants, body) = (&[1; 10][..], &[1; 8][..], &[1; 96]);
         let leg_count = 3 + self.draw_below(6) as u32;
         let (kind, operation) = match self.draw_below(35) {
-            0..10 => (CandidateKind::Loop { body: &body[..28 + 8 * leg_count as usize] }, None),
+            0..10 => (CandidateKind::Loop { body: &body[..28 + 6 * leg_count as usize] }, None),
             10..22 => (CandidateKind::Post { identity, wants }, Some(StateOperation::Post)),
             22..29 => (
                 CandidateKind::Edit { identity, wants, replaces_identity: false, replaces_wants: true },
@@ -45,6 +45,11 @@ impl Generator {
         };
         let [high, low, body_hash] = [u64::MAX; 3].map(|limit| self.draw_below(limit));
         let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
+        let mut request = LoggedRequest::from(RequestDigest { key, body_hash });
+        request.key_suffix.take_if(|_| operation.is_none());
+        request
+            .body_hash
+            .take_if(|_| !matches!(kind, CandidateKind::OwnerFill | CandidateKind::Cancel { .. }));
         let offer_count = if operation.is_some() { 1 } else { leg_count };
         let offers = (0..offer_count).map(|_| {
             let version = Revision(START.0 - self.draw_below(OFFER_COUNT));
@@ -63,12 +68,7 @@ impl Generator {
             let offer_id = OfferId::new(version, Slot::from_hash(version.0 * 31));
             CandidateOffer { offer_id, validated_at, state, operation }
         });
-        append_candidate(
-            batch,
-            Some((RequestDigest { key, body_hash }, validated_at)),
-            kind,
-            offers.collect::<Vec<_>>(),
-        );
+        append_candidate(batch, Some((request, validated_at)), kind, offers.collect::<Vec<_>>());
     }
 }
 
@@ -79,7 +79,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let lag_ms = parse_argument(2, 30)? as u64;
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
     let conditions = Conditions {
-        log_time: 0,
+        log_time: 1_800_000_000_000,
         id_horizon: 0,
         fill_horizon: 0,
         slot_owners: &slot_owners,
@@ -89,9 +89,10 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let mut certifier = Certifier::new(window_entries, START);
     let allocation_time = allocation_start.elapsed();
     let (mut generator, mut durations, mut revalidation_count) = (Generator { draw_count: 0 }, Vec::new(), 0);
-    let [mut batch, mut transactions, mut verdicts] = [const { Vec::new() }; 3];
+    let (mut batch, mut transactions, mut verdicts) = (Vec::new(), TransactionWriter::default(), Vec::new());
     for _ in 0..BATCH_COUNT {
-        [&mut batch, &mut transactions, &mut verdicts].into_iter().for_each(Vec::clear);
+        [&mut batch, &mut verdicts].into_iter().for_each(Vec::clear);
+        transactions.take_bytes();
         let validated_at = START.max(Revision(certifier.revision().0 - lag_ms * CANDIDATES_PER_S / 1_000));
         (0..BATCH_SIZE).for_each(|_| generator.append_candidate(&mut batch, validated_at));
         let mut output = Output {

@@ -1,4 +1,4 @@
-//! Measures what following the log costs one gateway at scale 10: 330,000 transactions/s.
+//! Measures what following the log costs a gateway or a relay at scale 10: 330,000 transactions/s.
 //!
 //! `cargo run --release -p folkring-protocol --example log_benchmark`
 //!
@@ -7,13 +7,17 @@
 use std::hint::black_box;
 
 use folkring_book::columns::Encoder;
-use folkring_book::{Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, Slot, Want};
+use folkring_book::{
+    Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, SLOT_COUNT, Slot, Want,
+};
 use folkring_protocol::Settings;
 use folkring_protocol::batch::{
-    Change, CommittedBatch, Detail, LoggedTerms, Position, RequestDigest, Transaction,
+    Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, RequestDigest, SliceIndex,
+    Transaction, TransactionWriter,
 };
-use folkring_protocol::codec::{append_value, encode_value};
+use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::StaleFilter;
+use folkring_protocol::map::SlotSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
@@ -25,9 +29,11 @@ const TRANSACTIONS_PER_S: f64 = 330_000.0;
 /// One entry per 8 ms.
 const BATCH_SIZE: u64 = 2_640;
 const BATCH_COUNT: u64 = 500;
+const SLICE_COUNT: usize = 24;
+const TIME_S: u64 = 1_800_000_000;
 const START: u64 = 100_000_000;
 
-fn append_transaction(buffer: &mut Vec<u8>, random: &mut ChaCha8Rng, revision: u64) {
+fn append_transaction(writer: &mut TransactionWriter, random: &mut ChaCha8Rng, revision: u64) {
     let mut draw_below = |limit: u64| random.random_range(0..limit);
     let identity = encode_value(&OfferIdentity {
         member_id: MemberId(draw_below(30_000_000)),
@@ -42,25 +48,37 @@ fn append_transaction(buffer: &mut Vec<u8>, random: &mut ChaCha8Rng, revision: u
     let (kind, leg_count) = (draw_below(33), 3 + draw_below(6));
     let (detail, change_count) = match kind {
         0..19 => (Detail::Terms(terms), 1),
-        19..21 => (Detail::OwnerFill { quantity: 1000 }, 1),
+        19..21 => (Detail::OwnerFill, 1),
         21..25 => (Detail::Cancel { offer_id: OfferId(START << 12) }, 1),
-        _ => (Detail::Loop { body: &[1; 96][..28 + 8 * leg_count as usize] }, leg_count),
+        _ => (Detail::Loop { body: &[1; 96][..28 + 6 * leg_count as usize] }, leg_count),
     };
     let is_post = kind < 13;
     let [high, low, body_hash] = [u64::MAX; 3].map(&mut draw_below);
-    let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
+    let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(TIME_S) };
     let changes = (0..change_count).map(|_| {
-        let version = Revision(revision - if is_post { 0 } else { 1 + draw_below(60_000_000) });
+        let post_revision = revision - if is_post { 0 } else { 2 + draw_below(60_000_000) };
+        let was_changed = !is_post && draw_below(4) == 0;
+        let version = post_revision + if was_changed { draw_below(revision - post_revision) } else { 0 };
+        let fill_quantity = if matches!(kind, 19..21 | 25..) { 100 * (1 + draw_below(6) / 5) } else { 0 };
+        let filled_quantity = fill_quantity + if was_changed { 100 * draw_below(4) } else { 0 };
+        let is_filled = fill_quantity != 0 && draw_below(4) == 0;
         Change {
-            offer_id: OfferId::new(version, Slot::from_hash(draw_below(u64::MAX))),
-            previous_version: if is_post { Revision(0) } else { version },
-            quantity: 10_000 + draw_below(20_000),
-            filled_quantity: if is_post { 0 } else { draw_below(10_000) },
-            status: [OfferStatus::Open, OfferStatus::Filled][draw_below(5) as usize / 4],
+            offer_id: OfferId::new(
+                Revision(post_revision),
+                if change_count == 1 { key.slot } else { Slot::from_hash(draw_below(u64::MAX)) },
+            ),
+            previous_version: Revision(if is_post { 0 } else { version }),
+            quantity: filled_quantity + if is_filled { 0 } else { 100 << draw_below(6) },
+            filled_quantity,
+            fill_quantity,
+            status: if is_filled { OfferStatus::Filled } else { OfferStatus::Open },
         }
     });
-    let (revision, request) = (Revision(revision), Some(RequestDigest { key, body_hash }));
-    append_value(buffer, &Transaction { revision, request, changes: changes.collect(), detail });
+    let mut request = LoggedRequest::from(RequestDigest { key, body_hash });
+    request.key_suffix.take_if(|_| matches!(detail, Detail::Loop { .. }));
+    request.body_hash.take_if(|_| matches!(detail, Detail::Loop { .. } | Detail::Terms(_)));
+    let (revision, request) = (Revision(revision), Some(request));
+    writer.append_transaction(&Transaction { revision, request, changes: changes.collect(), detail }, TIME_S);
 }
 
 fn build_batch(index: u64) -> CommittedBatch {
@@ -69,10 +87,10 @@ fn build_batch(index: u64) -> CommittedBatch {
         revision: Revision(START + index * BATCH_SIZE),
         hash: 0,
     });
-    let (mut transactions, random) = (Vec::new(), &mut ChaCha8Rng::seed_from_u64(index));
+    let (mut transactions, random) = (TransactionWriter::default(), &mut ChaCha8Rng::seed_from_u64(index));
     (previous.revision.0 + 1..=position.revision.0)
         .for_each(|revision| append_transaction(&mut transactions, random, revision));
-    CommittedBatch { previous, position, log_time: 0, control: None, transactions: transactions.into() }
+    CommittedBatch { previous, position, log_time: 0, control: None, transactions: transactions.into_bytes() }
 }
 
 fn get_cpu_time_ns() -> f64 {
@@ -102,6 +120,13 @@ fn main() {
     });
     let mut filter = StaleFilter::new(Settings::for_network(1000).stale_filter_entries, Revision(START));
     measure_stage("decoding and stale filter", &batches, |batch| _ = black_box(filter.apply_batch(batch)));
+    let mut slot_sets = vec![SlotSet::default(); SLICE_COUNT];
+    (0..SLOT_COUNT).for_each(|slot| slot_sets[slot % SLICE_COUNT].insert(Slot(slot as u16)));
+    measure_stage("slice index", &batches, |batch| _ = black_box(SliceIndex::new(batch)));
+    measure_stage("slice index and one slice per storage group", &batches, |batch| {
+        let index = SliceIndex::new(batch);
+        slot_sets.iter().for_each(|slots| _ = black_box(index.build_slice(batch, slots)));
+    });
     let encoder = &mut Encoder::default();
     measure_stage("decoding and feed frames", &batches, |batch| {
         batch.visit_transactions(|transaction| transaction.encode_changes(encoder));

@@ -1,6 +1,11 @@
 //! The committed log as its consumers see it. They know nothing of Raft.
 
 mod decoding;
+mod encoding;
+mod request;
+mod slicing;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use std::sync::Arc;
 
@@ -8,18 +13,18 @@ use bytes::Bytes;
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
     Fill, Good, MemberId, Offer, OfferChange, OfferId, OfferState, OfferStatus, Receipt, Rejection,
-    RequestId, RequestKey, Revision, Slot, Subject, UnixMillis, append_constraints,
+    RequestId, RequestKey, Revision, Slot, Subject, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::decoding::take_transaction;
+pub use self::decoding::{TransactionReader, take_transaction};
+pub use self::encoding::{Record, TransactionWriter};
+pub(crate) use self::request::REQUEST_FLAGS_MASK;
+pub use self::request::{LoggedRequest, RequestDigest};
+pub use self::slicing::{SliceIndex, slice_batch};
 use crate::ClusterMap;
-use crate::codec::{append_value, append_varints, decode_value, take_value, take_varint};
-
-/// The variants of [`Detail`] that are encoded and decoded without serde.
-const TERMS_VARIANT_INDEX: u8 = 0;
-const LOOP_VARIANT_INDEX: u8 = 4;
+use crate::codec::{decode_value, take_value, take_varint};
 
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +54,7 @@ pub struct CommittedBatch {
     pub log_time: UnixMillis,
     /// Takes effect after the transactions. Every slice carries it.
     pub control: Option<Control>,
-    /// Encoded [`Transaction`]s in revision order.
+    /// [`Transaction`]s in revision order, from a [`TransactionWriter`]. Empty if there is none.
     pub transactions: Bytes,
 }
 
@@ -65,96 +70,41 @@ pub enum Control {
 }
 
 impl CommittedBatch {
-    pub fn decode_transactions(&self) -> impl Iterator<Item = Transaction<'_>> {
-        let mut rest = &self.transactions[..];
-        std::iter::from_fn(move || (!rest.is_empty()).then(|| take_transaction(&mut rest)))
-    }
-
     /// The approximate size in memory, for buffer limits.
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.transactions.len()
     }
 }
 
-/// A request id with the hash of the body that it was used for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestDigest {
-    pub key: RequestKey,
-    #[serde(with = "postcard::fixint::le")]
-    pub body_hash: u64,
-}
-
 /// Self-contained: every shard that it touches receives all of it and asks no other shard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Transaction<'a> {
     pub revision: Revision,
     /// `None` for an expiry, and for each part of a cancel-all but the last.
-    pub request: Option<RequestDigest>,
+    pub request: Option<LoggedRequest>,
     /// In leg order for a loop.
     pub changes: SmallVec<[Change; MAX_LEG_COUNT]>,
-    #[serde(borrow)]
     pub detail: Detail<'a>,
 }
 
-/// Appends the encoding of a [`Transaction`] without building one, because the one leader encodes them all.
-#[inline]
-pub fn append_transaction(
-    buffer: &mut Vec<u8>,
-    revision: Revision,
-    request: Option<&RequestDigest>,
-    changes: impl Iterator<Item = Change> + Clone,
-    detail: &Detail,
-) {
-    append_varints(buffer, [revision.0, request.is_some().into()]);
-    if let Some(&RequestDigest { key: RequestKey { high, low, slot, time_s }, body_hash }) = request {
-        buffer.extend_from_slice([high.to_le_bytes(), low.to_le_bytes()].as_flattened());
-        append_varints(buffer, [slot.0.into(), time_s.is_some().into()]);
-        append_varints(buffer, time_s);
-        buffer.extend_from_slice(&body_hash.to_le_bytes());
-    }
-    append_varints(buffer, [changes.clone().count() as u64]);
-    for Change { offer_id, previous_version, quantity, filled_quantity, status } in changes {
-        append_varints(buffer, [offer_id.0, previous_version.0, quantity, filled_quantity]);
-        buffer.push(status as u8);
-    }
-    let append_bytes = |buffer: &mut Vec<u8>, bytes: &[u8]| {
-        append_varints(buffer, [bytes.len() as u64]);
-        buffer.extend_from_slice(bytes);
-    };
-    match *detail {
-        Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants }) => {
-            buffer.push(TERMS_VARIANT_INDEX);
-            append_constraints(buffer, lot_size, minimum_fill, expires_at);
-            append_bytes(buffer, identity);
-            append_bytes(buffer, wants);
-        }
-        Detail::Loop { body } => {
-            buffer.push(LOOP_VARIANT_INDEX);
-            append_bytes(buffer, body);
-        }
-        _ => append_value(buffer, detail),
-    }
-}
-
 /// An offer after a transaction. Its new version is the transaction's revision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
     pub offer_id: OfferId,
     /// 0 for a post.
     pub previous_version: Revision,
     pub quantity: u64,
     pub filled_quantity: u64,
+    /// The part of `filled_quantity` that this transaction filled.
+    pub fill_quantity: u64,
     pub status: OfferStatus,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Detail<'a> {
     /// A post or an edit of one offer.
-    #[serde(borrow)]
     Terms(LoggedTerms<'a>),
-    OwnerFill {
-        quantity: u64,
-    },
+    OwnerFill,
     /// Has no change if the offer was already closed.
     Cancel {
         offer_id: OfferId,
@@ -163,23 +113,20 @@ pub enum Detail<'a> {
     CloseOffers,
     /// `body` is an encoded [`LoopBody`].
     Loop {
-        #[serde(serialize_with = "crate::codec::serialize_bytes")]
         body: &'a [u8],
     },
     /// A rejection whose cause could disappear, recorded under the request id. It has no change.
     Rejection(Box<Rejection>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LoggedTerms<'a> {
     pub lot_size: u64,
     pub minimum_fill: u64,
     pub expires_at: Option<UnixMillis>,
     /// An encoded `OfferIdentity`.
-    #[serde(serialize_with = "crate::codec::serialize_bytes")]
     pub identity: &'a [u8],
     /// Encoded `Wants`.
-    #[serde(serialize_with = "crate::codec::serialize_bytes")]
     pub wants: &'a [u8],
 }
 
@@ -207,7 +154,14 @@ impl Transaction<'_> {
     /// The slots whose shards store part of this transaction. A slot can repeat.
     pub fn list_slots(&self) -> impl Iterator<Item = Slot> + '_ {
         let offer_slots = self.changes.iter().map(|change| change.offer_id.slot());
-        self.request.iter().map(|request| request.key.slot).chain(offer_slots)
+        self.request.iter().map(|request| request.slot).chain(offer_slots)
+    }
+
+    /// Returns `None` unless the transaction is a loop.
+    pub fn build_receipt(&self, committed_at: UnixMillis) -> Option<Receipt> {
+        let Detail::Loop { body } = self.detail else { return None };
+        let spends = self.changes.iter().map(Change::to_spend);
+        Some(decode_value::<LoopBody>(body).into_receipt(self.revision, committed_at, spends))
     }
 
     /// The transaction as the change feed shows it.
@@ -236,7 +190,21 @@ pub struct LoopBody {
 pub struct LoopLeg {
     pub member_id: MemberId,
     pub give_good: Good,
+}
+
+/// The part of a leg that the certifier reads.
+#[derive(Clone, Copy, Debug)]
+pub struct Spend {
+    pub offer_id: OfferId,
+    /// The version that the leg committed against.
+    pub version: Revision,
     pub quantity: u64,
+}
+
+impl Change {
+    pub fn to_spend(&self) -> Spend {
+        Spend { offer_id: self.offer_id, version: self.previous_version, quantity: self.fill_quantity }
+    }
 }
 
 /// A [`LoopBody`] of which only the legs are decoded.
@@ -255,36 +223,42 @@ impl<'a> EncodedLoop<'a> {
         let legs = (0..take_varint(rest)).map(|_| LoopLeg {
             member_id: MemberId(take_varint(rest)),
             give_good: Good(take_varint(rest) as u32),
-            quantity: take_varint(rest),
         });
         Self { proposal_id, legs: legs.collect() }
     }
 }
 
 /// The fill of the leg at `leg_index`, which receives what the previous leg gives.
-pub fn build_fill(legs: &[LoopLeg], leg_index: usize, (offer_id, version): (OfferId, Revision)) -> Fill {
-    let (leg, giver) = (legs[leg_index], legs[leg_index.checked_sub(1).unwrap_or(legs.len() - 1)]);
+pub fn build_fill(legs: &[LoopLeg], leg_index: usize, get_spend: impl Fn(usize) -> Spend) -> Fill {
+    let giver_index = leg_index.checked_sub(1).unwrap_or(legs.len() - 1);
+    let (leg, Spend { offer_id, version, quantity }) = (legs[leg_index], get_spend(leg_index));
     Fill {
         offer_id,
         version,
         member_id: leg.member_id,
         give_good: leg.give_good,
-        give_quantity: leg.quantity,
-        receive_good: giver.give_good,
-        receive_quantity: giver.quantity,
+        give_quantity: quantity,
+        receive_good: legs[giver_index].give_good,
+        receive_quantity: get_spend(giver_index).quantity,
     }
 }
 
 impl LoopBody {
-    /// `spent_versions` gives each leg's offer and the version that it committed against.
+    /// The key of the proposal id in an encoded `body`.
+    fn compute_request_key(body: &[u8]) -> RequestKey {
+        let (proposal_id, solver): (RequestId, &str) = decode_value(body);
+        RequestKey::new(solver, None, &proposal_id)
+    }
+
     pub fn into_receipt(
         self,
         revision: Revision,
         committed_at: UnixMillis,
-        spent_versions: impl Iterator<Item = (OfferId, Revision)>,
+        spends: impl Iterator<Item = Spend>,
     ) -> Receipt {
+        let spends: SmallVec<[Spend; MAX_LEG_COUNT]> = spends.collect();
         let fills =
-            spent_versions.zip(0..self.legs.len()).map(|(spent, index)| build_fill(&self.legs, index, spent));
+            (0..spends.len()).map(|leg_index| build_fill(&self.legs, leg_index, |index| spends[index]));
         Receipt {
             fills: fills.collect(),
             proposal_id: self.proposal_id,

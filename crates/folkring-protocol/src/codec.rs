@@ -50,6 +50,41 @@ pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     buffer
 }
 
+/// Appends `value` as its zigzag-encoded difference from `base`.
+#[inline]
+pub fn append_delta(buffer: &mut Vec<u8>, value: u64, base: u64) {
+    let delta = value.wrapping_sub(base) as i64;
+    append_varints(buffer, [(delta << 1 ^ delta >> 63) as u64]);
+}
+
+#[inline(always)]
+pub fn take_delta(bytes: &mut &[u8], base: u64) -> u64 {
+    let zigzag = take_varint(bytes);
+    base.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg())
+}
+
+#[inline(always)]
+pub fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> [u8; LENGTH] {
+    let array;
+    (array, *bytes) = bytes.split_first_chunk().expect("the payload is complete");
+    *array
+}
+
+#[inline(always)]
+pub fn take_slice<'a>(bytes: &mut &'a [u8], length: u64) -> &'a [u8] {
+    bytes.split_off(..length as usize).expect("the payload is complete")
+}
+
+/// Decodes the `lot_size`, `minimum_fill` and `expires_at` that `append_constraints` wrote.
+#[inline(always)]
+pub fn take_constraints(bytes: &mut &[u8]) -> (u64, u64, Option<u64>) {
+    (
+        take_varint(bytes),
+        take_varint(bytes),
+        if take_array(bytes) == [0] { None } else { Some(take_varint(bytes)) },
+    )
+}
+
 /// Decodes one value and advances `bytes` past it.
 pub fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
     let (value, rest) = postcard::take_from_bytes(bytes)

@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision, Slot};
 use folkring_protocol::{
     Message,
-    batch::{CommittedBatch, Detail, LoopBody, Position, Transaction},
-    codec::decode_value,
+    batch::{CommittedBatch, Position},
     stream::{FetchReply, PublisherMessage},
 };
 
@@ -75,7 +74,8 @@ impl CommittedLog {
             batch.decode_transactions().filter(|transaction| transaction.revision > last_revision)
         {
             let (revision, changes) = (transaction.revision, transaction.list_offer_changes().collect());
-            let (slots, receipt) = (transaction.list_slots().collect(), build_receipt(batch, &transaction));
+            let (slots, receipt) =
+                (transaction.list_slots().collect(), transaction.build_receipt(batch.log_time));
             self.pending
                 .insert(revision, LoggedTransaction { revision, observed_at: now, changes, slots, receipt });
         }
@@ -96,10 +96,4 @@ impl CommittedLog {
             }
         });
     }
-}
-
-fn build_receipt(batch: &CommittedBatch, transaction: &Transaction<'_>) -> Option<Receipt> {
-    let Detail::Loop { body } = transaction.detail else { return None };
-    let spent_versions = transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
-    Some(decode_value::<LoopBody>(body).into_receipt(transaction.revision, batch.log_time, spent_versions))
 }

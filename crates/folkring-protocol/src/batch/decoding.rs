@@ -1,59 +1,131 @@
-//! Reads transactions without serde, because every gateway and storage machine decodes the whole log.
+//! Reads the format of [`super::encoding`]. Every gateway decodes the whole log.
 
 use folkring_book::columns::Encoder;
 use folkring_book::store::take_want;
-use folkring_book::{
-    Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, Slot, Wants,
-};
+use folkring_book::varint::take_varint_if;
+use folkring_book::{Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Wants};
 use smallvec::SmallVec;
 
-use super::{
-    Change, CommittedBatch, Detail, LOOP_VARIANT_INDEX, LoggedTerms, RequestDigest, TERMS_VARIANT_INDEX,
-    Transaction,
+use super::encoding::{
+    CANCEL, CLOSE_OFFERS, EDIT, GAP_MARKER, HAS_EARLIER_FILLS, HAS_PREVIOUS_VERSION, HAS_SLOT_COUNT,
+    KIND_MASK, LONG_RECORD_MARKER, LOOP, OWNER_FILL, POST, REJECTION, STATUS_SHIFT,
 };
-use crate::codec::{decode_value, take_value, take_varint};
+use super::{
+    Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, REQUEST_FLAGS_MASK, Record, Transaction,
+};
+use crate::codec::{decode_value, take_array, take_constraints, take_slice, take_varint};
 
-/// Decodes one transaction and advances `bytes` past it.
-#[inline]
+/// A cursor in a sequence of transactions.
+pub struct TransactionReader<'a> {
+    rest: &'a [u8],
+    next_revision: Revision,
+    base_time_s: u64,
+}
+
+/// A record of which only the slots are parsed.
+struct RecordPrefix<'a> {
+    record: Record<'a>,
+    tag: u8,
+    slot_words: &'a [[u8; 2]],
+    /// The rest of the record and of the sequence, so that a varint near the record's end loads as one word.
+    fields: &'a [u8],
+}
+
+impl<'a> TransactionReader<'a> {
+    #[inline]
+    pub fn new(mut rest: &'a [u8]) -> Self {
+        let has_header = !rest.is_empty();
+        let [revision, base_time_s] = [(); 2].map(|()| take_varint_if(&mut rest, has_header));
+        Self { rest, next_revision: Revision(revision), base_time_s }
+    }
+
+    /// The bytes after the last record that was taken.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+
+    /// The next record with its [`Transaction::list_slots`].
+    #[inline(always)]
+    pub fn take_record(&mut self) -> Option<(Record<'a>, impl Iterator<Item = Slot> + use<'a>)> {
+        self.take_prefix().map(|prefix| (prefix.record, prefix.slot_words.iter().copied().map(parse_slot)))
+    }
+
+    #[inline]
+    pub fn take_transaction(&mut self) -> Option<(Transaction<'a>, Record<'a>)> {
+        let mut transaction = Transaction::create_empty();
+        let record = self.overwrite_transaction(&mut transaction)?;
+        Some((transaction, record))
+    }
+
+    #[inline(always)]
+    fn take_prefix(&mut self) -> Option<RecordPrefix<'a>> {
+        if *self.rest.first()? == GAP_MARKER {
+            self.rest = &self.rest[1..];
+            self.next_revision.0 += take_varint(&mut self.rest);
+        }
+        let mut fields = self.rest;
+        let length = match take_array(&mut fields) {
+            [LONG_RECORD_MARKER] => 5 + u64::from(u32::from_le_bytes(take_array(&mut fields))),
+            [length] => 1 + u64::from(length),
+        };
+        let bytes = take_slice(&mut self.rest, length);
+        let record = Record { revision: self.next_revision, base_time_s: self.base_time_s, bytes };
+        self.next_revision = record.revision.next();
+        let [tag] = take_array(&mut fields);
+        let slot_count = if tag & HAS_SLOT_COUNT == 0 { 1 } else { take_varint(&mut fields) };
+        let (slot_words, _) = take_slice(&mut fields, 2 * slot_count).as_chunks();
+        Some(RecordPrefix { record, tag, slot_words, fields })
+    }
+
+    #[inline(always)]
+    fn overwrite_transaction(&mut self, transaction: &mut Transaction<'a>) -> Option<Record<'a>> {
+        let RecordPrefix { record, tag, mut slot_words, mut fields } = self.take_prefix()?;
+        let (fields, kind) = (&mut fields, tag & KIND_MASK);
+        (transaction.revision, transaction.request) = (record.revision, None);
+        if tag & REQUEST_FLAGS_MASK != 0 {
+            let slot = parse_slot(slot_words[0]);
+            transaction.request = Some(LoggedRequest::take_from(fields, tag, slot, self.base_time_s));
+            slot_words = &slot_words[usize::from(tag & HAS_SLOT_COUNT != 0)..];
+        }
+        transaction.changes.clear();
+        for &word in slot_words {
+            transaction.changes.push(take_change(fields, kind, record.revision, word));
+        }
+        let detail = &fields[..fields.len() - self.rest.len()];
+        transaction.detail = decode_detail(detail, kind, &transaction.changes);
+        Some(record)
+    }
+}
+
+/// Decodes a sequence of one transaction and advances `bytes` past it.
 pub fn take_transaction<'a>(bytes: &mut &'a [u8]) -> Transaction<'a> {
-    let mut transaction = Transaction::create_empty();
-    transaction.overwrite_from(bytes);
+    let mut reader = TransactionReader::new(bytes);
+    let (transaction, _) = reader.take_transaction().expect("the sequence has a transaction");
+    *bytes = reader.rest;
     transaction
 }
 
 impl CommittedBatch {
+    pub fn decode_transactions(&self) -> impl Iterator<Item = Transaction<'_>> {
+        let mut reader = TransactionReader::new(&self.transactions);
+        std::iter::from_fn(move || Some(reader.take_transaction()?.0))
+    }
+
     /// Faster than [`Self::decode_transactions`], which moves each transaction.
     #[inline]
     pub fn visit_transactions<'a>(&'a self, mut visit: impl FnMut(&Transaction<'a>)) {
-        let (mut rest, mut transaction) = (&self.transactions[..], Transaction::create_empty());
-        while !rest.is_empty() {
-            transaction.overwrite_from(&mut rest);
+        let (mut reader, mut transaction) =
+            (TransactionReader::new(&self.transactions), Transaction::create_empty());
+        while reader.overwrite_transaction(&mut transaction).is_some() {
             visit(&transaction);
         }
     }
 }
 
-impl<'a> Transaction<'a> {
+impl Transaction<'_> {
     #[inline(always)]
     fn create_empty() -> Self {
         Self { revision: Revision(0), request: None, changes: SmallVec::new(), detail: Detail::CloseOffers }
-    }
-
-    #[inline(always)]
-    fn overwrite_from(&mut self, bytes: &mut &'a [u8]) {
-        self.revision = Revision(take_varint(bytes));
-        self.request = take_option(bytes, take_digest);
-        self.changes.clear();
-        for _ in 0..take_varint(bytes) {
-            self.changes.push(Change {
-                offer_id: OfferId(take_varint(bytes)),
-                previous_version: Revision(take_varint(bytes)),
-                quantity: take_varint(bytes),
-                filled_quantity: take_varint(bytes),
-                status: OfferStatus::ALL[usize::from(take_array::<1>(bytes)[0])],
-            });
-        }
-        self.detail = take_detail(bytes);
     }
 
     /// Adds the entries of [`Self::list_offer_changes`] to `encoder`, without building them.
@@ -81,108 +153,46 @@ impl<'a> Transaction<'a> {
 }
 
 #[inline(always)]
-fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> [u8; LENGTH] {
-    let array;
-    (array, *bytes) = bytes.split_first_chunk().expect("the transaction is complete");
-    *array
+fn parse_slot(word: [u8; 2]) -> Slot {
+    Slot::from_hash(u16::from_le_bytes(word).into())
 }
 
 #[inline(always)]
-fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
-    let length = take_varint(bytes) as usize;
-    bytes.split_off(..length).expect("the transaction is complete")
-}
-
-#[inline(always)]
-fn take_option<T>(bytes: &mut &[u8], take_content: impl FnOnce(&mut &[u8]) -> T) -> Option<T> {
-    if take_array(bytes) == [0] { None } else { Some(take_content(bytes)) }
-}
-
-#[inline(always)]
-fn take_digest(bytes: &mut &[u8]) -> RequestDigest {
-    let key = RequestKey {
-        high: u64::from_le_bytes(take_array(bytes)),
-        low: u64::from_le_bytes(take_array(bytes)),
-        slot: Slot(take_varint(bytes) as u16),
-        time_s: take_option(bytes, take_varint),
-    };
-    RequestDigest { key, body_hash: u64::from_le_bytes(take_array(bytes)) }
-}
-
-/// Leaves the less frequent variants to serde.
-#[inline(always)]
-fn take_detail<'a>(bytes: &mut &'a [u8]) -> Detail<'a> {
-    let mut whole = *bytes;
-    match take_array(bytes) {
-        [TERMS_VARIANT_INDEX] => Detail::Terms(LoggedTerms {
-            lot_size: take_varint(bytes),
-            minimum_fill: take_varint(bytes),
-            expires_at: take_option(bytes, take_varint),
-            identity: take_bytes(bytes),
-            wants: take_bytes(bytes),
-        }),
-        [LOOP_VARIANT_INDEX] => Detail::Loop { body: take_bytes(bytes) },
-        _ => {
-            let detail = take_value(&mut whole);
-            *bytes = whole;
-            detail
-        }
+fn take_change(bytes: &mut &[u8], kind: u8, revision: Revision, word: [u8; 2]) -> Change {
+    let (slot, word) = (parse_slot(word), u16::from_le_bytes(word));
+    let status = OfferStatus::ALL[usize::from(word >> STATUS_SHIFT) % OfferStatus::ALL.len()];
+    let (mut age, mut previous_version, mut fill_quantity) = (0, Revision(0), 0);
+    if kind != POST {
+        let has_previous_version = word & HAS_PREVIOUS_VERSION != 0;
+        age = take_varint_if(bytes, true);
+        let version_age = take_varint_if(bytes, has_previous_version);
+        let version_age = std::hint::select_unpredictable(has_previous_version, version_age, age);
+        previous_version = Revision(revision.0.wrapping_sub(version_age));
+        fill_quantity = take_varint_if(bytes, matches!(kind, OWNER_FILL | LOOP));
     }
+    let offer_id = OfferId::new(Revision(revision.0.wrapping_sub(age)), slot);
+    let filled_quantity = fill_quantity + take_varint_if(bytes, word & HAS_EARLIER_FILLS != 0);
+    let quantity = filled_quantity + take_varint_if(bytes, status != OfferStatus::Filled);
+    Change { offer_id, previous_version, quantity, filled_quantity, fill_quantity, status }
 }
 
-#[cfg(test)]
-mod tests {
-    use folkring_book::Want;
-
-    use super::*;
-    use crate::codec::encode_value;
-
-    #[test]
-    fn agrees_with_serde() {
-        for (index, value) in (0..64).map(|shift| 0x9e37_79b9_7f4a_7c15_u64 >> shift).enumerate() {
-            let client_reference = if index % 3 == 0 { "order" } else { "" }.into();
-            let identity = encode_value(&OfferIdentity {
-                member_id: MemberId(value),
-                give_good: Good(300),
-                client_reference,
-            });
-            let want = Want { good: Good(value as u32), limit_give: value, limit_receive: 7 };
-            let wants = encode_value(&vec![want; 1 + index * 3]);
-            let optional = (index % 2 == 0).then_some(value / 2);
-            let terms = LoggedTerms {
-                lot_size: value,
-                minimum_fill: 3,
-                expires_at: optional,
-                identity: &identity,
-                wants: &wants,
-            };
-            let key = RequestKey { high: value, low: !value, slot: Slot::from_hash(value), time_s: optional };
-            let change = Change {
-                offer_id: OfferId(value / 3),
-                previous_version: Revision(value / 5),
-                quantity: value,
-                filled_quantity: value / 7,
-                status: OfferStatus::ALL[index % 4],
-            };
-            for detail in
-                [Detail::Terms(terms), Detail::Loop { body: &wants }, Detail::OwnerFill { quantity: value }]
-            {
-                let expected = Transaction {
-                    revision: Revision(value),
-                    request: (index % 5 != 0).then_some(RequestDigest { key, body_hash: value / 9 }),
-                    changes: vec![change; index % 11].into(),
-                    detail,
-                };
-                let encoded = encode_value(&expected);
-                let mut rest = &encoded[..];
-                assert_eq!((&take_transaction(&mut rest), rest.len()), (&expected, 0));
-
-                let encoder = &mut Encoder::default();
-                expected.list_offer_changes().for_each(|change| encoder.push_change(&change));
-                let expected_columns = encoder.take_columns();
-                expected.encode_changes(encoder);
-                assert_eq!(encoder.take_columns(), expected_columns);
-            }
+#[inline(always)]
+fn decode_detail<'a>(mut bytes: &'a [u8], kind: u8, changes: &[Change]) -> Detail<'a> {
+    match kind {
+        POST | EDIT => {
+            let length_and_flag = take_varint(&mut bytes);
+            let (lot_size, minimum_fill, expires_at) =
+                if length_and_flag & 1 == 0 { (0, 0, None) } else { take_constraints(&mut bytes) };
+            let identity = take_slice(&mut bytes, length_and_flag >> 1);
+            Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants: bytes })
         }
+        LOOP => Detail::Loop { body: bytes },
+        OWNER_FILL => Detail::OwnerFill,
+        CANCEL => Detail::Cancel {
+            offer_id: changes.first().map_or_else(|| decode_value(bytes), |change| change.offer_id),
+        },
+        CLOSE_OFFERS => Detail::CloseOffers,
+        REJECTION => Detail::Rejection(decode_value(bytes)),
+        _ => panic!("a transaction has the unknown kind {}", { kind }),
     }
 }

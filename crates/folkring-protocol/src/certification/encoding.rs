@@ -4,13 +4,11 @@
 //! A record is a fixed number of words: eight bytes with one length nibble per word, then each word's
 //! significant bytes. The offsets follow from the first eight bytes, so the words load in parallel.
 
-use folkring_book::{
-    OfferId, OfferState, OfferStatus, RequestKey, Revision, Slot, StateOperation, VersionCheck,
-};
+use folkring_book::{OfferId, OfferState, OfferStatus, Revision, Slot, StateOperation, VersionCheck};
 
 use super::{CandidateHeader, CandidateKind, CandidateOffer};
-use crate::batch::RequestDigest;
-use crate::codec::{append_value, take_value};
+use crate::batch::LoggedRequest;
+use crate::codec::{append_value, take_array, take_value};
 
 /// Any `u8` offset leaves room for a word, so no access needs a bounds check.
 const RECORD_BUFFER_BYTES: usize = 256 + 8;
@@ -19,8 +17,6 @@ const RECORD_BUFFER_BYTES: usize = 256 + 8;
 const HAS_EXPIRY: u64 = 4;
 const IS_SPEND: u64 = 8;
 const IS_EXACT: u64 = 16;
-const HAS_REQUEST: u64 = 1;
-const HAS_TIME: u64 = 2;
 
 #[inline]
 fn append_words<const N: usize>(buffer: &mut Vec<u8>, words: [u64; N]) {
@@ -70,29 +66,18 @@ fn take_words<const N: usize>(bytes: &mut &[u8]) -> [u64; N] {
 /// Appends a [`CandidateHeader`] and its offers.
 pub fn append_candidate(
     buffer: &mut Vec<u8>,
-    request: Option<(RequestDigest, Revision)>,
+    request: Option<(LoggedRequest, Revision)>,
     kind: CandidateKind,
     offers: impl IntoIterator<Item = CandidateOffer, IntoIter: Clone>,
 ) {
     let offers = offers.into_iter();
     let offer_count = offers.clone().count() as u64;
-    let words = request.map_or(
-        [offer_count, 0, 0, 0, 0, 0, 0, 0],
-        |(RequestDigest { key, body_hash }, validated_at)| {
-            let flags = HAS_REQUEST | key.time_s.map_or(0, |_| HAS_TIME);
-            [
-                offer_count,
-                flags,
-                key.high,
-                key.low,
-                key.slot.0.into(),
-                key.time_s.unwrap_or(0),
-                body_hash,
-                validated_at.0,
-            ]
-        },
-    );
-    append_words(buffer, words);
+    let (slot, validated_at) =
+        request.map_or((0, 0), |(request, revision)| (request.slot.0.into(), revision.0));
+    append_words(buffer, [offer_count, slot, validated_at]);
+    let flags_index = buffer.len();
+    buffer.push(0);
+    buffer[flags_index] = request.map_or(0, |(request, _)| request.append_to(buffer, 0));
     append_value(buffer, &kind);
     offers.for_each(|offer| offer.append_to(buffer));
 }
@@ -100,15 +85,10 @@ pub fn append_candidate(
 impl<'a> CandidateHeader<'a> {
     #[inline(always)]
     pub fn take_from(bytes: &mut &'a [u8]) -> Self {
-        let [offer_count, flags, high, low, slot, time_s, body_hash, validated_at] = take_words(bytes);
-        let key = RequestKey {
-            high,
-            low,
-            slot: Slot(slot as u16),
-            time_s: (flags & HAS_TIME != 0).then_some(time_s),
-        };
-        let request =
-            (flags & HAS_REQUEST != 0).then_some((RequestDigest { key, body_hash }, Revision(validated_at)));
+        let [offer_count, slot, validated_at] = take_words(bytes);
+        let [flags] = take_array(bytes);
+        let request = (flags != 0)
+            .then(|| (LoggedRequest::take_from(bytes, flags, Slot(slot as u16), 0), Revision(validated_at)));
         Self { request, offer_count: offer_count as u32, kind: take_value(bytes) }
     }
 }
@@ -189,7 +169,10 @@ impl CandidateOffer {
 
 #[cfg(test)]
 mod tests {
+    use folkring_book::RequestKey;
+
     use super::*;
+    use crate::batch::RequestDigest;
 
     #[test]
     fn candidates_round_trip_with_words_of_every_length() {
@@ -199,8 +182,8 @@ mod tests {
                 [1, 1 << 62, 1 << 63].map(|salt| Revision(build_word(salt)));
             let time = (shift % 3 != 0).then(|| build_word(2));
             let key = RequestKey { high: build_word(3), low: build_word(4), slot: Slot(4_095), time_s: time };
-            let request =
-                (shift % 5 != 1).then_some((RequestDigest { key, body_hash: build_word(5) }, validated_at));
+            let request = (shift % 5 != 1)
+                .then_some((RequestDigest { key, body_hash: build_word(5) }.into(), validated_at));
             let [quantity, filled_quantity, lot_size, minimum_fill] = [6, 7, 8, 9].map(build_word);
             let status = OfferStatus::ALL[shift as usize % 4];
             let state = OfferState {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::encoding::append_candidate;
-use crate::batch::RequestDigest;
+use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
 use crate::validation::BatchName;
 
@@ -21,7 +21,7 @@ use crate::validation::BatchName;
 #[derive(Clone, Debug, PartialEq)]
 pub struct CandidateHeader<'a> {
     /// The request id, and the revision at which a replica reported it absent.
-    pub request: Option<(RequestDigest, Revision)>,
+    pub request: Option<(LoggedRequest, Revision)>,
     pub offer_count: u32,
     pub kind: CandidateKind<'a>,
 }

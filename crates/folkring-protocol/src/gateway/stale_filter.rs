@@ -11,7 +11,7 @@ use folkring_book::{
 use rustc_hash::FxHashSet;
 
 use super::{BatchSummary, PreparedWrite};
-use crate::batch::{Change, CommittedBatch, Detail};
+use crate::batch::{Change, CommittedBatch, Detail, LoggedRequest};
 
 /// One cache line.
 #[derive(Clone, Copy, Default)]
@@ -93,7 +93,7 @@ impl StaleFilter {
                 return;
             }
             if is_loop && let Some(request) = &transaction.request {
-                self.loop_ids[0].insert(request.key.low as u32);
+                self.loop_ids[0].insert(request.fingerprint);
             }
             let is_edit = matches!(transaction.detail, Detail::Terms(_));
             for change in transaction.changes.iter().filter(|change| change.previous_version.0 != 0) {
@@ -138,7 +138,7 @@ impl StaleFilter {
         let mut legs = proposal.legs.iter().enumerate();
         let rejection =
             legs.find_map(|(index, leg)| Some(self.check_leg(leg, proposal.version_check)?.with_leg(index)))?;
-        let fingerprint = write.digest.key.low as u32;
+        let fingerprint = LoggedRequest::from(write.digest).fingerprint;
         (!self.loop_ids.iter().any(|ids| ids.contains(&fingerprint))).then_some(rejection)
     }
 

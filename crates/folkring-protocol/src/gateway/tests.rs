@@ -1,7 +1,8 @@
 use folkring_book::*;
 
 use super::*;
-use crate::batch::{Change, CommittedBatch, Detail, Position, Transaction};
+use crate::batch::tests::build_batch;
+use crate::batch::{Change, Detail, Transaction};
 use crate::codec::encode_value;
 use crate::proxy::Submission;
 use crate::topology::plan_cluster;
@@ -49,22 +50,21 @@ pub(crate) fn prepare_proposal(
 fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version: u64, revision: u64) {
     let (previous_version, revision) = (Revision(previous_version), Revision(revision));
     let offer_id = OfferId::new(Revision(1), Slot(0));
-    let change =
-        Change { offer_id, previous_version, quantity: 9, filled_quantity: 2, status: OfferStatus::Open };
+    let change = Change {
+        offer_id,
+        previous_version,
+        quantity: 9,
+        filled_quantity: 2,
+        fill_quantity: 2,
+        status: OfferStatus::Open,
+    };
     let transaction = Transaction {
         revision,
-        request: Some(write.digest),
+        request: Some(write.digest.into()),
         changes: [change][..].into(),
         detail: Detail::Loop { body: &[] },
     };
-    let position = Position { revision, ..Position::default() };
-    filter.apply_batch(&CommittedBatch {
-        previous: position,
-        position,
-        log_time: 0,
-        control: None,
-        transactions: encode_value(&transaction).into(),
-    });
+    filter.apply_batch(&build_batch(&[transaction], 0));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use folkring_book::{Operation, RequestKey, Revision};
 
 use super::request::{Observation, RequestState, Task};
 use crate::Settings;
-use crate::batch::RequestDigest;
+use crate::batch::{LoggedRequest, RequestDigest};
 use crate::gateway::PreparedWrite;
 use crate::validation::Answer;
 
@@ -33,16 +33,18 @@ impl RequestState {
     }
 
     /// The id under which the candidate commits, and the revision at which that id was absent.
-    pub(super) fn get_candidate_id(&self, settings: &Settings) -> Option<(RequestDigest, Revision)> {
+    pub(super) fn get_candidate_id(&self, settings: &Settings) -> Option<(LoggedRequest, Revision)> {
         let Task::Write(write) = &self.task else { return None };
         let (digest, id) = (write.digest, &self.observations[0]);
         match (is_id_reserved(write, id), self.is_partial_cancel(settings)) {
-            (false, false) => Some((digest, id.revision)),
-            (false, true) => Some((RequestDigest { body_hash: !digest.body_hash, ..digest }, id.revision)),
+            (false, false) => Some((digest.into(), id.revision)),
+            (false, true) => {
+                Some((RequestDigest { body_hash: !digest.body_hash, ..digest }.into(), id.revision))
+            }
             (true, true) => None,
             (true, false) => {
                 let key = build_completion_key(digest.key);
-                Some((RequestDigest { key, ..digest }, self.observations[2].revision))
+                Some((RequestDigest { key, ..digest }.into(), self.observations[2].revision))
             }
         }
     }

@@ -1,13 +1,13 @@
 //! Builds a candidate from a validated request, and the client's result from the certifier's patch.
 
 use folkring_book::{
-    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, OfferTerms, Operation, Proposal,
-    Rejection, Revision, StateOperation, UnixMillis, Wants, WriteRequest,
+    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, OfferTerms, Operation, Rejection,
+    Revision, StateOperation, UnixMillis, Wants, WriteRequest,
 };
 
 use super::request::{Observation, RequestState, Task};
 use crate::Settings;
-use crate::batch::{LoopBody, LoopLeg};
+use crate::batch::{LoopBody, LoopLeg, Spend};
 use crate::certification::{CandidateKind, CandidateOffer, Patch, append_candidate};
 use crate::codec::{append_value, decode_value};
 use crate::validation::Answer;
@@ -45,18 +45,25 @@ impl RequestState {
         }
     }
 
-    fn build_loop_body(&self, request: &WriteRequest, proposal: &Proposal) -> LoopBody {
-        let legs = proposal.legs.iter().zip(&self.observations[1..]).map(|(leg, observation)| {
+    fn build_loop_body(&self, request: &WriteRequest) -> LoopBody {
+        let legs = self.observations[1..].iter().map(|observation| {
             let Answer::Leg { terms, .. } = &observation.answer else {
                 unreachable!("a loop becomes a candidate only if all its offers exist");
             };
-            LoopLeg { member_id: terms.member_id, give_good: terms.give_good, quantity: leg.quantity }
+            LoopLeg { member_id: terms.member_id, give_good: terms.give_good }
         });
         LoopBody {
             proposal_id: request.request_id.clone(),
             solver: request.subject.clone(),
             legs: legs.collect(),
         }
+    }
+
+    fn names_validated_versions(&self, operation: &Operation) -> bool {
+        let Operation::Propose(proposal) = operation else { return true };
+        let versions =
+            self.observations[1..].iter().filter_map(|observation| Some(observation.get_state()?.version));
+        versions.eq(proposal.legs.iter().map(|leg| leg.version))
     }
 
     /// The effect of `request`, this request's write, which committed at `revision`.
@@ -74,10 +81,13 @@ impl RequestState {
                     Patch::Versions(versions) => versions[leg_index],
                     _ => self.observations[leg_index + 1].get_state().expect("every leg has a state").version,
                 };
-                let versions =
-                    proposal.legs.iter().enumerate().map(|(index, leg)| (leg.offer_id, get_version(index)));
+                let spends = proposal.legs.iter().enumerate().map(|(index, leg)| Spend {
+                    offer_id: leg.offer_id,
+                    version: get_version(index),
+                    quantity: leg.quantity,
+                });
                 return Effect::Receipt(
-                    self.build_loop_body(request, proposal).into_receipt(revision, log_time, versions),
+                    self.build_loop_body(request).into_receipt(revision, log_time, spends),
                 );
             }
             Operation::Post(terms) => OfferId::new(revision, terms.member_id.slot()),
@@ -132,10 +142,14 @@ impl CandidateEncoder {
             }
             Task::LookUpResult(_) | Task::ReadRevision => unreachable!("a read has no candidate"),
         };
+        let id = id.map(|(id, validated_at)| match request.names_validated_versions(&write.operation) {
+            true => (id.omit_implied_hashes(&write.operation), validated_at),
+            false => (id, validated_at),
+        });
         self.body.clear();
         match &write.operation {
             Operation::Propose(proposal) => {
-                append_value(&mut self.body, &request.build_loop_body(write, proposal));
+                append_value(&mut self.body, &request.build_loop_body(write));
                 let offers =
                     proposal.legs.iter().zip(&request.observations[1..]).filter_map(|(leg, observation)| {
                         observation

@@ -7,8 +7,8 @@ use folkring_storage::{HistoryStore, Indexing};
 use super::history::{EntryStamp, build_closed_offer_key, build_fill_key, build_result_key, get_id_time};
 use super::state::ShardState;
 use crate::batch::{
-    Change, CommittedBatch, Control, Detail, EncodedLoop, LoggedTerms, Transaction, build_fill,
-    take_transaction,
+    Change, CommittedBatch, Control, Detail, EncodedLoop, LoggedTerms, Record, Transaction,
+    TransactionReader, build_fill,
 };
 use crate::codec::append_varints;
 use crate::map::SlotSet;
@@ -83,20 +83,17 @@ impl ShardState {
         slots: Option<&SlotSet>,
         after_revision: Revision,
     ) -> Result<usize, InvariantError> {
-        let mut rest = &batch.transactions[..];
-        if rest.is_empty() {
+        let mut reader = TransactionReader::new(&batch.transactions);
+        if reader.rest().is_empty() {
             return Ok(0);
         }
         let slots = slots.unwrap_or(&self.metadata.slots.held).clone();
         let mut buffer = Vec::with_capacity(512);
         let mut group = Vec::with_capacity(PREFETCH_GROUP_SIZE);
         let mut transaction_count = 0;
-        while !rest.is_empty() {
+        while !reader.rest().is_empty() {
             group.clear();
-            while !rest.is_empty() && group.len() < PREFETCH_GROUP_SIZE {
-                let start = rest;
-                group.push((take_transaction(&mut rest), &start[..start.len() - rest.len()]));
-            }
+            group.extend(std::iter::from_fn(|| reader.take_transaction()).take(PREFETCH_GROUP_SIZE));
             let changes = group.iter().flat_map(|(transaction, _)| &transaction.changes);
             let offer_ids = changes.map(|change| change.offer_id);
             self.offers.prefetch_offers(offer_ids.filter(|offer_id| slots.contains(offer_id.slot())));
@@ -144,18 +141,19 @@ impl ShardState {
                 record.append_stored_offer(buffer);
                 self.history.insert(build_closed_offer_key(offer_id), Indexing::Point, buffer);
             }
-            if let Detail::OwnerFill { quantity } = transaction.detail {
+            if let Detail::OwnerFill = transaction.detail {
                 let fill = Fill {
                     offer_id,
                     version: previous_version,
                     member_id: record.member_id(),
                     give_good: record.give_good(),
-                    give_quantity: quantity,
+                    give_quantity: change.fill_quantity,
                     ..Fill::default()
                 };
                 insert_fill(&mut self.history, buffer, stamp, &fill, None);
             } else if let Some(cleared_loop) = &cleared_loop {
-                let fill = build_fill(&cleared_loop.legs, leg_index, (offer_id, previous_version));
+                let fill =
+                    build_fill(&cleared_loop.legs, leg_index, |index| transaction.changes[index].to_spend());
                 insert_fill(&mut self.history, buffer, stamp, &fill, Some(cleared_loop.proposal_id));
             }
         }
@@ -166,23 +164,21 @@ impl ShardState {
     fn store_result(
         &mut self,
         transaction: &Transaction,
-        encoded: &[u8],
+        encoded: &Record,
         log_time: UnixMillis,
         slots: &SlotSet,
         buffer: &mut Vec<u8>,
     ) {
-        let Some(request) = transaction.request.as_ref().filter(|request| slots.contains(request.key.slot))
-        else {
-            return;
-        };
+        let is_stored_here = transaction.request.is_some_and(|request| slots.contains(request.slot));
+        let Some(key) = is_stored_here.then(|| transaction.compute_request_key()).flatten() else { return };
         buffer.clear();
         append_varints(buffer, [log_time]);
-        buffer.extend_from_slice(encoded);
-        if let Detail::OwnerFill { .. } = transaction.detail {
+        encoded.append_as_sequence(buffer);
+        if let Detail::OwnerFill = transaction.detail {
             let record = self.offers.get_offer(transaction.changes[0].offer_id);
             record.expect("an owner's request id is in the slot of its offer").append_stored_offer(buffer);
         }
         let is_loop = matches!(transaction.detail, Detail::Loop { .. });
-        self.insert_result(build_result_key(&request.key), get_id_time(&request.key), is_loop, buffer);
+        self.insert_result(build_result_key(&key), get_id_time(&key), is_loop, buffer);
     }
 }

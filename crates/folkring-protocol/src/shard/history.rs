@@ -15,7 +15,7 @@ use folkring_storage::{HistoryEntry, HistoryKey, HistoryView, Indexing};
 use serde::{Deserialize, Serialize};
 
 use super::sweep::DeletableOffers;
-use crate::batch::{Detail, LoopBody, Transaction};
+use crate::batch::{Detail, Transaction, take_transaction};
 use crate::codec::{decode_value, take_value};
 use crate::map::SlotSet;
 use crate::validation::StoredResult;
@@ -122,26 +122,25 @@ pub fn decode_fill(value: &[u8]) -> MemberFill {
     MemberFill { fill, revision: stamp.revision, proposal_id, committed_at: stamp.log_time }
 }
 
-pub fn is_loop_result(value: &[u8]) -> bool {
-    matches!(decode_value::<(UnixMillis, Transaction)>(value).1.detail, Detail::Loop { .. })
+/// Decodes the start of a value of [`Table::Results`].
+fn take_logged_transaction<'a>(value: &mut &'a [u8]) -> (UnixMillis, Transaction<'a>) {
+    (take_value(value), take_transaction(value))
+}
+
+pub fn is_loop_result(mut value: &[u8]) -> bool {
+    matches!(take_logged_transaction(&mut value).1.detail, Detail::Loop { .. })
 }
 
 /// The offer of `value`, if that is the result of a cancel and the offer may have closed before `horizon`.
-pub fn find_cancelled_offer(value: &[u8], horizon: UnixMillis) -> Option<OfferId> {
-    let (log_time, transaction): (UnixMillis, Transaction) = decode_value(value);
+pub fn find_cancelled_offer(mut value: &[u8], horizon: UnixMillis) -> Option<OfferId> {
+    let (log_time, transaction) = take_logged_transaction(&mut value);
     let Detail::Cancel { offer_id } = transaction.detail else { return None };
     (log_time < horizon || transaction.changes.is_empty()).then_some(offer_id)
 }
 
-pub fn build_receipt(log_time: UnixMillis, transaction: &Transaction) -> Option<Receipt> {
-    let Detail::Loop { body } = transaction.detail else { return None };
-    let spent_versions = transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
-    Some(decode_value::<LoopBody>(body).into_receipt(transaction.revision, log_time, spent_versions))
-}
-
-pub fn decode_receipt(value: &[u8]) -> Receipt {
-    let (log_time, transaction) = decode_value(value);
-    build_receipt(log_time, &transaction).expect("the receipt index holds only loops")
+pub fn decode_receipt(mut value: &[u8]) -> Receipt {
+    let (log_time, transaction) = take_logged_transaction(&mut value);
+    transaction.build_receipt(log_time).expect("the receipt index holds only loops")
 }
 
 /// A cancel's result is the final offer, which is stored once, under its own key. If `find_closed_offer`
@@ -150,17 +149,17 @@ pub fn decode_result(
     mut value: &[u8],
     find_closed_offer: impl FnOnce(OfferId) -> Option<StoredOffer>,
 ) -> Option<StoredResult> {
-    let (log_time, transaction): (UnixMillis, Transaction) = take_value(&mut value);
+    let (log_time, transaction) = take_logged_transaction(&mut value);
     let revision = transaction.revision;
     let result = match &transaction.detail {
         Detail::Terms(terms) => Ok(Effect::Offer(terms.build_offer(revision, &transaction.changes[0]))),
-        Detail::OwnerFill { .. } => Ok(Effect::Offer(decode_value::<StoredOffer>(value).into_offer())),
+        Detail::OwnerFill => Ok(Effect::Offer(decode_value::<StoredOffer>(value).into_offer())),
         Detail::Cancel { offer_id } => Ok(Effect::Offer(find_closed_offer(*offer_id)?.into_offer())),
         Detail::CloseOffers => Ok(Effect::CancelledAll),
-        Detail::Loop { .. } => Ok(Effect::Receipt(build_receipt(log_time, &transaction)?)),
+        Detail::Loop { .. } => Ok(Effect::Receipt(transaction.build_receipt(log_time)?)),
         Detail::Rejection(rejection) => Err((**rejection).clone()),
     };
-    let body_hash = transaction.request.expect("a stored result has a request").body_hash;
+    let body_hash = transaction.compute_body_hash().expect("a stored result has a request");
     Some(StoredResult { body_hash, revision, result })
 }
 

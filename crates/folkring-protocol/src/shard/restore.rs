@@ -15,8 +15,8 @@ use super::history::Table;
 use super::recovery::{flush_history, open_history};
 use super::replica::Generation;
 use super::state::ShardState;
-use crate::batch::{CommittedBatch, Position, Transaction};
-use crate::codec::{decode_values, take_value};
+use crate::batch::{CommittedBatch, Position, TransactionReader, TransactionWriter};
+use crate::codec::decode_values;
 use crate::{ClusterMap, Settings, ShardId};
 
 #[derive(Debug, Error)]
@@ -101,20 +101,18 @@ impl ClusterRestore {
         last_revision: Revision,
     ) -> Result<(), RestoreError> {
         // Each shard's slice, and the revision of its last transaction.
-        let mut slices = vec![(Vec::new(), Revision(0)); self.shards.len()];
-        let mut rest = &batch.transactions[..];
-        while !rest.is_empty() {
-            let start = rest;
-            let transaction: Transaction = take_value(&mut rest);
-            for slot in transaction.list_slots().filter(|_| transaction.revision <= last_revision) {
+        let mut slices = vec![(TransactionWriter::default(), Revision(0)); self.shards.len()];
+        let mut reader = TransactionReader::new(&batch.transactions);
+        while let Some((record, slots)) = reader.take_record() {
+            for slot in slots.filter(|_| record.revision <= last_revision) {
                 let (slice, revision) = &mut slices[self.map.get_slot_owner(slot).index()];
-                if std::mem::replace(revision, transaction.revision) != transaction.revision {
-                    slice.extend_from_slice(&start[..start.len() - rest.len()]);
+                if std::mem::replace(revision, record.revision) != record.revision {
+                    slice.append_record(&record);
                 }
             }
         }
         for ((state, _), (slice, _)) in self.shards.iter_mut().zip(slices) {
-            let slice = CommittedBatch { transactions: slice.into(), control: None, ..*batch };
+            let slice = CommittedBatch { transactions: slice.into_bytes(), control: None, ..*batch };
             state.apply_transactions(&slice, None, after_revision)?;
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state)?;

@@ -6,7 +6,6 @@
 
 mod leader;
 mod publisher;
-mod slice;
 mod subscriber;
 
 use folkring_book::Revision;
@@ -14,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
-pub use self::slice::slice_batch;
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
+pub use crate::batch::slice_batch;
 use crate::batch::{CommittedBatch, Position};
 use crate::map::SlotSet;
 use crate::{NodeId, ShardId};

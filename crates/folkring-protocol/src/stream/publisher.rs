@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::slice::SliceIndex;
 use super::{PublisherMessage, SubscriberMessage};
+use crate::batch::SliceIndex;
 use crate::batch::{CommittedBatch, Position};
 use crate::map::SlotSet;
 use crate::{Context, Instant, Message, NodeId, Pacer};

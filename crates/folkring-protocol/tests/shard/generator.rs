@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkring_book::store::StoredOffer;
 use folkring_book::*;
 use folkring_protocol::batch::*;
-use folkring_protocol::codec::{append_value, encode_value};
+use folkring_protocol::codec::encode_value;
 use folkring_protocol::validation::StoredResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,12 +30,12 @@ pub struct Generator {
     pub open_offers: Vec<StoredOffer>,
     /// `None` in benchmarks.
     pub model: Option<Model>,
-    transactions: Vec<u8>,
+    transactions: TransactionWriter,
 }
 
-fn to_change(previous_version: Revision, offer: &StoredOffer) -> Change {
+fn to_change(previous_version: Revision, offer: &StoredOffer, fill_quantity: u64) -> Change {
     let OfferState { quantity, filled_quantity, status, .. } = offer.state;
-    Change { offer_id: offer.offer_id, previous_version, quantity, filled_quantity, status }
+    Change { offer_id: offer.offer_id, previous_version, quantity, filled_quantity, fill_quantity, status }
 }
 
 impl Generator {
@@ -51,7 +51,7 @@ impl Generator {
             expires_at: None,
             open_offers: Vec::new(),
             model: Some(Model::default()),
-            transactions: Vec::new(),
+            transactions: TransactionWriter::default(),
         }
     }
 
@@ -77,7 +77,7 @@ impl Generator {
             }
         }
         (self.position.index, self.position.hash) = (previous.index + 1, self.random.random());
-        let transactions = std::mem::take(&mut self.transactions).into();
+        let transactions = self.transactions.take_bytes();
         CommittedBatch { previous, position: self.position, log_time: self.log_time, control, transactions }
     }
 
@@ -89,11 +89,9 @@ impl Generator {
     fn log_transaction(&mut self, slot: Slot, changes: &[Change], detail: Detail, effect: Effect) {
         let (key, body_hash, revision) =
             (self.generate_key(slot), self.random.random(), self.position.revision);
-        let request = Some(RequestDigest { key, body_hash });
-        append_value(
-            &mut self.transactions,
-            &Transaction { revision, request, changes: changes.into(), detail },
-        );
+        let request = Some(RequestDigest { key, body_hash }.into());
+        let transaction = Transaction { revision, request, changes: changes.into(), detail };
+        self.transactions.append_transaction(&transaction, self.log_time / 1000);
         if let Some(model) = &mut self.model {
             model.results.push((key, StoredResult { body_hash, revision, result: Ok(effect) }));
         }
@@ -110,7 +108,7 @@ impl Generator {
             identity,
             wants,
         }));
-        let change = to_change(previous_version, &offer);
+        let change = to_change(previous_version, &offer, (detail == Detail::OwnerFill).into());
         self.log_transaction(offer.offer_id.slot(), &[change], detail, Effect::Offer(offer.into_offer()));
     }
 
@@ -181,7 +179,7 @@ impl Generator {
                     ..Fill::default()
                 };
                 self.record_fill(fill, None);
-                Some(Detail::OwnerFill { quantity })
+                Some(Detail::OwnerFill)
             }
             StateOperation::Cancel => Some(Detail::Cancel { offer_id }),
             _ => None,
@@ -202,17 +200,16 @@ impl Generator {
             .map(|index| self.take_changed_offer(index, StateOperation::OwnerFill { quantity: 1 }))
             .collect();
         spent.iter().for_each(|(_, offer)| self.record_version(offer));
-        let changes: Vec<_> = spent.iter().map(|(version, offer)| to_change(*version, offer)).collect();
-        let legs = spent.iter().map(|(_, offer)| &offer.identity).map(|identity| LoopLeg {
-            member_id: identity.member_id,
-            give_good: identity.give_good,
-            quantity: 1,
-        });
+        let changes: Vec<_> = spent.iter().map(|(version, offer)| to_change(*version, offer, 1)).collect();
+        let legs = spent
+            .iter()
+            .map(|(_, offer)| &offer.identity)
+            .map(|identity| LoopLeg { member_id: identity.member_id, give_good: identity.give_good });
         let proposal_id = RequestId::from(format!("{:016}", self.position.revision.0).as_str());
         let body = LoopBody { proposal_id, solver: "fleet-100".into(), legs: legs.collect() };
         let detail = Detail::Loop { body: &encode_value(&body) };
-        let versions = changes.iter().map(|change| (change.offer_id, change.previous_version));
-        let receipt = body.into_receipt(self.position.revision, self.log_time, versions);
+        let spends = changes.iter().map(Change::to_spend);
+        let receipt = body.into_receipt(self.position.revision, self.log_time, spends);
         receipt.fills.iter().for_each(|&fill| self.record_fill(fill, Some(receipt.proposal_id.clone())));
         let slot = Slot::from_hash(self.random.random());
         self.log_transaction(slot, &changes, detail, Effect::Receipt(receipt));

@@ -2,8 +2,7 @@
 
 use folkring_protocol::{
     Message, NodeId,
-    batch::CommittedBatch,
-    codec::append_value,
+    batch::{CommittedBatch, TransactionWriter},
     gateway::{ReadError, ReadRequest, ReadResponse},
     stream::PublisherMessage,
 };
@@ -78,12 +77,12 @@ fn consumer_of_a_forked_log_stops() {
 fn replica_with_a_divergent_state_is_detected_and_rebuilt() {
     let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
     deliver_modified_log(fixture, fixture.get_replicas()[0], |batch| {
-        let mut modified = Vec::new();
+        let mut modified = TransactionWriter::default();
         for mut transaction in batch.decode_transactions() {
             transaction.changes[0].filled_quantity += 1;
-            append_value(&mut modified, &transaction);
+            modified.append_transaction(&transaction, 0);
         }
-        batch.transactions = modified.into();
+        batch.transactions = modified.into_bytes();
     });
     fixture.assert_branch_reached("shard_rebuilds");
     fixture.verify_replicas();

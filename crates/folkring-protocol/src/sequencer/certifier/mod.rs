@@ -13,7 +13,7 @@ use folkring_book::{
 
 use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
-use crate::batch::{Change, Detail, LoggedTerms, append_transaction};
+use crate::batch::{Change, Detail, LoggedRequest, LoggedTerms, TransactionWriter};
 use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms, Patch, Verdict};
 use crate::codec::{append_value, append_varints, decode_value};
 
@@ -32,7 +32,7 @@ pub struct Conditions<'a> {
 
 /// What certification appends to.
 pub struct Output<'a> {
-    pub transactions: &'a mut Vec<u8>,
+    pub transactions: &'a mut TransactionWriter,
     pub verdicts: &'a mut Vec<u8>,
     /// By shard: the last revision that touches it.
     pub shard_revisions: &'a mut [Revision],
@@ -61,7 +61,7 @@ struct ResolvedOffer {
 pub struct Certifier {
     revision: Revision,
     offers: Window<OfferState>,
-    /// Keyed by 64 bits of the id. A collision only causes another validation.
+    /// Keyed by the slot and the fingerprint. A collision only causes another validation.
     request_ids: Window<()>,
     recent_terms: RecentTerms,
     offer_buffer: Vec<ResolvedOffer>,
@@ -112,8 +112,9 @@ impl Certifier {
                 );
                 headers.push(header);
             }
-            self.request_ids
-                .prefetch_sets(headers.iter().filter_map(|header| Some(header.request?.0.key.low)));
+            self.request_ids.prefetch_sets(
+                headers.iter().filter_map(|header| Some(build_window_key(&header.request?.0))),
+            );
             self.offers.prefetch_sets(offers.iter().map(|offer| offer.candidate.offer_id.0));
             let mut remaining_offers = &mut offers[..];
             for header in &headers {
@@ -142,6 +143,10 @@ impl Certifier {
     ) -> Option<Verdict<'static>> {
         let mut failure = self.commit_candidate(header, offers, conditions, output).err()?;
         if let Failure::Reject { rejection, is_permanent: false } = &failure {
+            assert!(
+                header.request.is_none_or(|(request, _)| request.key_suffix.and(request.body_hash).is_some()),
+                "a request with omitted hashes has the rejection {rejection:?}, which is not permanent"
+            );
             let detail = Detail::Rejection(Box::new(rejection.clone()));
             failure = self.log_transaction(header, &[], &detail, conditions, output).err().unwrap_or(failure);
         }
@@ -181,10 +186,10 @@ impl Certifier {
 
     fn check_request_id(&self, header: &CandidateHeader, conditions: &Conditions) -> Result<(), Failure> {
         let Some((request, validated_at)) = header.request else { return Ok(()) };
-        if request.key.time_s.is_some_and(|time_s| time_s < conditions.id_horizon / 1_000) {
+        if request.time_s.is_some_and(|time_s| time_s < conditions.id_horizon / 1_000) {
             return Err(Failure::Revalidate(self.revision));
         }
-        match self.request_ids.find_write_after(request.key.low, validated_at) {
+        match self.request_ids.find_write_after(build_window_key(&request), validated_at) {
             Lookup::Unchanged => Ok(()),
             Lookup::Written(revision, ()) | Lookup::Unknown(revision) => Err(Failure::Revalidate(revision)),
         }
@@ -208,7 +213,7 @@ impl Certifier {
                 continue;
             }
             if let (StateOperation::Post, Some((request, _))) = (&candidate.operation, &header.request) {
-                candidate.offer_id = OfferId::new(revision, request.key.slot);
+                candidate.offer_id = OfferId::new(revision, request.slot);
             } else {
                 match self.offers.find_write_after(candidate.offer_id.0, candidate.validated_at) {
                     Lookup::Unchanged => {}
@@ -273,7 +278,7 @@ impl Certifier {
         let slots = changed_offers
             .clone()
             .map(|offer| offer.candidate.offer_id.slot())
-            .chain(request.map(|request| request.key.slot));
+            .chain(request.map(|request| request.slot));
         let get_shard_index = |slot: Slot| conditions.slot_owners[slot.index()].index();
         let closes_offers = matches!(detail, Detail::Cancel { .. } | Detail::CloseOffers);
         slots.clone().try_for_each(|slot| match &conditions.shard_refusals[get_shard_index(slot)] {
@@ -288,7 +293,7 @@ impl Certifier {
             self.slot_loads[slot.index()] = self.slot_loads[slot.index()].saturating_add(1);
         });
         if let Some(request) = request {
-            self.request_ids.record_write(request.key.low, revision, ());
+            self.request_ids.record_write(build_window_key(request), revision, ());
         }
         for offer in changed_offers.clone() {
             self.offers.record_write(offer.candidate.offer_id.0, revision, offer.candidate.state);
@@ -297,9 +302,9 @@ impl Certifier {
             self.recent_terms
                 .record_terms(revision, EncodedTerms { identity: terms.identity, wants: terms.wants });
         }
-        append_transaction(
-            output.transactions,
+        output.transactions.append_fields(
             revision,
+            conditions.log_time / 1_000,
             request,
             changed_offers.map(ResolvedOffer::to_change),
             detail,
@@ -326,9 +331,17 @@ impl ResolvedOffer {
             previous_version: self.previous_version,
             quantity,
             filled_quantity,
+            fill_quantity: match self.candidate.operation {
+                StateOperation::OwnerFill { quantity } | StateOperation::Spend { quantity, .. } => quantity,
+                _ => 0,
+            },
             status,
         }
     }
+}
+
+fn build_window_key(request: &LoggedRequest) -> u64 {
+    u64::from(request.slot.0) << 32 | u64::from(request.fingerprint)
 }
 
 fn build_detail<'a>(
@@ -342,10 +355,7 @@ fn build_detail<'a>(
             let EncodedTerms { identity, wants } = terms.unwrap_or(EncodedTerms { identity, wants });
             Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
         }
-        CandidateKind::OwnerFill => match offers[0].candidate.operation {
-            StateOperation::OwnerFill { quantity } => Detail::OwnerFill { quantity },
-            operation => panic!("an OwnerFill candidate has the operation {operation:?}"),
-        },
+        CandidateKind::OwnerFill => Detail::OwnerFill,
         CandidateKind::Cancel { .. } => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
         CandidateKind::CloseOffers => Detail::CloseOffers,
         CandidateKind::Loop { body } => Detail::Loop { body },

@@ -14,6 +14,7 @@ use super::certifier::{Certifier, Conditions, Output};
 use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
+use crate::batch::TransactionWriter;
 use crate::map::LogSource;
 use crate::pacing::TickBarrier;
 use crate::validation::BatchName;
@@ -33,7 +34,7 @@ pub(super) struct Leader {
     verdicts: VerdictQueue,
     maintenance: Maintenance,
     /// The transactions of the next entry, and the time at which they were certified.
-    transactions: Vec<u8>,
+    transactions: TransactionWriter,
     log_time: UnixMillis,
     entry_barrier: TickBarrier,
 }
@@ -56,7 +57,7 @@ impl Leader {
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
-            transactions: Vec::new(),
+            transactions: TransactionWriter::default(),
             log_time: state.log_time,
             entry_barrier: TickBarrier::default(),
         }
@@ -85,7 +86,7 @@ impl Leader {
                 } else if self.verdicts.count_uncommitted() < MAX_UNCOMMITTED_BATCH_COUNT {
                     self.certify_batch(context, consensus, name, &candidates);
                 }
-                if self.transactions.len() >= TARGET_ENTRY_BYTES && consensus.can_propose() {
+                if self.transactions.as_bytes().len() >= TARGET_ENTRY_BYTES && consensus.can_propose() {
                     self.propose_entry(context, consensus, EntryHeader::default());
                 }
             }
@@ -146,7 +147,8 @@ impl Leader {
     /// A reason, in this sequencer rather than in a shard, to accept no new transaction.
     fn find_own_refusal(&self, context: &Context, consensus: &Consensus) -> Option<Refusal> {
         let log = consensus.log();
-        let backlog_bytes = log.unapplied_bytes().max(log.queued_bytes()) + self.transactions.len();
+        let backlog_bytes =
+            log.unapplied_bytes().max(log.queued_bytes()) + self.transactions.as_bytes().len();
         if backlog_bytes > context.settings.max_uncommitted_bytes {
             return Some(Refusal::Overloaded);
         }
@@ -169,9 +171,7 @@ impl Leader {
     ) -> u64 {
         self.advance_log_time(context, consensus);
         let header = EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
-        // The copy has no unused capacity, which the caches would retain without counting it.
-        let transactions = bytes::Bytes::copy_from_slice(&self.transactions);
-        self.transactions.clear();
+        let transactions = self.transactions.take_bytes();
         context.count_event("sequencer_entries");
         consensus.propose_entry(context, header, transactions)
     }

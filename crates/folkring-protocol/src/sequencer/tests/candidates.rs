@@ -2,12 +2,12 @@
 
 use folkring_book::{OfferId, OfferState, RequestKey, Revision, Slot, StateOperation};
 
-use crate::batch::RequestDigest;
+use crate::batch::{LoggedRequest, RequestDigest};
 use crate::certification::{CandidateKind, CandidateOffer, append_candidate};
 
-pub fn build_request(id: u64, slot: u16, validated_at: Revision) -> Option<(RequestDigest, Revision)> {
+pub fn build_request(id: u64, slot: u16, validated_at: Revision) -> Option<(LoggedRequest, Revision)> {
     let key = RequestKey { high: id, low: id, slot: Slot(slot), time_s: None };
-    Some((RequestDigest { key, body_hash: 0 }, validated_at))
+    Some((RequestDigest { key, body_hash: 0 }.into(), validated_at))
 }
 
 /// An offer in slot 0 with quantity 10 that has not changed since its post at revision `version`.
@@ -18,7 +18,7 @@ pub fn build_offer(version: u64, validated_at: Revision, operation: StateOperati
 }
 
 pub fn encode_candidate(
-    request: Option<(RequestDigest, Revision)>,
+    request: Option<(LoggedRequest, Revision)>,
     kind: CandidateKind,
     offers: &[CandidateOffer],
 ) -> Vec<u8> {

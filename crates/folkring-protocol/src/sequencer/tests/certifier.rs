@@ -5,9 +5,9 @@ use folkring_book::{
 
 use super::candidates::{build_offer, build_request, encode_cancel, encode_candidate, encode_post};
 use crate::ShardId;
-use crate::batch::{Change, Detail, Transaction, append_transaction};
+use crate::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
 use crate::certification::{CandidateKind, EncodedTerms, Patch, Verdict};
-use crate::codec::{decode_value, decode_values, encode_value};
+use crate::codec::decode_value;
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
 /// The revision at which the term starts, and at which every candidate is validated.
@@ -16,7 +16,7 @@ const START: Revision = Revision(100);
 struct Fixture {
     certifier: Certifier,
     refusal: Option<Refusal>,
-    transactions: Vec<u8>,
+    transactions: TransactionWriter,
     verdicts: Vec<u8>,
 }
 
@@ -25,7 +25,7 @@ impl Fixture {
         Self {
             certifier: Certifier::new(window_entry_count, START),
             refusal: None,
-            transactions: Vec::new(),
+            transactions: TransactionWriter::default(),
             verdicts: Vec::new(),
         }
     }
@@ -57,7 +57,8 @@ impl Fixture {
     }
 
     fn list_transactions(&self) -> Vec<Transaction<'_>> {
-        decode_values(&self.transactions).collect()
+        let mut reader = TransactionReader::new(self.transactions.as_bytes());
+        std::iter::from_fn(|| Some(reader.take_transaction()?.0)).collect()
     }
 }
 
@@ -220,44 +221,11 @@ fn expiry_closes_each_due_offer_once_and_otherwise_takes_no_revision() {
 #[test]
 fn id_older_than_the_horizon_is_not_executed() {
     let mut request = build_request(1, 0, START);
-    request.as_mut().unwrap().0.key.time_s = Some(4);
+    request.as_mut().unwrap().0.time_s = Some(4);
     let candidate = encode_candidate(
         request,
         CandidateKind::Cancel { min_close_time: 0 },
         &[build_offer(1, START, StateOperation::Cancel)],
     );
     assert_eq!(Fixture::new(1_024).certify_candidate(&candidate), build_revalidate(100));
-}
-
-#[test]
-fn direct_encoding_of_a_transaction_equals_the_derived_one() {
-    for value in (0..64).flat_map(|shift| [1 << shift, (1 << shift) - 1, 0xdead_beef_0123_4567 >> shift]) {
-        let mut request =
-            build_request(value, value as u16, START).map(|(request, _)| request).filter(|_| value % 3 != 0);
-        request.iter_mut().for_each(|request| {
-            (request.key.high, request.key.time_s) = (!value, (value % 5 != 1).then_some(value))
-        });
-        let change = Change {
-            offer_id: OfferId(value),
-            previous_version: Revision(value / 2),
-            quantity: value / 3,
-            filled_quantity: value / 4,
-            status: OfferStatus::Expired,
-        };
-        let transaction = Transaction {
-            revision: Revision(value),
-            request,
-            changes: vec![change; value as usize % 200].into(),
-            detail: Detail::CloseOffers,
-        };
-        let mut buffer = Vec::new();
-        append_transaction(
-            &mut buffer,
-            transaction.revision,
-            request.as_ref(),
-            transaction.changes.iter().copied(),
-            &transaction.detail,
-        );
-        assert_eq!(buffer, encode_value(&transaction));
-    }
 }

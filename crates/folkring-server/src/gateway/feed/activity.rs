@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 
 use folkring_api::v1;
 use folkring_book::Receipt;
-use folkring_protocol::batch::{CommittedBatch, Detail, LoopBody};
-use folkring_protocol::codec::decode_value;
+use folkring_protocol::batch::CommittedBatch;
 use rustc_hash::FxHashMap;
 
 use super::ring::Ring;
@@ -49,17 +48,7 @@ impl Service {
 }
 
 fn list_receipts(batch: &CommittedBatch) -> Vec<Receipt> {
-    let receipts = batch.decode_transactions().filter_map(|transaction| {
-        let Detail::Loop { body } = transaction.detail else { return None };
-        let spent_versions =
-            transaction.changes.iter().map(|change| (change.offer_id, change.previous_version));
-        Some(decode_value::<LoopBody>(body).into_receipt(
-            transaction.revision,
-            batch.log_time,
-            spent_versions,
-        ))
-    });
-    receipts.collect()
+    batch.decode_transactions().filter_map(|transaction| transaction.build_receipt(batch.log_time)).collect()
 }
 
 fn list_hot_offers(ring: &Ring) -> Vec<v1::HotOffer> {

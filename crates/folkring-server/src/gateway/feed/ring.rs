@@ -106,6 +106,7 @@ mod tests {
                 previous_version: Revision(0),
                 quantity: 1,
                 filled_quantity: 0,
+                fill_quantity: 0,
                 status: OfferStatus::Cancelled,
             });
             let (revision, changes) = (Revision(revision), changes.collect());
