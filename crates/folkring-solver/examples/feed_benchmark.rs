@@ -1,11 +1,16 @@
 //! Measures the solver without a cluster: `feed_benchmark [OFFER_COUNT] [MAX_MARGIN]`.
 //!
-//! Goods have Zipf popularity and hidden values. The initial offers ask 0 to 10% more than they give, so they
-//! form no loop. Posts and edits concede up to `MAX_MARGIN`. Times are the thread's CPU time (Linux only).
+//! The initial offers ask 0 to 10% more than they give, so they form no loop. Posts and edits concede up to
+//! `MAX_MARGIN`. Times are the CPU time of one thread (Linux only).
+
+mod market;
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use folkring_book::*;
 use folkring_client::replica::BookReplica;
-use folkring_solver::{SearchStep, Solver};
+use folkring_solver::{RoundResult, Solver};
+use market::generate_offer;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,22 +30,8 @@ fn print_phase(name: &str, start_seconds: f64) {
     println!("{name}: {:.2} s, {memory}", read_cpu_seconds() - start_seconds);
 }
 
-fn generate_offer(random: &mut ChaCha8Rng, offer_id: u64, version: Revision, max_margin: f64) -> Offer {
-    let [give_good, good] = [(); 2].map(|()| Good(random.random_range(0.87..6.31f64).powi(5).round() as u32));
-    let get_value = |good: Good| f64::from(1000 + good.0.wrapping_mul(2_654_435_761) % 100_000);
-    let limit_give = (get_value(good) * random.random_range(-0.1..max_margin).exp()) as u64;
-    Offer {
-        offer_id: OfferId(offer_id),
-        version,
-        member_id: MemberId(random.random_range(0..3_000_000)),
-        give_good,
-        quantity: random.random_range(1000..50_000),
-        wants: [Want { good, limit_give, limit_receive: get_value(give_good) as u64 }].into(),
-        ..Offer::default()
-    }
-}
-
 fn main() {
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
     let mut offer_count: u64 = std::env::args().nth(1).map_or(6_000_000, |text| text.parse().unwrap());
     let max_margin: f64 = std::env::args().nth(2).map_or(0.02, |text| text.parse().unwrap());
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -67,8 +58,10 @@ fn main() {
                 OfferChange::Progress { offer_id: OfferId(offer_id), version, filled_quantity: 1, status }
             };
             solver.apply_frame(&(0..CHANGES_PER_FRAME).map(generate_change).collect::<Vec<_>>(), version);
-            for _ in 0..seed_count {
-                let SearchStep::Found(legs) = solver.search_next() else { continue };
+            let search_count = AtomicU64::new(0);
+            let should_stop = |_| search_count.fetch_add(1, Ordering::Relaxed) >= seed_count;
+            let RoundResult::Loops(loops) = solver.search_loops(should_stop) else { continue };
+            for legs in loops {
                 loop_count += 1;
                 legs.iter().for_each(|leg| solver.release_offer(leg.offer_id));
                 let (offer_id, version) = (legs[legs.len() - 1].offer_id, solver.book().revision().next());

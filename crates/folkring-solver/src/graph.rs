@@ -9,16 +9,16 @@ use std::collections::BTreeSet;
 
 use folkring_book::{Good, Want};
 use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::quantities::{LOG_TOLERANCE, compute_log_rate};
-use crate::valuation::{PriceSample, propagate_values, refine_values};
+use crate::valuation::{Quote, estimate_values};
 
 /// Margins are fixed-point numbers, rounded up so that no feasible cycle is pruned.
 pub(crate) const MARGIN_UNITS: f64 = (1 << 22) as f64;
 /// Keeps every margin within `i32`: a rate's logarithm is below 44.
 const MAX_LOG_VALUE: f64 = 200.0;
-const PRICE_SAMPLE_SIZE: usize = 16;
 
 pub(crate) type VertexIndex = u32;
 
@@ -38,6 +38,13 @@ impl Edge {
     }
 }
 
+/// One alternative as an entry in the outgoing set of its source, and in the incoming set of its target.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EdgeEntries {
+    pub outgoing: Edge,
+    pub incoming: Edge,
+}
+
 #[derive(Default)]
 pub(crate) struct Vertex {
     log_value: f64,
@@ -54,75 +61,42 @@ pub(crate) struct Graph {
 impl Graph {
     pub fn build(book: &BookReplica) -> Self {
         let mut graph = Self::default();
-        let mut samples = graph.sample_prices(book);
-        let mut values = propagate_values(&samples);
-        refine_values(&samples, &mut values);
-        graph.sample_best_prices(book, &values, &mut samples);
-        refine_values(&samples, &mut values);
+        for (_, offer) in book.iter() {
+            for want in offer.wants() {
+                graph.add_vertex(want.good, 0.0);
+                graph.add_vertex(offer.give_good, 0.0);
+            }
+        }
+        let values = estimate_values(graph.vertices.len(), || graph.list_quotes(book));
         for (vertex, log_value) in graph.vertices.iter_mut().zip(values) {
             vertex.log_value = log_value.clamp(-MAX_LOG_VALUE, MAX_LOG_VALUE);
         }
         let mut edge_lists = vec![(Vec::new(), Vec::new()); graph.vertices.len()];
         for (offer_index, offer) in book.iter() {
             for want_index in 0..offer.wants().len() {
-                let (outgoing, incoming) = graph.build_edges(offer_index, offer, want_index);
+                let EdgeEntries { outgoing, incoming } = graph.build_edges(offer_index, offer, want_index);
                 edge_lists[incoming.other_vertex as usize].0.push(outgoing);
                 edge_lists[outgoing.other_vertex as usize].1.push(incoming);
             }
         }
-        for (vertex, (outgoing, incoming)) in graph.vertices.iter_mut().zip(edge_lists) {
-            (vertex.outgoing, vertex.incoming) =
-                (BTreeSet::from_iter(outgoing), BTreeSet::from_iter(incoming));
-        }
+        // The first vertices are the most popular goods, so equal ranges of vertices would be unequal work.
+        let vertices = graph.vertices.par_iter_mut().zip(edge_lists).with_max_len(64);
+        vertices.for_each(|(vertex, (outgoing, incoming))| {
+            vertex.outgoing = BTreeSet::from_iter(outgoing);
+            vertex.incoming = BTreeSet::from_iter(incoming);
+        });
         graph
     }
 
-    /// Creates every vertex and collects its first offers.
-    fn sample_prices(&mut self, book: &BookReplica) -> Vec<PriceSample> {
-        let mut samples: Vec<PriceSample> = Vec::new();
-        for (_, offer) in book.iter() {
-            for want in offer.wants() {
-                let (source, target) =
-                    (self.add_vertex(want.good, 0.0), self.add_vertex(offer.give_good, 0.0));
-                samples.resize_with(self.vertices.len(), PriceSample::default);
-                if samples[source as usize].bids.len() < PRICE_SAMPLE_SIZE {
-                    samples[source as usize].bids.push((target, compute_log_rate(want)));
-                }
-                if samples[target as usize].asks.len() < PRICE_SAMPLE_SIZE {
-                    samples[target as usize].asks.push((source, -compute_log_rate(want)));
-                }
-            }
-        }
-        samples
-    }
-
-    /// Replaces each good's sample by its offers with the highest margins under `values`.
-    fn sample_best_prices(&self, book: &BookReplica, values: &[f64], samples: &mut [PriceSample]) {
-        let mut thresholds = vec![[f64::NEG_INFINITY; 2]; samples.len()];
-        samples.fill_with(PriceSample::default);
-        for (_, offer) in book.iter() {
-            for want in offer.wants() {
-                let goods = [want.good, offer.give_good].map(|good| self.vertex_indexes[&good]);
-                let log_rate = compute_log_rate(want);
-                for (side, sign) in [(0, 1.0), (1, -1.0)] {
-                    let (good, entry) = (goods[side] as usize, (goods[1 - side], sign * log_rate));
-                    let get_rank = |entry: &(u32, f64)| sign * (values[entry.0 as usize] + entry.1);
-                    if get_rank(&entry) <= thresholds[good][side] {
-                        continue;
-                    }
-                    let entries = if side == 0 { &mut samples[good].bids } else { &mut samples[good].asks };
-                    entries.push(entry);
-                    if entries.len() == 2 * PRICE_SAMPLE_SIZE {
-                        let (_, boundary, _) = entries
-                            .select_nth_unstable_by(PRICE_SAMPLE_SIZE, |left, right| {
-                                get_rank(right).total_cmp(&get_rank(left))
-                            });
-                        thresholds[good][side] = get_rank(boundary);
-                        entries.truncate(PRICE_SAMPLE_SIZE);
-                    }
-                }
-            }
-        }
+    fn list_quotes<'a>(&self, book: &'a BookReplica) -> impl Iterator<Item = Quote<'a>> {
+        book.iter().flat_map(move |(_, offer)| {
+            let give_good = self.vertex_indexes[&offer.give_good];
+            offer.wants().iter().map(move |want| Quote {
+                give_good,
+                receive_good: self.vertex_indexes[&want.good],
+                want,
+            })
+        })
     }
 
     pub fn get_vertex(&self, index: VertexIndex) -> &Vertex {
@@ -149,26 +123,25 @@ impl Graph {
         self.add_vertex(give_good, self.get_vertex(source).log_value - log_rate);
     }
 
-    /// Returns an alternative's entries in the outgoing set of its source and the incoming set of its target.
     pub fn build_edges(
         &self,
         offer_index: OfferIndex,
         offer: &ReplicaOffer,
         want_index: usize,
-    ) -> (Edge, Edge) {
+    ) -> EdgeEntries {
         let want = &offer.wants()[want_index];
         let (source, target) = (self.vertex_indexes[&want.good], self.vertex_indexes[&offer.give_good]);
         let margin =
             compute_log_rate(want) + self.get_vertex(target).log_value - self.get_vertex(source).log_value;
         let margin = Reverse(((margin + LOG_TOLERANCE) * MARGIN_UNITS).ceil() as i32);
         let outgoing = Edge { margin, offer_index, want_index: want_index as u32, other_vertex: target };
-        (outgoing, Edge { other_vertex: source, ..outgoing })
+        EdgeEntries { outgoing, incoming: Edge { other_vertex: source, ..outgoing } }
     }
 
     pub fn insert_offer(&mut self, offer_index: OfferIndex, offer: &ReplicaOffer) {
         for (want_index, want) in offer.wants().iter().enumerate() {
             self.add_vertices(offer.give_good, want);
-            let (outgoing, incoming) = self.build_edges(offer_index, offer, want_index);
+            let EdgeEntries { outgoing, incoming } = self.build_edges(offer_index, offer, want_index);
             self.vertices[incoming.other_vertex as usize].outgoing.insert(outgoing);
             self.vertices[outgoing.other_vertex as usize].incoming.insert(incoming);
         }
@@ -176,7 +149,7 @@ impl Graph {
 
     pub fn remove_offer(&mut self, offer_index: OfferIndex, offer: &ReplicaOffer) {
         for want_index in 0..offer.wants().len() {
-            let (outgoing, incoming) = self.build_edges(offer_index, offer, want_index);
+            let EdgeEntries { outgoing, incoming } = self.build_edges(offer_index, offer, want_index);
             let was_present = self.vertices[incoming.other_vertex as usize].outgoing.remove(&outgoing)
                 && self.vertices[outgoing.other_vertex as usize].incoming.remove(&incoming);
             assert!(was_present, "offer {} has no edge for want_index {want_index}", offer.offer_id);

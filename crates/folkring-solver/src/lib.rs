@@ -5,6 +5,8 @@
 
 mod graph;
 mod quantities;
+mod reservations;
+mod round;
 mod runner;
 mod search;
 mod solver;
@@ -13,4 +15,4 @@ mod valuation;
 
 pub use quantities::{LegLimits, Quantities, compute_quantities};
 pub use runner::{SolverReport, StopCondition, run_solver};
-pub use solver::{SearchStep, Solver};
+pub use solver::{RoundResult, Solver};

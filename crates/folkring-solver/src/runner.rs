@@ -4,6 +4,7 @@
 //! itself.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use folkring_book::{Leg, OfferId, Revision};
@@ -15,11 +16,13 @@ use futures::{FutureExt, StreamExt};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use crate::{SearchStep, Solver};
+use crate::{RoundResult, Solver};
 
 const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
-/// The search yields to the feed and to results after this time.
-const SEARCH_SLICE: Duration = Duration::from_micros(500);
+/// After this time, a round of searches ends as soon as it has a loop or the feed has a frame.
+const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
+/// Threads are idle while a round waits for its last search, so a quiet book gets long rounds.
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(250);
 /// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.
 const REJECTION_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -59,34 +62,48 @@ struct Runner {
     report: SolverReport,
 }
 
-/// Runs the solver on a thread of its own and publishes its counters to `progress`.
+/// Runs the solver on `thread_count` threads of its own and publishes its counters to `progress`.
 pub async fn run_solver(
     client: Client,
     stop: StopCondition,
+    thread_count: NonZeroUsize,
     progress: watch::Sender<SolverReport>,
 ) -> Result<SolverReport> {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count.get())
+        .thread_name(|index| format!("solver-{index}"))
+        .build()
+        .map_err(|error| {
+            Error::new(
+                Reason::InvalidArgument,
+                format!("cannot start {thread_count} solver threads: {error}"),
+            )
+        })?;
     let (_cancel_on_drop, cancelled) = oneshot::channel::<()>();
-    let runner = Runner {
-        client,
-        solver: Solver::new(Default::default(), 0),
-        proposals: FuturesUnordered::new(),
-        cleared: BTreeMap::new(),
-        rejected: VecDeque::new(),
-        report: SolverReport::default(),
-    };
     let run_until_cancelled = async move {
         tokio::select! {
             biased;
             _ = cancelled => Ok(SolverReport::default()),
-            report = runner.run(stop, progress) => report,
+            report = Runner::new(client).run(stop, progress) => report,
         }
     };
-    let thread =
-        tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(run_until_cancelled));
+    let runtime = tokio::runtime::Handle::current();
+    let thread = tokio::task::spawn_blocking(move || pool.install(|| runtime.block_on(run_until_cancelled)));
     thread.await.expect("the solver thread does not panic")
 }
 
 impl Runner {
+    fn new(client: Client) -> Self {
+        Self {
+            client,
+            solver: Solver::new(Default::default(), 0),
+            proposals: FuturesUnordered::new(),
+            cleared: BTreeMap::new(),
+            rejected: VecDeque::new(),
+            report: SolverReport::default(),
+        }
+    }
+
     async fn run(
         mut self,
         stop: StopCondition,
@@ -100,7 +117,7 @@ impl Runner {
                 updates.try_recv().map_or(Ok(()), |update| self.handle_update(update, stop))?;
             }
             self.release_offers();
-            let is_idle = self.search_loops();
+            let is_idle = self.search_loops(|| !updates.is_empty());
             self.report.open_offer_count = self.solver.book().len();
             self.report.revision = self.solver.book().revision().0;
             progress.send_modify(|report| report.clone_from(&self.report));
@@ -117,7 +134,7 @@ impl Runner {
                     ..self.report
                 });
             }
-            let can_search = !is_idle && self.has_capacity();
+            let can_search = !is_idle && self.count_free_proposals() > 0;
             tokio::select! {
                 biased;
                 Some(first) = self.proposals.next() => {
@@ -133,8 +150,9 @@ impl Runner {
         }
     }
 
-    fn has_capacity(&self) -> bool {
-        self.proposals.len() + self.cleared.len() < MAX_PENDING_PROPOSAL_COUNT
+    /// The number of further proposals that may be pending. A round can exceed it by one for each thread.
+    fn count_free_proposals(&self) -> usize {
+        MAX_PENDING_PROPOSAL_COUNT.saturating_sub(self.proposals.len() + self.cleared.len())
     }
 
     fn handle_update(&mut self, update: Result<BookUpdate>, stop: StopCondition) -> Result<()> {
@@ -152,18 +170,17 @@ impl Runner {
         Ok(())
     }
 
-    /// Searches for one time slice. Returns whether the solver is idle.
-    fn search_loops(&mut self) -> bool {
-        let deadline = Instant::now() + SEARCH_SLICE;
-        while self.has_capacity() && Instant::now() < deadline {
-            match self.solver.search_next() {
-                SearchStep::Found(legs) => {
-                    self.proposals.push(propose_loop(self.client.clone(), legs).boxed())
-                }
-                SearchStep::Searching => {}
-                SearchStep::Idle => return true,
-            }
-        }
+    /// Runs one round of searches and proposes its loops. Returns whether the solver is idle.
+    fn search_loops(&mut self, has_update: impl Fn() -> bool + Sync) -> bool {
+        let (started_at, max_loop_count) = (Instant::now(), self.count_free_proposals());
+        let should_stop = |loop_count| {
+            let elapsed = started_at.elapsed();
+            loop_count >= max_loop_count
+                || elapsed >= MAX_ROUND_DURATION
+                || (elapsed >= MIN_ROUND_DURATION && (loop_count > 0 || has_update()))
+        };
+        let RoundResult::Loops(loops) = self.solver.search_loops(should_stop) else { return true };
+        self.proposals.extend(loops.into_iter().map(|legs| propose_loop(self.client.clone(), legs).boxed()));
         false
     }
 

@@ -13,12 +13,13 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use folkring_book::limits::MAX_LEG_COUNT;
-use folkring_book::{Leg, MemberId, OfferId};
+use folkring_book::{Leg, MemberId};
 use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::graph::{Edge, Graph, MARGIN_UNITS, VertexIndex};
+use crate::graph::{Edge, EdgeEntries, Graph, MARGIN_UNITS, VertexIndex};
+use crate::reservations::Reservations;
 use crate::{LegLimits, compute_quantities};
 
 #[derive(Debug, Clone, Copy)]
@@ -56,7 +57,14 @@ struct Transition {
 }
 
 /// The last edge of a loop, and the seed's alternative that it pays.
-type ClosingEdges = FxHashMap<VertexIndex, SmallVec<[(Edge, Edge); 1]>>;
+#[derive(Clone, Copy)]
+struct ClosingEdge {
+    edge: Edge,
+    seed_edge: Edge,
+}
+
+/// By the good that the last edge receives.
+type ClosingEdges = FxHashMap<VertexIndex, SmallVec<[ClosingEdge; 1]>>;
 
 /// The legs chosen so far, as the leg before them sees them.
 #[derive(Clone, Copy)]
@@ -88,7 +96,7 @@ const MAX_FAILED_LEG_COUNT: usize = 64;
 pub(crate) struct Search<'a> {
     book: &'a BookReplica,
     graph: &'a Graph,
-    reserved: &'a FxHashSet<OfferId>,
+    reserved: &'a Reservations,
     limits: SearchLimits,
     step_count: usize,
     states: Vec<State>,
@@ -103,7 +111,7 @@ impl<'a> Search<'a> {
     pub fn new(
         book: &'a BookReplica,
         graph: &'a Graph,
-        reserved: &'a FxHashSet<OfferId>,
+        reserved: &'a Reservations,
         limits: SearchLimits,
     ) -> Self {
         Self {
@@ -128,23 +136,16 @@ impl<'a> Search<'a> {
     }
 
     fn search_from_seed(&mut self, seed_index: OfferIndex) -> Option<Vec<Leg>> {
-        let seed =
-            self.book.get_by_index(seed_index).filter(|seed| !self.reserved.contains(&seed.offer_id))?;
+        let seed = self.book.get_by_index(seed_index).filter(|_| !self.reserved.contains(seed_index))?;
         let max_quantity = LegLimits::new(seed, 0).round_down(u128::MAX)?;
-        let mut seed_edges: SmallVec<[(Edge, Edge); 1]> = (0..seed.wants().len())
+        let mut seed_edges: SmallVec<[EdgeEntries; 1]> = (0..seed.wants().len())
             .map(|want_index| self.graph.build_edges(seed_index, seed, want_index))
-            .filter(|(edge, _)| !self.limits.is_sweep || edge.margin() >= 0)
+            .filter(|entries| !self.limits.is_sweep || entries.outgoing.margin() >= 0)
             .collect();
         seed_edges.sort_unstable();
-        let (best_edge, _) = *seed_edges.first()?;
-        let best_suffix_margin = (seed_edges.iter())
-            .filter_map(|(_, edge)| {
-                Some(
-                    edge.margin()
-                        + self.graph.get_vertex(edge.other_vertex).incoming.first()?.margin().max(0),
-                )
-            })
-            .max()?;
+        let best_edge = seed_edges.first()?.outgoing;
+        let best_suffix_margin =
+            seed_edges.iter().filter_map(|entries| self.compute_max_suffix_margin(entries.incoming)).max()?;
         let min_margin = -if self.limits.is_sweep { best_edge.margin() } else { best_suffix_margin.max(0) };
         let (mut closing_edges, mut best_prefix_margin) = (ClosingEdges::default(), i64::MIN);
         self.states.push(State {
@@ -163,7 +164,7 @@ impl<'a> Search<'a> {
             }
             for state_index in layer.clone() {
                 let Some(edges) = closing_edges.get(&self.states[state_index].vertex) else { continue };
-                for parallel_edges in edges.chunk_by(|left, right| left.1 == right.1) {
+                for parallel_edges in edges.chunk_by(|left, right| left.seed_edge == right.seed_edge) {
                     if let Some(legs) = self.close_loop(seed, parallel_edges, state_index) {
                         return Some(legs);
                     }
@@ -171,6 +172,12 @@ impl<'a> Search<'a> {
             }
         }
         None
+    }
+
+    /// The margin of the seed, plus that of the best leg before it if that is positive.
+    fn compute_max_suffix_margin(&self, seed_edge: Edge) -> Option<i64> {
+        let best_previous = self.graph.get_vertex(seed_edge.other_vertex).incoming.first()?;
+        Some(seed_edge.margin() + best_previous.margin().max(0))
     }
 
     /// Returns whether the search is still within its step limit.
@@ -187,19 +194,19 @@ impl<'a> Search<'a> {
 
     fn get_available_offer(&self, edge: &Edge, seed_member: MemberId) -> Option<&'a ReplicaOffer> {
         let offer = self.book.get_by_index(edge.offer_index)?;
-        (offer.member_id != seed_member && !self.reserved.contains(&offer.offer_id)).then_some(offer)
+        (offer.member_id != seed_member && !self.reserved.contains(edge.offer_index)).then_some(offer)
     }
 
     /// Reads no offer, because most of these edges never meet the forward pass.
-    fn collect_closing_edges(&mut self, seed_edges: &[(Edge, Edge)], prefix_margin: i64) -> ClosingEdges {
+    fn collect_closing_edges(&mut self, seed_edges: &[EdgeEntries], prefix_margin: i64) -> ClosingEdges {
         let mut closing_edges = ClosingEdges::default();
         let edge_count = self.limits.beam_width.div_ceil(seed_edges.len());
-        for &(_, seed_edge) in seed_edges {
+        for &EdgeEntries { incoming: seed_edge, .. } in seed_edges {
             let incoming = self.graph.get_vertex(seed_edge.other_vertex).incoming.iter().take(edge_count);
             closing_edges.reserve(incoming.len().min(64));
             let min_margin = -prefix_margin - seed_edge.margin();
             for &edge in incoming.take_while(|edge| edge.margin() >= min_margin && self.count_steps(1)) {
-                closing_edges.entry(edge.other_vertex).or_default().push((edge, seed_edge));
+                closing_edges.entry(edge.other_vertex).or_default().push(ClosingEdge { edge, seed_edge });
             }
         }
         closing_edges
@@ -255,10 +262,10 @@ impl<'a> Search<'a> {
     fn close_loop(
         &mut self,
         seed: &'a ReplicaOffer,
-        edges: &[(Edge, Edge)],
+        edges: &[ClosingEdge],
         state_index: usize,
     ) -> Option<Vec<Leg>> {
-        let seed_edge = edges[0].1;
+        let seed_edge = edges[0].seed_edge;
         self.path.clear();
         self.path.push((seed, seed_edge.want_index));
         let empty = Suffix { margin: 0, min_quantity: 1, max_quantity: u64::MAX };
@@ -266,7 +273,7 @@ impl<'a> Search<'a> {
         let margin = seed_edge.margin() - self.compute_rounding_loss(&leg, leg.remaining_quantity);
         let suffix = empty.prepend_leg(&leg, margin)?;
         let mut failed_legs = FailedLegs::new();
-        edges.iter().find_map(|&(edge, _)| self.extend_path(edge, state_index, suffix, &mut failed_legs))
+        edges.iter().find_map(|closing| self.extend_path(closing.edge, state_index, suffix, &mut failed_legs))
     }
 
     /// Prepends `edge`, which leaves state `state_index`, to the path and searches on from there.

@@ -1,4 +1,4 @@
-//! Keeps the graph in step with the replica and chooses the next seed. Does no I/O.
+//! Keeps the graph in step with the replica and chooses the seeds. Does no I/O.
 //!
 //! Posts and edits create loops, so they are searched first, newest first, with a narrow beam. The remaining
 //! time goes to sweeps over all offers, which widen until an exhaustive one finds nothing.
@@ -7,34 +7,32 @@ use std::collections::VecDeque;
 
 use folkring_book::{Leg, OfferChange, OfferId, OfferStatus, Revision};
 use folkring_client::replica::{BookReplica, OfferIndex};
-use rustc_hash::FxHashSet;
 
 use crate::graph::Graph;
-use crate::search::{Search, SearchLimits, SearchResult};
+use crate::reservations::Reservations;
+use crate::round::{Round, Seeds};
 use crate::sweep::Sweep;
 
-const RECENT_LIMITS: SearchLimits = SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: false };
 /// Older posts and edits are left to the sweep.
 const MAX_RECENT_COUNT: usize = 1 << 14;
 const MIN_INSERTIONS_PER_REBUILD: usize = 256;
 
-pub enum SearchStep {
-    /// A loop that is valid on the replica. Its offers are reserved until [`Solver::release_offer`].
-    Found(Vec<Leg>),
-    /// One seed had no loop.
-    Searching,
+pub enum RoundResult {
+    /// Disjoint loops that are valid on the replica, or none. Their offers are reserved until
+    /// [`Solver::release_offer`]. The last leg of each is the seed of its search.
+    Loops(Vec<Vec<Leg>>),
     /// An exhaustive sweep found no loop among the unreserved offers, and nothing has changed since it began.
     Idle,
 }
 
+/// Builds its graph and searches on the threads of the current Rayon pool.
 pub struct Solver {
     book: BookReplica,
     graph: Graph,
     /// Values are estimated again after as many insertions as the book had offers: constant amortized cost.
     insertions_until_rebuild: usize,
-    reserved: FxHashSet<OfferId>,
-    recent: VecDeque<OfferIndex>,
-    sweep: Sweep,
+    reservations: Reservations,
+    seeds: Seeds,
 }
 
 impl Solver {
@@ -43,10 +41,9 @@ impl Solver {
         Self {
             graph: Graph::build(&book),
             insertions_until_rebuild: book.len().max(MIN_INSERTIONS_PER_REBUILD),
-            sweep: Sweep::new(book.index_limit(), start_position),
+            seeds: Seeds { recent: VecDeque::new(), sweep: Sweep::new(book.index_limit(), start_position) },
             book,
-            reserved: FxHashSet::default(),
-            recent: VecDeque::new(),
+            reservations: Reservations::default(),
         }
     }
 
@@ -57,7 +54,7 @@ impl Solver {
     /// The seeds of the latest sweep whose search reached its step limit. If the solver is idle and this is
     /// 0, no loop remains.
     pub fn truncated_search_count(&self) -> u64 {
-        self.sweep.truncated_count()
+        self.seeds.sweep.truncated_count()
     }
 
     pub fn apply_frame(&mut self, changes: &[OfferChange], last_revision: Revision) {
@@ -84,11 +81,12 @@ impl Solver {
             let offer = self.book.apply_change(change).and_then(|index| self.book.get_by_index(index));
             // A fill creates a loop only by leaving a remainder that is exempt from the minimum fill.
             if offer.is_some_and(|offer| offer.remaining_quantity() < offer.minimum_fill()) {
-                self.sweep.invalidate_results();
+                self.seeds.sweep.invalidate_results();
             }
             return;
         }
-        if let Some(index) = self.book.find_index(change.offer_id())
+        let old_index = self.book.find_index(change.offer_id());
+        if let Some(index) = old_index
             && let Some(offer) = self.book.get_by_index(index)
         {
             self.graph.remove_offer(index, offer);
@@ -97,23 +95,28 @@ impl Solver {
             && let Some(offer) = self.book.get_by_index(index)
         {
             self.graph.insert_offer(index, offer);
-            self.sweep.add_seed(index);
+            self.seeds.sweep.add_seed(index);
             self.insertions_until_rebuild = self.insertions_until_rebuild.saturating_sub(1);
             self.enqueue_seed(index);
+        } else if let Some(index) = old_index {
+            // The offer has closed, and a later post will reuse its index.
+            self.reservations.remove(index);
         }
     }
 
     fn enqueue_seed(&mut self, index: OfferIndex) {
-        if self.recent.len() == MAX_RECENT_COUNT {
-            self.recent.pop_front();
+        if self.seeds.recent.len() == MAX_RECENT_COUNT {
+            self.seeds.recent.pop_front();
         }
-        self.recent.push_back(index);
+        self.seeds.recent.push_back(index);
     }
 
     /// Makes an offer of a found loop available again, once the replica reflects the proposal's result.
     pub fn release_offer(&mut self, offer_id: OfferId) {
-        self.reserved.remove(&offer_id);
-        self.sweep.repeat_pass();
+        if let Some(index) = self.book.find_index(offer_id) {
+            self.reservations.remove(index);
+        }
+        self.seeds.sweep.repeat_pass();
     }
 
     /// Searches from this offer soon, as from a new one.
@@ -123,32 +126,17 @@ impl Solver {
         }
     }
 
-    /// Searches from one seed, which is the last leg of a found loop.
-    pub fn search_next(&mut self) -> SearchStep {
-        let result = if let Some(seed_index) = self.recent.pop_back() {
-            Search::new(&self.book, &self.graph, &self.reserved, RECENT_LIMITS).find_loop(seed_index)
-        } else if let Some(seed_index) = self.sweep.select_seed() {
-            self.search_sweep_seed(seed_index)
-        } else {
-            return SearchStep::Idle;
-        };
-        let SearchResult::Found(legs) = result else { return SearchStep::Searching };
-        if legs.iter().any(|leg| self.reserved.contains(&leg.offer_id)) {
-            return SearchStep::Searching;
+    /// Runs one round of searches. Before each search, `should_stop` receives the number of loops found so far.
+    /// The round may also end earlier.
+    pub fn search_loops(&mut self, should_stop: impl Fn(usize) -> bool + Sync) -> RoundResult {
+        if self.seeds.recent.is_empty() && !self.seeds.sweep.prepare_pass() {
+            return RoundResult::Idle;
         }
-        self.reserved.extend(legs.iter().map(|leg| leg.offer_id));
-        SearchStep::Found(legs)
-    }
-
-    fn search_sweep_seed(&mut self, seed_index: OfferIndex) -> SearchResult {
-        if self.sweep.take_level_change() {
+        if self.seeds.sweep.take_level_change() {
             self.rebuild_graph();
         }
-        // The exhaustive search includes reserved offers, so that its failure still holds after their release.
-        let excluded = if self.sweep.is_exhaustive() { &FxHashSet::default() } else { &self.reserved };
-        let result =
-            Search::new(&self.book, &self.graph, excluded, self.sweep.limits()).find_loop(seed_index);
-        self.sweep.record_result(seed_index, &result);
-        result
+        self.reservations.extend_to(self.book.index_limit());
+        let round = Round::new(&self.book, &self.graph, &self.reservations, &mut self.seeds, should_stop);
+        RoundResult::Loops(round.find_loops())
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Sweep {
     level: u8,
     position: usize,
     visited_count: usize,
+    /// Visited seeds of the current pass that no thread has searched yet.
+    pending_seeds: Vec<OfferIndex>,
     needs_repetition: bool,
     is_outdated: bool,
     has_level_changed: bool,
@@ -75,22 +77,50 @@ impl Sweep {
         }
     }
 
-    pub fn select_seed(&mut self) -> Option<OfferIndex> {
+    /// Starts passes until one has a seed, and returns whether one does. Every taken seed must have been recorded
+    /// or returned.
+    pub fn prepare_pass(&mut self) -> bool {
         loop {
-            while self.visited_count < self.seed_levels.len() {
-                let start = (self.position + 1) % self.seed_levels.len();
-                let offset = self.seed_levels[start..].iter().position(|&level| level <= self.level);
-                self.position = offset.map_or(self.seed_levels.len() - 1, |offset| start + offset);
-                self.visited_count += self.position + 1 - start;
-                if offset.is_some() {
-                    return Some(self.position as OfferIndex);
-                }
+            if let Some(seed_index) = self.take_seed() {
+                self.pending_seeds.push(seed_index);
+                return true;
             }
-            self.start_pass()?;
+            if !self.start_pass() {
+                return false;
+            }
         }
     }
 
-    fn start_pass(&mut self) -> Option<()> {
+    /// Takes up to `max_count` seeds of the current pass.
+    pub fn take_seeds(&mut self, max_count: usize) -> Vec<OfferIndex> {
+        let mut seed_indexes = Vec::with_capacity(max_count);
+        seed_indexes.extend(std::iter::from_fn(|| self.take_seed()).take(max_count));
+        seed_indexes
+    }
+
+    /// Takes back seeds that were not searched.
+    pub fn return_seeds(&mut self, seed_indexes: &[OfferIndex]) {
+        self.pending_seeds.extend(seed_indexes.iter().rev());
+    }
+
+    fn take_seed(&mut self) -> Option<OfferIndex> {
+        if let Some(seed_index) = self.pending_seeds.pop() {
+            return Some(seed_index);
+        }
+        while self.visited_count < self.seed_levels.len() {
+            let start = (self.position + 1) % self.seed_levels.len();
+            let offset = self.seed_levels[start..].iter().position(|&level| level <= self.level);
+            self.position = offset.map_or(self.seed_levels.len() - 1, |offset| start + offset);
+            self.visited_count += self.position + 1 - start;
+            if offset.is_some() {
+                return Some(self.position as OfferIndex);
+            }
+        }
+        None
+    }
+
+    /// Returns `false` if the last pass is complete and still valid.
+    fn start_pass(&mut self) -> bool {
         if self.needs_repetition {
             self.needs_repetition = false;
         } else if !self.is_exhaustive() {
@@ -99,9 +129,9 @@ impl Sweep {
         } else if self.is_outdated {
             *self = Self::new(self.seed_levels.len() as OfferIndex, self.position as u32);
         } else {
-            return None;
+            return false;
         }
         self.visited_count = 0;
-        Some(())
+        true
     }
 }

@@ -2,7 +2,7 @@
 
 use folkring_book::*;
 use folkring_client::replica::{BookReplica, ReplicaOffer};
-use folkring_solver::{LegLimits, SearchStep, Solver, compute_quantities};
+use folkring_solver::{LegLimits, RoundResult, Solver, compute_quantities};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -129,20 +129,82 @@ fn clear_loop(solver: &mut Solver, legs: &[Leg]) {
 /// Returns the leg count of each cleared loop.
 fn solve_until_idle(solver: &mut Solver) -> Vec<usize> {
     let mut leg_counts = Vec::new();
-    loop {
-        match solver.search_next() {
-            SearchStep::Found(legs) => {
-                clear_loop(solver, &legs);
-                leg_counts.push(legs.len());
-            }
-            SearchStep::Searching => {}
-            SearchStep::Idle => return leg_counts,
+    while let RoundResult::Loops(loops) = solver.search_loops(|loop_count| loop_count >= 2) {
+        for legs in loops {
+            clear_loop(solver, &legs);
+            leg_counts.push(legs.len());
         }
     }
+    leg_counts
+}
+
+fn run_with_threads<T: Send>(thread_count: usize, function: impl FnOnce() -> T + Send) -> T {
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap().install(function)
+}
+
+/// Offers with consecutive ids form loops of three legs, and every offer competes with a third of the book.
+fn build_ring_offer(offer_id: u64, version: Revision) -> Offer {
+    Offer {
+        offer_id: OfferId(offer_id),
+        version,
+        member_id: MemberId(offer_id),
+        give_good: Good(offer_id as u32 % 3),
+        quantity: 1,
+        wants: [Want { good: Good((offer_id as u32 + 1) % 3), limit_give: 1, limit_receive: 1 }].into(),
+        ..Offer::default()
+    }
+}
+
+/// Returns the offers of the loops that are found while none is released.
+fn reserve_until_idle(solver: &mut Solver) -> Vec<u64> {
+    let mut offer_ids = Vec::new();
+    while let RoundResult::Loops(loops) = solver.search_loops(|loop_count| loop_count >= 100) {
+        offer_ids.extend(loops.iter().flatten().map(|leg| leg.offer_id.0));
+    }
+    offer_ids.sort_unstable();
+    offer_ids
+}
+
+#[test]
+fn concurrent_searches_reserve_each_offer_once() {
+    let mut book = BookReplica::default();
+    for offer_id in 0..1500 {
+        book.insert_offer(&build_ring_offer(offer_id, Revision(0)));
+    }
+    let offer_ids = run_with_threads(4, || reserve_until_idle(&mut Solver::new(book, 0)));
+    assert_eq!(offer_ids, Vec::from_iter(0..1500));
+}
+
+#[test]
+fn reservation_survives_an_edit_and_ends_with_a_closure() {
+    let mut solver = Solver::new(BookReplica::default(), 0);
+    let mut apply_and_search = |offer_ids: [u64; 3], build_change: fn(u64, Revision) -> OfferChange| {
+        let version = solver.book().revision().next();
+        solver.apply_frame(&offer_ids.map(|offer_id| build_change(offer_id, version)), version);
+        reserve_until_idle(&mut solver)
+    };
+    let build_terms = |offer_id, version| OfferChange::Whole(build_ring_offer(offer_id, version));
+    let build_closure = |offer_id, version| OfferChange::Progress {
+        offer_id: OfferId(offer_id),
+        version,
+        filled_quantity: 0,
+        status: OfferStatus::Cancelled,
+    };
+    assert_eq!(apply_and_search([0, 1, 2], build_terms), [0, 1, 2]);
+    assert!(apply_and_search([0, 1, 2], build_terms).is_empty());
+    assert!(apply_and_search([0, 1, 2], build_closure).is_empty());
+    assert_eq!(apply_and_search([3, 4, 5], build_terms), [3, 4, 5]);
 }
 
 #[test]
 fn leaves_no_loop_after_random_posts_and_edits() {
+    let leg_counts = run_with_threads(1, assert_random_books_are_solved);
+    assert!((3..=7).all(|count| leg_counts.contains(&count)), "{leg_counts:?}");
+    run_with_threads(4, assert_random_books_are_solved);
+}
+
+/// Returns the leg counts of the cleared loops.
+fn assert_random_books_are_solved() -> std::collections::BTreeSet<usize> {
     let mut leg_counts = std::collections::BTreeSet::new();
     for seed in 0..200 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -177,7 +239,7 @@ fn leaves_no_loop_after_random_posts_and_edits() {
             }
         }
     }
-    assert!((3..=7).all(|count| leg_counts.contains(&count)), "{leg_counts:?}");
+    leg_counts
 }
 
 #[test]

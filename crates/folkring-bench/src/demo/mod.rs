@@ -4,6 +4,7 @@
 mod history;
 mod traders;
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -48,6 +49,7 @@ pub async fn run_demo(
         solvers.push(run_solver(
             connect_client(Role::Solver, subject).await?,
             StopCondition::Never,
+            NonZeroUsize::MIN,
             watch::Sender::default(),
         ));
     }

@@ -1,5 +1,6 @@
 //! `folkring solve`.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,10 +19,15 @@ pub struct Arguments {
     /// Stop after this many seconds, including the download of the book
     #[arg(long, value_name = "N")]
     duration_s: Option<u64>,
+    /// Search threads [default: one for each core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    thread_count: Option<u16>,
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let stop = if arguments.until_idle { StopCondition::Idle } else { StopCondition::Never };
+    let thread_count = arguments.thread_count.and_then(|count| NonZeroUsize::new(count.into()));
+    let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let report = run_with_client(globals, async |client| {
         let (sender, progress) = tokio::sync::watch::channel(SolverReport::default());
         let bar = create_progress_bar(0, "{spinner} {elapsed} {wide_msg}");
@@ -33,7 +39,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         };
         let duration = arguments.duration_s.map_or(Duration::MAX, Duration::from_secs);
         tokio::select! {
-            report = run_solver(client, stop, sender) => return Ok(report?),
+            report = run_solver(client, stop, thread_count, sender) => return Ok(report?),
             result = run_until_signal(tokio::time::timeout(duration, show_progress)) => result?,
         };
         Ok(progress.borrow().clone())
