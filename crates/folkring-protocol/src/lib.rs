@@ -16,6 +16,7 @@ mod pacing;
 pub mod proxy;
 pub mod query;
 pub mod relay;
+mod route;
 pub mod sequencer;
 mod settings;
 pub mod shard;

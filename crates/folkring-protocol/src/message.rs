@@ -47,6 +47,8 @@ pub enum Message {
     /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
     Responses {
         origin: Origin,
+        /// Counts the messages of one proxy process on one path. It also skips a value after a missing `Submit`.
+        sequence: u64,
         responses: Bytes,
     },
     /// Proxy to shard replicas, possibly through relays. A replica replies to the sender.
@@ -137,6 +139,24 @@ pub enum Message {
     ProxyIncarnation {
         origin: Origin,
         incarnation: u64,
+    },
+
+    /// Gateway to proxy, on the path of a `Submit`. A proxy that hears the leader replies with `PathProbed`.
+    ProbePath {
+        origin: Origin,
+        tag: u64,
+    },
+    PathProbed {
+        origin: Origin,
+        tag: u64,
+    },
+    /// Subscriber to a relay, which replies with the last index that it has received.
+    GetLogIndex {
+        tag: u64,
+    },
+    LogIndex {
+        tag: u64,
+        index: u64,
     },
 }
 

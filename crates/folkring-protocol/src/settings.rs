@@ -45,6 +45,10 @@ define_settings! {
     health_timeout_ms: u64 = 2_000 => health_timeout(from_millis);
     /// How long old revisions and feed positions remain readable.
     revision_retention_ms: u64 = 65_000 => revision_retention(from_millis);
+    /// A log source or request path that is persistently this much slower than an alternate is left.
+    slow_route_margin_ms: u64 = 50 => slow_route_margin(from_millis);
+    /// The least time before a node returns to such a route. It doubles with each switch, up to 8 times.
+    route_return_delay_ms: u64 = 20_000 => route_return_delay(from_millis);
 
     // Log stream.
     /// An idle leader's subscribers receive a heartbeat at this interval.

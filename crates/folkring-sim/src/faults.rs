@@ -14,7 +14,7 @@ use rand::{
 };
 
 use crate::{
-    Cluster, CrashKind, Microseconds, SECOND, Simulation,
+    Cluster, CrashKind, MILLISECOND, Microseconds, SECOND, Simulation,
     cluster::{create_machine_address, generate_long_delay},
     queue::EventQueue,
     trace,
@@ -31,6 +31,8 @@ pub enum FaultKind {
     /// Single connections lose every message.
     BrokenConnections,
     Pause,
+    /// Every message from one machine is delayed by up to 400 ms.
+    SlowMachine,
     ClockJump,
     /// A machine reports CPU contention, so the controller may move its nodes.
     Contention,
@@ -52,6 +54,7 @@ pub enum FaultKind {
 enum Repair {
     Network,
     Connections,
+    MachineDelay(MachineId),
     Links(Vec<(MachineId, MachineId)>),
     Node(FaultKind, NodeId),
 }
@@ -74,6 +77,7 @@ impl FaultInjector {
             match repair {
                 Repair::Network => cluster.network.loss_probability = 0.0,
                 Repair::Connections => cluster.network.blocked_connections.clear(),
+                Repair::MachineDelay(machine_id) => _ = cluster.network.machine_delays.remove(&machine_id),
                 Repair::Links(links) => cluster.network.blocked_links.retain(|link| !links.contains(link)),
                 Repair::Node(FaultKind::Pause, node_id) => cluster.set_paused(node_id, false),
                 Repair::Node(FaultKind::DiskStall, node_id) => cluster.set_disk_stalled(node_id, false),
@@ -116,6 +120,13 @@ impl FaultInjector {
                 trace!(cluster, "fault: block connections {connections:?}");
                 cluster.network.blocked_connections.extend(connections);
                 self.repairs.schedule_event(repair_time, Repair::Connections);
+            }
+            FaultKind::SlowMachine => {
+                let (machine_id, delay) =
+                    (select_machine(cluster), cluster.random.random_range(0..400 * MILLISECOND));
+                trace!(cluster, "fault: machine {machine_id} sends {delay} us late");
+                cluster.network.machine_delays.insert(machine_id, delay);
+                self.repairs.schedule_event(repair_time + 2 * duration, Repair::MachineDelay(machine_id));
             }
             FaultKind::ClockJump => {
                 let machine_id = *self.wrong_clock_machine.get_or_insert_with(|| select_machine(cluster));

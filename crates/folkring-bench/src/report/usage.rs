@@ -18,7 +18,7 @@ const EVENT_COUNTERS: [&str; 7] = [
     "gateway_overload_refusals",
     "gateway_proxy_switches",
     "gateway_slow_path_switches",
-    "gateway_lost_messages",
+    "gateway_overdue_resends",
     "stream_alternate_subscriptions",
     "stream_slow_source_switches",
     "proxy_abandoned_batches",

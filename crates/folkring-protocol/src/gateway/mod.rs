@@ -227,13 +227,19 @@ impl Gateway {
 impl RoleMachine for Gateway {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Responses { origin, responses } if origin.incarnation == context.incarnation => {
+            Message::Responses { origin, sequence, responses }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.detect_loss(from, sequence);
                 self.handle_responses(context, from, &responses);
             }
             Message::ProxyIncarnation { origin, incarnation }
                 if origin.incarnation == context.incarnation =>
             {
                 self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
+            }
+            Message::PathProbed { origin, tag } if origin.incarnation == context.incarnation => {
+                self.proxy_link.handle_probe_reply(context, from, tag);
             }
             Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {
                 self.pages.handle_query(context, from, tag, PageKey { revision, scan });
@@ -259,6 +265,7 @@ impl RoleMachine for Gateway {
 
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
+        self.proxy_link.handle_link_down(context, peer);
         self.reads.handle_link_down(context, peer);
         self.pages.handle_peer_failure(context, peer);
     }
@@ -270,6 +277,7 @@ impl RoleMachine for Gateway {
         }
         self.admit_queued_writes(context);
         self.proxy_link.send_due_batch(context);
+        self.proxy_link.compare_paths(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);
     }

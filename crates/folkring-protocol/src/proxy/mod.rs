@@ -65,6 +65,9 @@ impl Proxy {
             Some(&(last_sequence, _)) if sequence <= last_sequence => {
                 return context.count_event("proxy_duplicate_submits");
             }
+            Some(&(last_sequence, _)) if sequence > last_sequence + 1 => {
+                _ = self.responder.advance_sequence(route)
+            }
             Some(_) => {}
             None => self
                 .last_submits
@@ -218,6 +221,9 @@ impl RoleMachine for Proxy {
             Message::Submit { origin, sequence, tick, submissions, .. } => {
                 self.validator.barrier.record_arrival(context, from, tick);
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
+            }
+            Message::ProbePath { origin, tag } if self.submitter.get_responsive_leader(context).is_some() => {
+                context.send_message(from, Message::PathProbed { origin, tag });
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {

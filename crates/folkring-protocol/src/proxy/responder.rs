@@ -9,7 +9,7 @@ use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 use super::request::{ReplyRoute, Request, Response, Task};
 use crate::certification::Durability;
 use crate::codec::append_value;
-use crate::{ClusterMap, Context, Instant, Message, Pacer};
+use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -24,6 +24,8 @@ pub(super) struct Responder {
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
     buffers: BTreeMap<ReplyRoute, Vec<u8>>,
+    /// The last `sequence` by first hop and gateway.
+    sequences: BTreeMap<(NodeId, NodeId), u64>,
     send_at: Option<Instant>,
     pub(super) finished_count: usize,
 }
@@ -100,12 +102,19 @@ impl Responder {
         }
     }
 
+    pub(super) fn advance_sequence(&mut self, route: ReplyRoute) -> u64 {
+        let sequence = self.sequences.entry((route.hop, route.origin.gateway)).or_default();
+        *sequence += 1;
+        *sequence
+    }
+
     fn send_buffers(&mut self, context: &mut Context) {
         self.send_at = None;
         for (route, buffer) in std::mem::take(&mut self.buffers) {
+            let sequence = self.advance_sequence(route);
             context.send_message(
                 route.hop,
-                Message::Responses { origin: route.origin, responses: buffer.into() },
+                Message::Responses { origin: route.origin, sequence, responses: buffer.into() },
             );
         }
     }

@@ -110,9 +110,10 @@ impl RoleMachine for Relay {
                 self.submit_barrier.record_arrival(context, from, tick);
                 self.submits.push(message);
             }
-            Message::Responses { origin, .. } | Message::ProxyIncarnation { origin, .. } => {
-                context.send_message(origin.gateway, message)
-            }
+            Message::ProbePath { .. } => self.submits.push(message),
+            Message::Responses { origin, .. }
+            | Message::PathProbed { origin, .. }
+            | Message::ProxyIncarnation { origin, .. } => context.send_message(origin.gateway, message),
             Message::Health { nodes, .. } => {
                 self.health.extend(nodes.into_iter().map(|node| (node.node_id, node)))
             }

@@ -6,6 +6,7 @@
 
 mod leader;
 mod publisher;
+mod source_monitor;
 mod subscriber;
 
 use folkring_book::Revision;

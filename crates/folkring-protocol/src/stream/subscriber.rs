@@ -1,11 +1,12 @@
 //! The receiving side of the log stream.
 //!
-//! The subscriber never gives up its preferred source. While that source is silent it holds a second
-//! subscription, which rotates over the alternates, and drops it when the preferred source is current again.
-//! So the tree returns to its planned shape after every fault, a leader election included.
+//! While the preferred source is silent, the subscriber holds a second subscription, which rotates over the
+//! alternates, and drops it when the preferred source is current again. So the tree returns to its planned shape
+//! after every fault, a leader election included. A source that lags is replaced by the [`SourceMonitor`].
 
 use std::collections::VecDeque;
 
+use super::source_monitor::SourceMonitor;
 use super::{FetchReply, FetchRequest, LeaderTracker, PublisherMessage, SubscriberMessage};
 use crate::batch::{CommittedBatch, Control, Position};
 use crate::map::{LogSource, SlotSet};
@@ -48,7 +49,7 @@ struct Fetch {
     is_truncated: bool,
 }
 
-/// Pass it `FromPublisher`, `FetchedLog` and `Leader` messages, then drain [`Subscriber::take_event`]. It
+/// Pass it the messages that the role does not handle, then drain [`Subscriber::take_event`]. It
 /// also adopts every cluster map in the stream for routing.
 pub struct Subscriber {
     /// The position after the last queued event.
@@ -59,6 +60,7 @@ pub struct Subscriber {
     gap_policy: GapPolicy,
     events: VecDeque<StreamEvent>,
     links: [Option<Link>; 2],
+    source_monitor: SourceMonitor,
     alternate_index: usize,
     preferred_heard_at: Instant,
     /// When a source last showed that this subscriber had all of its log.
@@ -89,6 +91,7 @@ impl Subscriber {
             gap_policy,
             events: VecDeque::new(),
             links: [None, None],
+            source_monitor: SourceMonitor::default(),
             alternate_index: 0,
             preferred_heard_at: context.now,
             current_at: None,
@@ -149,6 +152,10 @@ impl Subscriber {
         link_source.or(catch_up_upstream.map(|(source, _)| source))
     }
 
+    fn get_index(&self) -> u64 {
+        self.position.map_or(0, |position| position.index)
+    }
+
     pub fn is_fetching(&self, tag: u64) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| fetch.tag == tag)
     }
@@ -167,6 +174,14 @@ impl Subscriber {
         match message {
             Message::FromPublisher(message) => self.handle_publisher_message(context, from, message),
             Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
+            Message::GetLogIndex { tag } => {
+                let index = self.get_index();
+                context.send_message(from, Message::LogIndex { tag, index });
+            }
+            Message::LogIndex { tag, index } => {
+                let own_index = self.get_index();
+                self.source_monitor.handle_reply(context, from, tag, index, own_index);
+            }
             Message::Leader { term, leader } if self.leader.observe_leader(term, leader) => {
                 // A sequencer that leads again in a later term has dropped its subscriptions.
                 for link in &mut self.links {
@@ -186,7 +201,8 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
-        let PublisherMessage::Batches { batches, sent_index, end, clock_us, map_version, .. } = message
+        let PublisherMessage::Batches { batches, sent_index, end, depth, clock_us, map_version, .. } =
+            message
         else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
@@ -201,6 +217,7 @@ impl Subscriber {
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
         context.cluster_clock.record_sample(context.now, clock_us);
+        self.source_monitor.depth = depth;
         self.catch_up_upstream = None;
         if self.position.is_none() {
             // The skipped log may hold a newer map, which the source sends in reply to the next health report.
@@ -253,7 +270,7 @@ impl Subscriber {
 
     fn handle_fetch_reply(&mut self, context: &mut Context, tag: u64, reply: FetchReply) {
         let Some(fetch) = self.fetch.take_if(|fetch| fetch.tag == tag) else { return };
-        let previous_index = self.position.map_or(0, |position| position.index);
+        let previous_index = self.get_index();
         match reply {
             // After progress, the next poll subscribes again and returns here if the gap remains.
             FetchReply::Batches(batches) => {
@@ -300,6 +317,11 @@ impl Subscriber {
 
     /// Call it after taking events.
     pub fn poll(&mut self, context: &mut Context) {
+        // A shard does not wait for its lagging replica, and a move would load the relays that it does wait for.
+        let can_switch =
+            self.slice.is_none() && self.relayed_slots.is_none() && matches!(self.links, [Some(_), None]);
+        self.source_monitor
+            .poll(context, self.position.filter(|_| can_switch).map(|position| position.index));
         if let Some(fetch) = self.fetch.take_if(|fetch| context.now >= fetch.deadline) {
             self.retry_fetch(context, &fetch);
         }
@@ -316,7 +338,8 @@ impl Subscriber {
     fn maintain_links(&mut self, context: &mut Context) {
         let map = context.map().clone();
         let sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
-        let Some((&preferred, alternates)) = sources.split_first() else { return };
+        let preferred_index = self.source_monitor.get_source_index();
+        let Some(&preferred) = sources.get(preferred_index) else { return };
         let timeout = context.settings.stream_timeout();
         for (link_index, link) in self.links.iter_mut().enumerate() {
             let is_silent =
@@ -327,12 +350,13 @@ impl Subscriber {
         }
         let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
         self.ensure_link(context, PREFERRED, preferred, is_preferred_silent);
-        if is_preferred_silent && !alternates.is_empty() {
+        if is_preferred_silent && sources.len() > 1 {
+            let offset = 1 + self.alternate_index % (sources.len() - 1);
             let is_silent = self.get_upstream(context).is_none();
             self.ensure_link(
                 context,
                 ALTERNATE,
-                alternates[self.alternate_index % alternates.len()],
+                sources[(preferred_index + offset) % sources.len()],
                 is_silent,
             );
         }
@@ -372,7 +396,7 @@ impl Subscriber {
         let is_periodic = self.acknowledge_pacer.poll_periodic(context, context.settings.stream_timeout());
         let index = match self.events.front() {
             Some(StreamEvent::Batch(batch)) => batch.previous.index,
-            _ => self.position.map_or(0, |position| position.index),
+            _ => self.get_index(),
         };
         if is_periodic || self.consumed_bytes >= context.settings.stream_window_bytes / 4 {
             self.consumed_bytes = 0;

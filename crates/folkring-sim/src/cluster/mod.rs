@@ -198,7 +198,7 @@ impl Cluster {
     }
 
     /// A counter of the node's running process, or 0 without one.
-    pub(crate) fn get_process_counter(&self, node_id: NodeId, name: &str) -> u64 {
+    pub fn get_process_counter(&self, node_id: NodeId, name: &str) -> u64 {
         let process = self.hosts.get(&node_id).and_then(|host| host.process.as_ref());
         process.and_then(|process| process.node.context.counters().get(name).copied()).unwrap_or(0)
     }
@@ -410,7 +410,9 @@ impl Cluster {
             return;
         }
         let maximum_latency = self.config.maximum_network_latency / if sender == recipient { 8 } else { 1 };
-        let earliest_time = self.now + random.random_range(maximum_latency / 4..=maximum_latency);
+        let machine_delay = network.machine_delays.get(&sender).filter(|_| sender != recipient).unwrap_or(&0);
+        let earliest_time =
+            self.now + machine_delay + random.random_range(maximum_latency / 4..=maximum_latency);
         let delay = network.select_arrival_time(random, &envelope, earliest_time) - self.now;
         let Envelope { from, to, message } = envelope;
         if random.random_bool(network.duplication_probability) {

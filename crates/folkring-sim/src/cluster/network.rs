@@ -50,6 +50,10 @@ pub struct Network {
     pub blocked_links: BTreeSet<(MachineId, MachineId)>,
     /// The same for single connections.
     pub blocked_connections: BTreeSet<(NodeId, NodeId)>,
+    /// Added to each message that a machine sends to another, as the backlog of a slow machine is.
+    pub machine_delays: BTreeMap<MachineId, Microseconds>,
+    /// Added to the first message of each connection.
+    pub connection_delay: Microseconds,
     /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
     filter: Option<MessageFilter>,
@@ -78,6 +82,8 @@ impl Network {
 
     pub fn clear_faults(&mut self) {
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
+        self.machine_delays.clear();
+        self.connection_delay = 0;
         self.blocked_links.clear();
         self.blocked_connections.clear();
         self.filter = None;
@@ -108,7 +114,8 @@ impl Network {
             return earliest_time + generate_long_delay(random);
         }
         let connection = (envelope.from, envelope.to, envelope.message.channel());
-        let last_arrival = self.last_arrivals.entry(connection).or_default();
+        let last_arrival =
+            self.last_arrivals.entry(connection).or_insert(earliest_time + self.connection_delay);
         *last_arrival = earliest_time.max(*last_arrival);
         *last_arrival
     }

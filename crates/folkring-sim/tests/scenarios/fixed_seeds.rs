@@ -2,9 +2,11 @@
 
 use folkring_sim::{RunOptions, run_seed, run_seeds};
 
-const RECOVERY_BRANCHES: [&str; 16] = [
+const RECOVERY_BRANCHES: [&str; 19] = [
     "controller_map_changes",
+    "gateway_overdue_resends",
     "gateway_proxy_switches",
+    "gateway_slow_path_switches",
     "gateway_stale_filtered",
     "proxy_abandoned_batches",
     "proxy_lagging_validations",
@@ -19,6 +21,7 @@ const RECOVERY_BRANCHES: [&str; 16] = [
     "shard_slots_imported",
     "simulated_loops",
     "stream_gap_detected",
+    "stream_slow_source_switches",
 ];
 
 #[test]

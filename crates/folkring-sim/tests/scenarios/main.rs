@@ -18,6 +18,7 @@ mod old_maps;
 mod placement;
 mod recovery;
 mod retries;
+mod slow_nodes;
 mod snapshots;
 mod surviving_disks;
 mod validation;
