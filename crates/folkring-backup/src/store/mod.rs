@@ -1,6 +1,8 @@
 //! Whole objects in a directory or under an S3 prefix, and which of their errors a retry can resolve.
 
 #[cfg(test)]
+mod minio_tests;
+#[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
@@ -26,8 +28,9 @@ const LARGE_OBJECT_TIMEOUT: &str = "15m";
 pub(crate) struct StoreError(object_store::Error);
 
 impl StoreError {
+    /// Whether only the object is missing. S3 reports a missing bucket with the same status.
     pub fn is_not_found(&self) -> bool {
-        matches!(self.0, object_store::Error::NotFound { .. })
+        matches!(self.0, object_store::Error::NotFound { .. }) && !self.to_string().contains("NoSuchBucket")
     }
 
     pub fn is_transient(&self) -> bool {
@@ -65,6 +68,7 @@ impl Store {
             builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some(),
             "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT for a service other than Amazon S3"
         );
+        validate_endpoint(&builder)?;
         // This fails only if a provider is already installed.
         #[allow(deprecated, reason = "ring builds with only a C compiler")]
         let _ = rustls::crypto::ring::default_provider().install_default();
@@ -106,4 +110,19 @@ impl Store {
         let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
         names.try_collect().await.map_err(StoreError)
     }
+}
+
+/// The library reports these mistakes only at the first request, as "builder error" and "Invalid URI".
+fn validate_endpoint(builder: &AmazonS3Builder) -> Result<()> {
+    let Some(endpoint) = builder.get_config_value(&AmazonS3ConfigKey::Endpoint) else { return Ok(()) };
+    if endpoint.starts_with("http://") {
+        let allow_http = builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+        ensure!(
+            allow_http.as_deref() != Some("false"),
+            "AWS_ENDPOINT {endpoint} is not encrypted; use https://, or set AWS_ALLOW_HTTP=true"
+        );
+    } else {
+        ensure!(endpoint.starts_with("https://"), "AWS_ENDPOINT {endpoint:?} must start with https://");
+    }
+    Ok(())
 }

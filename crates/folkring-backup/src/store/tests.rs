@@ -1,5 +1,6 @@
 //! The S3 client against a loopback server that sends scripted responses.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -8,20 +9,28 @@ use tokio::task::JoinHandle;
 
 use super::*;
 
+pub(super) const ACCESS_KEY_ID: &str = "test-key";
+pub(super) const SECRET_ACCESS_KEY: &str = "test-secret";
+
+pub(super) fn create_builder(address: SocketAddr) -> AmazonS3Builder {
+    let endpoint = format!("http://{address}");
+    AmazonS3Builder::new()
+        .with_access_key_id(ACCESS_KEY_ID)
+        .with_secret_access_key(SECRET_ACCESS_KEY)
+        .with_allow_http(true)
+        // Naming the server as the proxy overrides any proxy in the environment.
+        .with_proxy_url(&endpoint)
+        .with_endpoint(endpoint)
+}
+
 /// Answers one request with each status and body, after `delay`. The task returns the request lines.
 async fn start_server(
     responses: Vec<(u16, String)>,
     delay: Duration,
 ) -> (AmazonS3Builder, JoinHandle<Vec<String>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let builder = AmazonS3Builder::new()
-        .with_access_key_id("key")
-        .with_secret_access_key("secret")
-        .with_allow_http(true)
-        // Naming the server as the proxy overrides any proxy in the environment.
-        .with_proxy_url(&endpoint)
-        .with_endpoint(endpoint);
+
+    let builder = create_builder(listener.local_addr().unwrap());
     let server = tokio::spawn(async move {
         let mut request_lines = Vec::new();
         for (status, body) in responses {
@@ -85,5 +94,17 @@ async fn conflict_is_transient_and_invalid_credentials_are_not() {
         let error = store.write_object("part", Bytes::new()).await.unwrap_err();
         assert!(error.to_string().contains(code), "{error}");
         assert_eq!(error.is_transient(), expected, "{error}");
+    }
+}
+
+#[test]
+fn names_the_variable_that_an_unusable_endpoint_needs() {
+    let builder = create_builder(([127, 0, 0, 1], 1).into()).with_allow_http(false);
+    for (builder, expected) in [
+        (builder.clone(), "set AWS_ALLOW_HTTP=true"),
+        (builder.with_endpoint("127.0.0.1:1"), "must start with https://"),
+    ] {
+        let message = Store::open_bucket(builder, "bucket").err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }
