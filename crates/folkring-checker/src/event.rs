@@ -4,14 +4,12 @@
 //! or rules cannot also be a defect of the checker. The binary format is positional: changing a field
 //! requires a new [`crate::FORMAT_VERSION`].
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::feed::CHUNK_REVISION_COUNT;
+pub use crate::partition::Partition;
+pub use crate::request_key::RequestKey;
 
 /// Describes the recorder of a history. All times in one history come from one monotonic clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,96 +28,6 @@ pub struct Header {
 impl Default for Header {
     fn default() -> Self {
         Self { partition: Partition::WHOLE, max_clock_offset_us: None, has_all_writes: true }
-    }
-}
-
-/// Machine `index` of the `count` machines that record one run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Partition {
-    pub index: u32,
-    pub count: u32,
-}
-
-impl Partition {
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
-    /// The slot of an offer is its id modulo this count.
-    pub const SLOT_COUNT: u32 = 4096;
-
-    /// The slots that this partition verifies. A cluster can list them without visiting the others.
-    pub fn get_slots(self) -> Range<u32> {
-        let get_first_slot =
-            |index: u64| (index * u64::from(Self::SLOT_COUNT)).div_ceil(self.count.into()) as u32;
-        get_first_slot(self.index.into())..get_first_slot(u64::from(self.index) + 1)
-    }
-
-    /// Whether this partition verifies `offer_id`. A snapshot may omit all other offers, but some read at the
-    /// start of the feed must show each older offer that a request of this machine names.
-    pub fn contains_offer(self, offer_id: u64) -> bool {
-        let slot_count = u64::from(Self::SLOT_COUNT);
-        offer_id % slot_count * u64::from(self.count) / slot_count == u64::from(self.index)
-    }
-
-    /// Whether this partition verifies that the transaction at `revision` has a cause.
-    pub(crate) fn contains_revision(self, revision: u64) -> bool {
-        revision / CHUNK_REVISION_COUNT % u64::from(self.count) == u64::from(self.index)
-    }
-}
-
-/// A request id together with its scope. All attempts with one key must be recorded on one machine.
-/// In JSON it is any string.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestKey([u64; 2]);
-
-impl RequestKey {
-    /// For an id that is unique in the whole run, such as a UUID or a counter.
-    pub fn from_unique_id(id: u128) -> Self {
-        Self([(id >> 64) as u64, id as u64])
-    }
-
-    /// For an id that is unique only within `scope`, a number that identifies the subject and member.
-    pub fn from_scoped_id(scope: u64, id: &[u8]) -> Self {
-        Self::from_unique_id(xxh3_128_with_seed(id, scope))
-    }
-
-    fn to_u128(self) -> u128 {
-        u128::from(self.0[0]) << 64 | u128::from(self.0[1])
-    }
-}
-
-impl std::fmt::Display for RequestKey {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{:032x}", self.to_u128())
-    }
-}
-
-impl std::fmt::Debug for RequestKey {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        std::fmt::Display::fmt(self, formatter)
-    }
-}
-
-impl Serialize for RequestKey {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.collect_str(self)
-        } else {
-            self.to_u128().to_le_bytes().serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for RequestKey {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !deserializer.is_human_readable() {
-            return Ok(Self::from_unique_id(u128::from_le_bytes(Deserialize::deserialize(deserializer)?)));
-        }
-        let text = String::deserialize(deserializer)?;
-        let parsed = u128::from_str_radix(&text, 16).map(Self::from_unique_id);
-        Ok(parsed
-            .ok()
-            .filter(|key| key.to_string() == text)
-            .unwrap_or_else(|| Self::from_scoped_id(0, text.as_bytes())))
     }
 }
 
@@ -328,6 +236,17 @@ pub enum FeedEvent {
     },
     Transaction(Transaction),
     Excerpt(Excerpt),
+}
+
+impl FeedEvent {
+    pub(crate) fn subscriber_id(&self) -> u32 {
+        match *self {
+            Self::Subscribe { subscriber_id, .. }
+            | Self::Range { subscriber_id, .. }
+            | Self::Transaction(Transaction { subscriber_id, .. })
+            | Self::Excerpt(Excerpt { subscriber_id, .. }) => subscriber_id,
+        }
+    }
 }
 
 /// A lookup of offers, or one page of a snapshot.

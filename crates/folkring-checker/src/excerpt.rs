@@ -3,8 +3,10 @@
 //! Every machine of a run receives the whole feed. Recording it everywhere would make each history grow with
 //! the load of all machines, although a machine verifies only its partition and its own requests.
 
-use crate::event::{Excerpt, OfferState, Partition};
-use crate::feed::{CHUNK_REVISION_COUNT, compute_digest};
+use crate::Error;
+use crate::event::{Excerpt, OfferState, Partition, Transaction};
+use crate::feed::compute_digest;
+use crate::partition::get_chunk_end;
 use crate::writer::append_encoded;
 
 /// Every change in `after_revision + 1..=last_revision`, as a subscriber received it.
@@ -31,7 +33,7 @@ impl ReceivedFrame<'_> {
         let mut transactions = self.offers.chunk_by(|left, right| left.version == right.version).peekable();
         let (mut excerpts, mut first_revision) = (Vec::new(), self.after_revision + 1);
         while first_revision <= self.last_revision || transactions.peek().is_some() {
-            let last_revision = self.last_revision.min(first_revision | (CHUNK_REVISION_COUNT - 1));
+            let last_revision = self.last_revision.min(get_chunk_end(first_revision));
             // The last excerpt also takes any entry beyond the frame's range, for the check to report.
             let is_in_excerpt = |entries: &&[OfferState]| {
                 entries[0].version <= last_revision || last_revision == self.last_revision
@@ -64,4 +66,31 @@ impl ReceivedFrame<'_> {
         }
         excerpts
     }
+}
+
+/// Visits a transaction for each revision of `excerpt`, which ends with its chunk at the latest.
+pub(crate) fn expand_excerpt(
+    excerpt: &Excerpt,
+    mut visit_transaction: impl FnMut(&Transaction),
+) -> Result<(), Error> {
+    let &Excerpt { subscriber_id, received_at_us, first_revision, last_revision, .. } = excerpt;
+    let end_revision = last_revision.min(get_chunk_end(first_revision)).saturating_add(1);
+    let mut transaction =
+        Transaction { subscriber_id, received_at_us, revision: first_revision, offers: Default::default() };
+    let mut visit_until = |transaction: &mut Transaction, revision: u64| {
+        while transaction.revision < revision.min(end_revision) {
+            visit_transaction(transaction);
+            transaction.offers.clear();
+            transaction.revision += 1;
+        }
+    };
+    let mut remainder = &excerpt.encoded_entries[..];
+    while !remainder.is_empty() {
+        let entry: OfferState;
+        (entry, remainder) = postcard::take_from_bytes(remainder)?;
+        visit_until(&mut transaction, entry.version);
+        transaction.offers.push(entry);
+    }
+    visit_until(&mut transaction, end_revision);
+    Ok(())
 }

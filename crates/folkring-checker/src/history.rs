@@ -14,9 +14,10 @@ use crate::format::{BLOCK_PREFIX_LENGTH, BlockKind, MAGIC, encode_block_prefix, 
 use crate::json_lines::convert_json_lines;
 use crate::writer::HistoryWriter;
 
-pub(crate) type Bytes = Box<dyn AsRef<[u8]> + Send + Sync>;
+/// A mapped file or a buffer.
+pub(crate) type FileContent = Box<dyn AsRef<[u8]> + Send + Sync>;
 
-pub(crate) fn map_file(path: &Path) -> io::Result<Bytes> {
+pub(crate) fn map_file(path: &Path) -> io::Result<FileContent> {
     let file = File::open(path)?;
     // SAFETY: a history is checked after its recorder has closed it, and nothing modifies it afterwards.
     Ok(Box::new(unsafe { memmap2::Mmap::map(&file)? }))
@@ -25,7 +26,7 @@ pub(crate) fn map_file(path: &Path) -> io::Result<Bytes> {
 /// The events of one recorder, in the binary format.
 pub(crate) struct History {
     pub header: Header,
-    bytes: Bytes,
+    bytes: FileContent,
     payloads: Vec<(BlockKind, Range<usize>)>,
 }
 
@@ -39,7 +40,7 @@ impl History {
     }
 
     /// Accepts the binary and the JSON-lines format.
-    pub fn from_bytes(bytes: Bytes) -> Result<Self, Error> {
+    pub fn from_bytes(bytes: FileContent) -> Result<Self, Error> {
         let content = (*bytes).as_ref();
         let Some(versioned) = content.strip_prefix(MAGIC) else {
             return Self::from_bytes(Box::new(convert_json_lines(content)?));

@@ -3,7 +3,7 @@
 //! Clients record [`event`]s with a [`HistoryWriter`]. The feed states the order in which the cluster claims
 //! to have committed transactions; the checker tests that claim instead of searching for an order:
 //!
-//! 1. `feed`: every subscriber received the same gapless sequence.
+//! 1. `subscribers`: every subscriber received the same gapless sequence.
 //! 2. `requests`: the responses to one request id agree.
 //! 3. `timeline`: the revision order respects real time.
 //! 4. `replay`: each acknowledged write was valid under `rules` and is whole at its revision, and each read
@@ -21,11 +21,14 @@ mod feed;
 mod format;
 mod history;
 mod json_lines;
+mod partition;
 mod reads;
 mod replay;
 mod report;
+mod request_key;
 mod requests;
 mod rules;
+mod subscribers;
 mod summary;
 mod timeline;
 mod writer;

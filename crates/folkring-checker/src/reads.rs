@@ -62,7 +62,7 @@ pub(crate) fn check_reads(
                 listed.insert_offer(state.offer_id);
                 check_offer(revision, state, book, report);
             }
-            adopt_offer(state, book);
+            record_initial_state(state, book);
         }
     }
     for ((revision, _, snapshot_id), (listed, _)) in
@@ -86,7 +86,7 @@ fn check_lookup(read: &Read, book: &mut Book, report: &mut Report) {
         if book.share.is_routed_here(state.offer_id) {
             check_offer(read.revision, state, book, report);
         }
-        adopt_offer(state, book);
+        record_initial_state(state, book);
     }
     for &offer_id in read.missing_offer_ids.iter().filter(|&&offer_id| book.share.is_routed_here(offer_id)) {
         if let Some(offer) = book.get_offer(offer_id) {
@@ -111,7 +111,7 @@ fn check_offer(revision: u64, state: &OfferState, book: &Book, report: &mut Repo
 }
 
 /// Takes the first read of an offer that predates the recorded feed as its initial state.
-fn adopt_offer(state: &OfferState, book: &mut Book) {
+fn record_initial_state(state: &OfferState, book: &mut Book) {
     if !book.has_whole_feed && book.get_offer(state.offer_id).is_none() {
         book.insert_offer(state, 0);
     }

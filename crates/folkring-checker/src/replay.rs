@@ -17,7 +17,7 @@ use crate::feed::ReferenceFeed;
 use crate::history::{Location, Recording};
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
-use crate::requests::{AcknowledgedWrite, Requests, get_commit, is_cancel_all};
+use crate::requests::{AcknowledgedWrite, Requests, UnresolvedWrite, get_commit, is_cancel_all};
 use crate::rules::{Failure, compute_effect, list_offer_ids, require};
 use crate::timeline::Timeline;
 
@@ -222,6 +222,25 @@ impl<'a> Replay<'a> {
         }
     }
 
+    /// Whether `transaction` changes every offer of `write`, at a revision that the write can have had.
+    fn may_have_caused(&self, write: &UnresolvedWrite, transaction: &Transaction) -> bool {
+        let attempt = &write.attempt;
+        // No attempt of a committed cancel-all may close an offer that was posted after that commit.
+        if is_cancel_all(attempt)
+            && let Some(commit) = get_commit(attempt)
+        {
+            let mut offers =
+                transaction.offers.iter().filter_map(|state| self.book.get_offer(state.offer_id));
+            if offers.any(|offer| offer.first_version > commit.revision) {
+                return false;
+            }
+        }
+        let is_changed = |offer_id| transaction.offers.iter().any(|state| state.offer_id == offer_id);
+        let timeline = &self.input.timelines[write.history_index];
+        list_offer_ids(&attempt.operation).all(is_changed)
+            && timeline.find_observed_revision(attempt.sent_at_us) < transaction.revision
+    }
+
     fn match_unresolved_writes(&mut self, transaction: &Transaction) {
         let Some(state) = transaction.offers.iter().max_by_key(|state| state.offer_id) else { return };
         let terms = state.terms.as_ref().or_else(|| Some(&self.book.get_offer(state.offer_id)?.terms));
@@ -229,23 +248,10 @@ impl<'a> Replay<'a> {
             [Some(MatchKey::Offer(state.offer_id)), terms.map(|terms| MatchKey::Member(terms.member_id))];
         for &index in keys.iter().flatten().filter_map(|key| self.unresolved_indices.get(key)).flatten() {
             let write = &self.input.requests.unresolved[index];
-            let (operation, timeline) =
-                (&write.attempt.operation, &self.input.timelines[write.history_index]);
-            // No attempt of a committed cancel-all may close an offer that was posted after that commit.
-            let cancel_all_commit = get_commit(&write.attempt).filter(|_| is_cancel_all(&write.attempt));
-            let mut offers =
-                transaction.offers.iter().filter_map(|state| self.book.get_offer(state.offer_id));
-            if cancel_all_commit
-                .is_some_and(|commit| offers.any(|offer| offer.first_version > commit.revision))
-            {
+            if !self.may_have_caused(write, transaction) {
                 continue;
             }
-            let is_changed = |offer_id| transaction.offers.iter().any(|state| state.offer_id == offer_id);
-            if !list_offer_ids(operation).all(is_changed)
-                || timeline.find_observed_revision(write.attempt.sent_at_us) >= transaction.revision
-            {
-                continue;
-            }
+            let operation = &write.attempt.operation;
             match compute_effect(&self.book, operation, transaction) {
                 Ok(effect) if effect.matches_transaction(transaction) => {
                     self.output.matches.push((index, transaction.revision));

@@ -42,7 +42,7 @@ pub(crate) struct Requests {
     pub unresolved: Vec<UnresolvedWrite>,
 }
 
-struct Entry {
+struct AttemptSummary {
     request_key: RequestKey,
     /// Meaningful beyond its `location` only if `is_committed`.
     write: AcknowledgedWrite,
@@ -88,7 +88,7 @@ pub(crate) fn check_requests(
     Ok(requests)
 }
 
-fn scan_block(block: &Block) -> Result<(Vec<Entry>, Timeline), Error> {
+fn scan_block(block: &Block) -> Result<(Vec<AttemptSummary>, Timeline), Error> {
     let (mut entries, mut timeline) = (Vec::new(), Timeline::default());
     block.visit_events(|location, attempt: Attempt| {
         let mut write =
@@ -103,7 +103,12 @@ fn scan_block(block: &Block) -> Result<(Vec<Entry>, Timeline), Error> {
         }
         let is_committed = commit.is_some();
         let has_unknown_effect = attempt.outcome == Outcome::Unknown || is_cancel_all(&attempt);
-        entries.push(Entry { request_key: attempt.request_key, write, is_committed, has_unknown_effect });
+        entries.push(AttemptSummary {
+            request_key: attempt.request_key,
+            write,
+            is_committed,
+            has_unknown_effect,
+        });
     })?;
     Ok((entries, timeline))
 }
@@ -121,8 +126,13 @@ pub(crate) fn get_commit(attempt: &Attempt) -> Option<&Commit> {
 }
 
 /// Checks the attempts of one request id.
-fn check_group(recording: &Recording, group: &[Entry], requests: &mut Requests, report: &mut Report) {
-    let decode_entry = |entry: &Entry| -> (Attempt, usize) {
+fn check_group(
+    recording: &Recording,
+    group: &[AttemptSummary],
+    requests: &mut Requests,
+    report: &mut Report,
+) {
+    let decode_entry = |entry: &AttemptSummary| -> (Attempt, usize) {
         (recording.decode_event(entry.write.location), recording.get_history_index(entry.write.location))
     };
     let Some(committed) = group.iter().find(|entry| entry.is_committed) else {

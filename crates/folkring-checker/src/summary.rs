@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use crate::causes::Causes;
 use crate::diagnosis::{diagnose_revisions, report_unexplained_revision};
 use crate::event::Partition;
-use crate::feed::{ChunkDigests, check_subscribers};
+use crate::feed::ChunkDigests;
 use crate::format::strip_version;
 use crate::history::{History, Recording};
 use crate::reads::index_reads;
 use crate::replay::{ReplayInput, replay_feed};
 use crate::report::{Report, ViolationKind};
 use crate::requests::{check_requests, is_cancel_all};
+use crate::subscribers::check_subscribers;
 use crate::timeline::Timeline;
 use crate::{Error, FORMAT_VERSION};
 
@@ -95,6 +96,7 @@ fn collect_causes(input: ReplayInput, report: &mut Report) -> Result<Causes, Err
     let mut unresolved: BTreeMap<_, Vec<u64>> = BTreeMap::new();
     for (index, revision) in output.matches {
         let attempt = &input.requests.unresolved[index].attempt;
+        // A cancel-all may cause several transactions, so each of its matches counts as a request of its own.
         let part = is_cancel_all(attempt).then_some(revision);
         unresolved.entry((attempt.request_key, part)).or_default().push(revision);
     }

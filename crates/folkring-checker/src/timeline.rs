@@ -4,6 +4,8 @@
 //! highest revision seen by each time with the revision that each later operation was ordered after.
 //! Only points that no other point implies are kept.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Report, ViolationKind};
@@ -48,9 +50,9 @@ impl Timeline {
 
     /// Sorts the points and removes those that another implies.
     pub fn compact_points(&mut self) {
-        self.observations.sort_unstable_by_key(|point| (point.time_us, !point.revision));
+        self.observations.sort_unstable_by_key(|point| (point.time_us, Reverse(point.revision)));
         self.observations.dedup_by(|later, earlier| later.revision <= earlier.revision);
-        self.bounds.sort_unstable_by_key(|point| (point.revision, !point.time_us));
+        self.bounds.sort_unstable_by_key(|point| (point.revision, Reverse(point.time_us)));
         self.bounds.dedup_by(|higher, lower| higher.time_us <= lower.time_us);
     }
 

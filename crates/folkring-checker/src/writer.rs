@@ -17,7 +17,7 @@ const BLOCK_LENGTH: usize = 64 * 1024;
 
 struct Output<W> {
     destination: W,
-    /// The first write error. Nothing is written after it.
+    /// The first error of a write or flush. Nothing is written after it.
     error: Option<io::Error>,
 }
 
@@ -70,11 +70,12 @@ impl<W: Write> HistoryWriter<W> {
         for kind in BlockKind::ALL {
             self.write_block(kind);
         }
-        let mut output = lock_output(&self.output);
-        match &output.error {
-            Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
-            None => output.destination.flush(),
+        let Output { destination, error } = &mut *lock_output(&self.output);
+        if error.is_none() {
+            // A buffered destination reports a failed write only here, and possibly only once.
+            *error = destination.flush().err();
         }
+        error.as_ref().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
     }
 
     fn append_value(&mut self, kind: BlockKind, value: &impl Serialize) {

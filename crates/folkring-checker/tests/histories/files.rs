@@ -1,5 +1,7 @@
 //! The file formats, and the errors for files that cannot be checked.
 
+use std::io::ErrorKind;
+
 use folkring_checker::event::{Event, Header, Partition};
 use folkring_checker::{Error, HistoryWriter, Report, check_events, check_files};
 
@@ -62,6 +64,29 @@ fn flush_reports_the_write_error_of_a_dropped_clone() {
     let mut writer = HistoryWriter::new(&mut destination[..], &Header::default()).unwrap();
     HistoryBuilder::with_offers(3).events.iter().for_each(|event| writer.clone().record_event(event));
     assert!(writer.flush().is_err());
+}
+
+/// Accepts every write, and fails only the flush after the header's.
+struct FailingFlush {
+    flush_count: u32,
+}
+
+impl std::io::Write for FailingFlush {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.flush_count += 1;
+        if self.flush_count == 2 { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+#[test]
+fn flush_reports_the_flush_error_of_a_dropped_clone() {
+    let mut writer = HistoryWriter::new(FailingFlush { flush_count: 0 }, &Header::default()).unwrap();
+    drop(writer.clone());
+    assert_eq!(writer.flush().unwrap_err().kind(), ErrorKind::StorageFull);
 }
 
 #[test]
