@@ -12,15 +12,14 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model, Representative};
 
-/// The result of a search.
 #[derive(Debug)]
-pub struct Search {
+pub struct SearchResult {
     pub state_count: usize,
     /// The name of the violated property, and the actions that lead to the violation.
     pub counterexample: Option<(&'static str, Vec<String>)>,
 }
 
-impl Search {
+impl SearchResult {
     fn from_checker<M: Model<State: Hash + Clone + PartialEq, Action: Debug + Clone + PartialEq>>(
         checker: impl Checker<M>,
     ) -> Self {
@@ -34,18 +33,18 @@ impl Search {
 }
 
 /// Searches breadth-first, so that a counterexample is a shortest one.
-pub fn search_breadth_first<M>(model: M) -> Search
+pub fn search_breadth_first<M>(model: M) -> SearchResult
 where
     M: Model<State: Hash + Clone + PartialEq + Send + Sync, Action: Debug + Clone + PartialEq>
         + Send
         + Sync
         + 'static,
 {
-    Search::from_checker(model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs())
+    SearchResult::from_checker(model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs())
 }
 
 /// Searches depth-first and visits one of each set of symmetric states, which allows larger bounds.
-pub fn search_with_symmetry<M>(model: M) -> Search
+pub fn search_with_symmetry<M>(model: M) -> SearchResult
 where
     M: Model<
             State: Hash + Clone + PartialEq + Representative + Send + Sync,
@@ -54,5 +53,7 @@ where
         + Sync
         + 'static,
 {
-    Search::from_checker(model.checker().symmetry().finish_when(HasDiscoveries::AnyFailures).spawn_dfs())
+    SearchResult::from_checker(
+        model.checker().symmetry().finish_when(HasDiscoveries::AnyFailures).spawn_dfs(),
+    )
 }

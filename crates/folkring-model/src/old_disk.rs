@@ -93,6 +93,11 @@ impl Voter {
         (self.role, self.responses) = (role, Default::default());
     }
 
+    /// The responses that this candidate or leader has received, and its own.
+    fn list_responses(&self) -> impl Iterator<Item = Response> + Clone + use<> {
+        self.responses.into_iter().flatten().chain([self.create_response(self.disk.log.len())])
+    }
+
     fn create_response(&self, log_length: usize) -> Response {
         Response { log_length: log_length as u8, is_recovering: self.recovery_entry_id.is_some() }
     }
@@ -142,6 +147,7 @@ impl OldDiskModel {
         self.removed_guard != Some(guard)
     }
 
+    /// A majority of voters that are not recovering, or one more than a majority of any voters.
     fn is_quorum(&self, guard: Guard, members: impl Iterator<Item = Response> + Clone) -> bool {
         let majority = self.voter_count / 2 + 1;
         let certain_members =
@@ -167,7 +173,10 @@ impl OldDiskModel {
             let is_granted = vote.is_none_or(|vote| vote == call.from)
                 && get_position(&call.log) >= get_position(log)
                 && (is_new_term || !call.is_recovering || !self.has_guard(Guard::UnusedTerm));
-            *vote = Some(is_granted.then_some(call.from)?);
+            if !is_granted {
+                return None;
+            }
+            *vote = Some(call.from);
             return Some(voter.create_response(0));
         }
         // Raft assumes that logs with the same term at an index are equal up to that index.
@@ -188,16 +197,18 @@ impl OldDiskModel {
             return;
         }
         voter.responses[call.to] = call.response;
-        let members =
-            voter.responses.into_iter().flatten().chain([voter.create_response(voter.disk.log.len())]);
-        if call.is_vote {
-            if self.is_quorum(Guard::ExtraElectionMember, members) {
-                voter.set_role(Role::Leader { commit_length: 0 });
-            }
-            return;
+        if !call.is_vote {
+            self.advance_commit(state, call.from);
+        } else if self.is_quorum(Guard::ExtraElectionMember, voter.list_responses()) {
+            voter.set_role(Role::Leader { commit_length: 0 });
         }
+    }
+
+    /// Commits each entry of the leader's term that a quorum holds, and records a conflict with earlier commits.
+    fn advance_commit(&self, state: &mut State, leader_index: usize) {
+        let voter = &mut state.voters[leader_index];
         for (commit_length, entry) in (1..).zip(&voter.disk.log) {
-            let holders = members.clone().filter(|member| member.log_length >= commit_length);
+            let holders = voter.list_responses().filter(|member| member.log_length >= commit_length);
             if entry.term == voter.disk.term && self.is_quorum(Guard::ExtraCommitMember, holders) {
                 voter.role = voter.role.max(Role::Leader { commit_length });
                 let prefix = &voter.disk.log[..usize::from(commit_length)];

@@ -155,19 +155,22 @@ pub struct State {
 }
 
 impl State {
-    /// Finds the entry of `id` in the revisions `after + 1..=last`.
-    fn find_entry(&self, id: usize, after: usize, last: usize) -> Option<(usize, Entry)> {
-        (1..=last).zip(self.log.iter().copied()).skip(after).find(|(_, entry)| entry.id == id)
+    /// Finds the entry of `id` in the revisions `after_revision + 1..=last_revision`.
+    fn find_entry(&self, id: usize, after_revision: usize, last_revision: usize) -> Option<(usize, Entry)> {
+        (1..=last_revision)
+            .zip(self.log.iter().copied())
+            .skip(after_revision)
+            .find(|(_, entry)| entry.id == id)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// An attempt at a gateway that has seen the revisions `after + 1..=last`.
+    /// An attempt at a gateway that has seen the revisions `after_revision + 1..=last_revision`.
     Filter {
         id: usize,
-        after: usize,
-        last: usize,
+        after_revision: usize,
+        last_revision: usize,
     },
     /// An attempt that the replicas of the offer and of the id validate at these revisions.
     Submit {
@@ -202,15 +205,22 @@ impl WritePathModel {
         Verdict { result, revision, needs_shards: self.has_guard(guard) }
     }
 
-    fn filter_request(&self, state: &State, id: usize, after: usize, last: usize) -> Option<Verdict> {
+    fn filter_request(
+        &self,
+        state: &State,
+        id: usize,
+        after_revision: usize,
+        last_revision: usize,
+    ) -> Option<Verdict> {
         let (Request::ExactLoop { version } | Request::SameTermsLoop { version }) = self.requests[id] else {
             return None;
         };
-        let offer = self.compute_offer(&state.log[..last]);
-        let is_rejected = offer.version > after
+        let offer = self.compute_offer(&state.log[..last_revision]);
+        let is_rejected = offer.version > after_revision
             && offer.validate_request(self.requests[id]) == Validity::Superseded
-            && (after <= version || !self.has_guard(Guard::FilterSawEveryWrite))
-            && (state.find_entry(id, after, last).is_none() || !self.has_guard(Guard::FilterChecksId));
+            && (after_revision <= version || !self.has_guard(Guard::FilterSawEveryWrite))
+            && (state.find_entry(id, after_revision, last_revision).is_none()
+                || !self.has_guard(Guard::FilterChecksId));
         is_rejected.then(|| create_rejection(id, &offer))
     }
 
@@ -295,11 +305,15 @@ impl Model for WritePathModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let (commit_revision, log_length) = (state.commit_revision, state.log.len());
         for id in 0..self.requests.len() {
-            for last in 0..=commit_revision {
-                actions.extend((0..last).map(|after| Action::Filter { id, after, last }));
+            for last_revision in 0..=commit_revision {
+                actions.extend((0..last_revision).map(|after_revision| Action::Filter {
+                    id,
+                    after_revision,
+                    last_revision,
+                }));
                 actions.extend((0..=commit_revision).map(|id_revision| Action::Submit {
                     id,
-                    offer_revision: last,
+                    offer_revision: last_revision,
                     id_revision,
                 }));
             }
@@ -321,7 +335,9 @@ impl Model for WritePathModel {
         let mut state = previous.clone();
         let mut verdict = None;
         match action {
-            Action::Filter { id, after, last } => verdict = self.filter_request(&state, id, after, last),
+            Action::Filter { id, after_revision, last_revision } => {
+                verdict = self.filter_request(&state, id, after_revision, last_revision)
+            }
             Action::Submit { id, offer_revision, id_revision } => {
                 verdict = self.submit_request(&mut state, id, offer_revision, id_revision);
             }
