@@ -8,6 +8,7 @@ pub mod cluster;
 pub mod demo;
 mod generator;
 mod history_file;
+mod latencies;
 mod measurements;
 mod observations;
 mod options;

@@ -3,7 +3,7 @@
 //! A fault excludes the requests from its start to its recovery deadline. If another program injects it, its
 //! real start is known only after the run, so observations are kept until then.
 
-use crate::generator::ProposalTraits;
+use crate::generator::ProposalAttributes;
 use crate::measurements::{ClearCounts, Counter, Measurements, Series, get_or_extend};
 use crate::schedule::{Phase, Schedule};
 
@@ -19,7 +19,7 @@ pub(crate) enum Observation {
     },
     /// A clearable proposal.
     Clearing {
-        traits: ProposalTraits,
+        attributes: ProposalAttributes,
         leg_count: u8,
         is_cleared: bool,
         is_undetermined: bool,
@@ -41,12 +41,13 @@ impl Measurements {
         let get_phase = || schedule.get_phase(scheduled_us);
         match observation {
             Observation::Result { series, latency_us } => self.count_result(get_phase(), series, latency_us),
-            Observation::Clearing { traits, leg_count, is_cleared, is_undetermined } => {
-                let (sample, class_index) = (ClearCounts::from_result(is_cleared), traits.class_index.into());
+            Observation::Clearing { attributes, leg_count, is_cleared, is_undetermined } => {
+                let (sample, class_index) =
+                    (ClearCounts::from_result(is_cleared), attributes.class_index.into());
                 match get_phase() {
                     Phase::Ordinary => {
                         self[Counter::UndeterminedProposals] += u64::from(is_undetermined);
-                        self.count_clearing(traits, leg_count, sample);
+                        self.count_clearing(attributes, leg_count, sample);
                     }
                     Phase::Overload if schedule.is_other_class_overloaded(scheduled_us, class_index) => {
                         *get_or_extend(&mut self.efficiency.by_class_in_overload, class_index) += sample;
@@ -85,15 +86,15 @@ impl Measurements {
         }
     }
 
-    fn count_clearing(&mut self, traits: ProposalTraits, leg_count: u8, sample: ClearCounts) {
+    fn count_clearing(&mut self, attributes: ProposalAttributes, leg_count: u8, sample: ClearCounts) {
         let counts = &mut self.efficiency;
         counts.overall += sample;
         *get_or_extend(&mut counts.by_leg_count, leg_count.into()) += sample;
-        *get_or_extend(&mut counts.by_class, traits.class_index.into()) += sample;
-        if traits.best_hot_rank.is_some_and(|rank| rank < TOP_RANK_COUNT) {
+        *get_or_extend(&mut counts.by_class, attributes.class_index.into()) += sample;
+        if attributes.best_hot_rank.is_some_and(|rank| rank < TOP_RANK_COUNT) {
             counts.top_ranks += sample;
         }
-        if traits.has_old_snapshot {
+        if attributes.has_old_snapshot {
             counts.old_snapshots += sample;
         }
     }

@@ -5,7 +5,7 @@ use folkring_api::columns::Decoder;
 use folkring_api::v1::{self, tagged_write};
 use folkring_book::{OfferChange, OfferStatus};
 use folkring_checker::event::{
-    Commit, Fill, Leg, OfferState, Operation, Outcome, Status, Terms, VersionCheck, Want,
+    Commit, Fill, Leg, OfferState, Operation, Outcome, Status, Terms, VersionCheck, Want, Wants,
 };
 use uuid::Uuid;
 
@@ -15,6 +15,13 @@ fn encode_wants(wants: &[Want]) -> Vec<v1::Want> {
     wants
         .iter()
         .map(|&Want { good, limit_give, limit_receive }| v1::Want { good, limit_give, limit_receive })
+        .collect()
+}
+
+pub(crate) fn decode_wants(wants: &[v1::Want]) -> Wants {
+    wants
+        .iter()
+        .map(|&v1::Want { good, limit_give, limit_receive }| Want { good, limit_give, limit_receive })
         .collect()
 }
 
@@ -119,11 +126,7 @@ fn decode_offer(offer: &v1::Offer) -> OfferState {
         minimum_fill,
         ..
     } = *offer;
-    let wants = offer
-        .wants
-        .iter()
-        .map(|&v1::Want { good, limit_give, limit_receive }| Want { good, limit_give, limit_receive })
-        .collect();
+    let wants = decode_wants(&offer.wants);
     let status = match offer.status() {
         v1::OfferStatus::Open => Status::Open,
         v1::OfferStatus::Filled => Status::Filled,

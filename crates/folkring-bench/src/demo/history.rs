@@ -11,7 +11,7 @@ use folkring_checker::{Report, check_events};
 use folkring_client::{Client, Feed, Operation, WriteObserver, v1};
 use tokio::sync::mpsc;
 
-use crate::cluster::conversion::{decode_columns, decode_result};
+use crate::cluster::conversion::{decode_columns, decode_result, decode_wants};
 
 pub(super) struct Recorder {
     started_at: Instant,
@@ -102,13 +102,6 @@ impl Recorder {
     }
 }
 
-fn convert_wants(wants: &[v1::Want]) -> event::Wants {
-    wants
-        .iter()
-        .map(|&v1::Want { good, limit_give, limit_receive }| event::Want { good, limit_give, limit_receive })
-        .collect()
-}
-
 /// Covers the operations and fields that the demo's traders and solvers use.
 fn convert_operation(operation: &Operation) -> (&str, event::Operation) {
     match *operation {
@@ -125,7 +118,7 @@ fn convert_operation(operation: &Operation) -> (&str, event::Operation) {
                 member_id,
                 give_good,
                 quantity,
-                wants: convert_wants(wants),
+                wants: decode_wants(wants),
                 ..Default::default()
             }),
         ),
@@ -134,7 +127,7 @@ fn convert_operation(operation: &Operation) -> (&str, event::Operation) {
             event::Operation::Edit(event::Edit {
                 offer_id,
                 member_id,
-                wants: Some(convert_wants(wants)),
+                wants: Some(decode_wants(wants)),
                 ..Default::default()
             }),
         ),

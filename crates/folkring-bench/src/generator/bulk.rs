@@ -6,8 +6,8 @@ use folkring_checker::event::Operation;
 
 use super::Context;
 use super::dispatcher::Dispatcher;
-use super::market::{GoodsPair, Listing, count_top_owners};
-use super::replica::{Entry, Replica};
+use super::market::{GoodsPair, OfferTemplate, count_top_owners};
+use super::replica::{OfferEntry, Replica};
 use super::traders::TraderRequest;
 use crate::measurements::Series;
 use crate::schedule::ScheduledEvent;
@@ -21,10 +21,10 @@ pub(crate) struct BulkChange {
     event: ScheduledEvent,
     random: Random,
     scanned_pair_count: usize,
-    candidates: Vec<Entry>,
+    candidates: Vec<OfferEntry>,
     /// Scheduled times and offers, in time order.
-    changes: VecDeque<(u64, Entry)>,
-    reposts: VecDeque<(u64, Entry)>,
+    changes: VecDeque<(u64, OfferEntry)>,
+    reposts: VecDeque<(u64, OfferEntry)>,
 }
 
 impl BulkChange {
@@ -65,13 +65,13 @@ impl BulkChange {
             request.release_at(scheduled_us, dispatcher);
         }
         while let Some((scheduled_us, entry)) = self.reposts.pop_front_if(|repost| repost.0 <= now_us) {
-            let listing = Listing {
+            let template = OfferTemplate {
                 member_id: entry.member_id,
                 pair: entry.pair,
                 total_lots: entry.remaining_lots,
                 hot_rank: None,
             };
-            let post = Operation::Post(market.draw_terms(listing, &mut self.random));
+            let post = Operation::Post(market.draw_terms(template, &mut self.random));
             TraderRequest::new(post, Series::Post).release_at(scheduled_us, dispatcher);
         }
     }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::progress::Progress;
 use super::replica::{Replica, hash_offer_version};
-use super::request::ProposalTraits;
+use super::request::ProposalAttributes;
 use super::sharded_map::ExpiringMap;
 use super::timers::TimerQueue;
 use crate::measurements::{ClearCounts, Measurements, get_or_extend};
@@ -21,9 +21,12 @@ use crate::schedule::{Schedule, WINDOW_US};
 /// The time allowed for an operation that was submitted before a verdict to be acknowledged.
 const SETTLE_TIME_US: u64 = 1_000_000;
 
+/// Of several proposals on one offer version only one could have cleared, so only the first counts as missed.
+const MISSED_VERSION_RETENTION_US: u64 = 15_000_000;
+
 /// The result of a valid proposal.
 pub(crate) struct Verdict {
-    pub traits: ProposalTraits,
+    pub attributes: ProposalAttributes,
     pub is_cleared: bool,
     pub scheduled_us: u64,
     pub received_at_us: u64,
@@ -43,8 +46,9 @@ pub(crate) struct EfficiencyTracker {
     candidates: Slab<Candidate>,
     timers: TimerQueue<usize>,
     missed_versions: ExpiringMap<()>,
-    /// A time, and the revision that was acknowledged by then, which the replica has yet to reach.
-    checkpoint: (u64, u64),
+    /// The revision that was acknowledged by `target_time_us`, which the replica has yet to reach.
+    target_revision: u64,
+    target_time_us: u64,
     /// The replica holds every change that was acknowledged before this time.
     complete_until_us: u64,
 }
@@ -55,8 +59,9 @@ impl EfficiencyTracker {
             measurements: Measurements::default(),
             candidates: Slab::new(),
             timers: TimerQueue::new(),
-            missed_versions: ExpiringMap::new(15_000_000),
-            checkpoint: (0, 0),
+            missed_versions: ExpiringMap::new(MISSED_VERSION_RETENTION_US),
+            target_revision: 0,
+            target_time_us: 0,
             complete_until_us: 0,
         }
     }
@@ -87,9 +92,10 @@ impl EfficiencyTracker {
     }
 
     pub fn advance_time(&mut self, now_us: u64, schedule: &Schedule, replica: &Replica, progress: &Progress) {
-        if replica.revision >= self.checkpoint.1 {
-            self.complete_until_us = self.checkpoint.0;
-            self.checkpoint = (now_us, progress.get_acknowledged_revision());
+        if replica.revision >= self.target_revision {
+            self.complete_until_us = self.target_time_us;
+            self.target_time_us = now_us;
+            self.target_revision = progress.get_acknowledged_revision();
         }
         // A bounded step keeps the worker on schedule when the feed catches up after an outage.
         self.count_candidates(self.complete_until_us, 256, schedule, replica, progress);
@@ -127,7 +133,7 @@ impl EfficiencyTracker {
     }
 
     fn count_candidate(&mut self, candidate: &Candidate, is_undetermined: bool, schedule: &Schedule) {
-        let Verdict { traits, is_cleared, scheduled_us, .. } = candidate.verdict;
+        let Verdict { attributes, is_cleared, scheduled_us, .. } = candidate.verdict;
         let (sample, counts) = (ClearCounts::from_result(is_cleared), &mut self.measurements.efficiency);
         let window_index = ((scheduled_us - schedule.measured_us.start) / WINDOW_US) as usize;
         *get_or_extend(&mut counts.windows, window_index) += sample;
@@ -135,7 +141,7 @@ impl EfficiencyTracker {
             *get_or_extend(&mut counts.faulted_windows, window_index) += sample;
         }
         let leg_count = candidate.offer_versions.len() as u8;
-        let observation = Observation::Clearing { traits, leg_count, is_cleared, is_undetermined };
+        let observation = Observation::Clearing { attributes, leg_count, is_cleared, is_undetermined };
         self.measurements.record_observation(schedule, scheduled_us, observation);
     }
 }

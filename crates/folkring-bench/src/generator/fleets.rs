@@ -13,35 +13,73 @@ use super::Context;
 use super::dispatcher::Dispatcher;
 use super::loops::{Cycle, Legs, LoopBuilder, LoopSpecification};
 use super::replica::Replica;
-use super::request::{ProposalTraits, Purpose, RequestHandle};
+use super::request::{ProposalAttributes, Purpose, RequestHandle};
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
 use crate::schedule::Schedule;
-use crate::workload::{Random, ZipfIndex, draw_index, draw_interval_us, seed_random};
+use crate::workload::{Random, Workload, ZipfIndex, draw_index, draw_interval_us, seed_random};
 
 const MAX_BUFFER_TIME_US: u64 = 250_000;
 const OLD_SNAPSHOT_AGE_US: u64 = 2_000_000;
+
+/// Fleets that stop reading the feed. The shared replica keeps no old versions, so all their proposals are built
+/// beforehand.
+#[derive(Clone, Copy)]
+struct FeedStall {
+    start_us: u64,
+    /// The time before `start_us` over which the proposals are built.
+    lead_us: u64,
+}
 
 /// A Poisson process of replica reads.
 struct ReadProcess {
     next_us: f64,
     end_us: f64,
     rate_per_s: f64,
-    /// For fleets that stop reading the feed: when they stop, and the time over which their proposals are
-    /// built beforehand, since the shared replica keeps no old versions.
-    freeze: Option<(f64, f64)>,
+    stall: Option<FeedStall>,
     random: Random,
 }
 
 impl ReadProcess {
     fn get_build_time_us(&self) -> f64 {
-        match self.freeze {
-            Some((start_us, lead_us)) => {
+        match self.stall {
+            Some(FeedStall { start_us, lead_us }) => {
+                let (start_us, lead_us) = (start_us as f64, lead_us as f64);
                 start_us - lead_us * (self.end_us - self.next_us) / (self.end_us - start_us)
             }
             None => self.next_us,
         }
     }
+}
+
+/// Creates the process of the whole run, and one for each event in which fleets stop reading the feed.
+fn create_read_processes(
+    workload: &Workload,
+    schedule: &Schedule,
+    worker_index: usize,
+    rate_per_s: f64,
+) -> Vec<ReadProcess> {
+    // Reads begin before the run, so that the submit rate is complete from its first instant.
+    let max_age_ms =
+        workload.fleet_classes.iter().map(|class| class.snapshot_age_ms.get_maximum()).fold(0.0, f64::max);
+    let mut seeds = seed_random(workload.seed, worker_index, "proposal arrivals");
+    let mut create_process = |start_us: u64, end_us: u64, rate_per_s, stall| {
+        let mut random = Random::from_rng(&mut seeds);
+        let next_us = start_us as f64 + draw_interval_us(&mut random, rate_per_s);
+        ReadProcess { next_us, end_us: end_us as f64, rate_per_s, stall, random }
+    };
+    let mut processes = vec![create_process(
+        schedule.start_us - ms_to_us(max_age_ms),
+        schedule.measured_us.end,
+        rate_per_s,
+        None,
+    )];
+    for event in schedule.events.iter().filter(|event| event.kind.affects_fleets()) {
+        let (start_us, end_us) = (event.time_us.start, event.time_us.end.min(schedule.measured_us.end));
+        let stall = FeedStall { start_us, lead_us: ((end_us - start_us) as f64 * event.fraction) as u64 };
+        processes.push(create_process(start_us, end_us, rate_per_s * event.fraction, Some(stall)));
+    }
+    processes
 }
 
 /// The proposals that one fleet has yet to release.
@@ -89,30 +127,6 @@ impl Fleets {
         let rate_per_s = workload.proposals.proposals_per_s * reads_per_proposal * peak_multiplier
             / context.worker_count as f64;
 
-        // Reads begin before the run, so that the submit rate is complete from its first instant.
-        let max_age_ms = workload
-            .fleet_classes
-            .iter()
-            .map(|class| class.snapshot_age_ms.get_maximum())
-            .fold(0.0, f64::max);
-        let mut seeds = seed_random(workload.seed, worker_index, "proposal arrivals");
-        let mut create_process = |start_us: u64, end_us: u64, rate_per_s, freeze| {
-            let mut random = Random::from_rng(&mut seeds);
-            let next_us = start_us as f64 + draw_interval_us(&mut random, rate_per_s);
-            ReadProcess { next_us, end_us: end_us as f64, rate_per_s, freeze, random }
-        };
-        let mut processes = vec![create_process(
-            schedule.start_us - ms_to_us(max_age_ms),
-            schedule.measured_us.end,
-            rate_per_s,
-            None,
-        )];
-        for event in schedule.events.iter().filter(|event| event.kind.affects_fleets()) {
-            let (start_us, end_us) = (event.time_us.start, event.time_us.end.min(schedule.measured_us.end));
-            let freeze = (start_us as f64, (end_us - start_us) as f64 * event.fraction);
-            processes.push(create_process(start_us, end_us, rate_per_s * event.fraction, Some(freeze)));
-        }
-
         let (mut buffers, mut class_buffers) = (Vec::new(), Vec::new());
         for class in &workload.fleet_classes {
             let indexes = buffers.len()..buffers.len() + class.fleet_count.div_ceil(context.worker_count);
@@ -123,7 +137,7 @@ impl Fleets {
             class_buffers.push((indexes.start as u32..indexes.end as u32).cycle());
         }
         Self {
-            processes,
+            processes: create_read_processes(workload, &schedule, worker_index, rate_per_s),
             peak_multiplier,
             herd_probability: (herd_reads / reads_per_proposal).min(1.0),
             hot_ranks: ZipfIndex::new(context.market.hot_rank_count(), workload.hot_set.zipf_exponent),
@@ -174,24 +188,24 @@ impl Fleets {
         let class_index = self.draw_class(random);
         let submit_us =
             read_us + ms_to_us(workload.fleet_classes[class_index].snapshot_age_ms.draw_value(random));
-        let level = random.random::<f64>() * self.peak_multiplier;
+        let thinning_multiplier = random.random::<f64>() * self.peak_multiplier;
         if !(schedule.start_us..schedule.measured_us.end).contains(&submit_us)
-            || level >= schedule.get_proposal_multiplier(submit_us, Some(class_index))
+            || thinning_multiplier >= schedule.get_proposal_multiplier(submit_us, Some(class_index))
         {
             return None;
         }
-        let mut freezes = schedule
+        let mut stalls = schedule
             .events
             .iter()
             .filter(|event| event.kind.affects_fleets() && event.time_us.contains(&read_us));
-        if process.freeze.is_none() && freezes.any(|event| random.random_bool(event.fraction)) {
+        if process.stall.is_none() && stalls.any(|event| random.random_bool(event.fraction)) {
             return None;
         }
         Some(Group {
-            read_us: process.freeze.map_or(read_us, |freeze| freeze.0 as u64),
+            read_us: process.stall.map_or(read_us, |stall| stall.start_us),
             submit_us,
             class_index,
-            is_single_class: level >= schedule.get_proposal_multiplier(submit_us, None),
+            is_single_class: thinning_multiplier >= schedule.get_proposal_multiplier(submit_us, None),
             size: if random.random_bool(self.herd_probability) {
                 workload.herding.group_size.draw_value(random)
             } else {
@@ -231,7 +245,7 @@ impl Fleets {
 
     fn build_group(&mut self, mut group: Group, replica: &Replica, dispatcher: &mut Dispatcher) {
         let specification = self.draw_specification();
-        let Some(first) = self.build_loop(specification, replica) else {
+        let Some((first_cycle, first_legs)) = self.build_loop(specification, replica) else {
             self.unbuilt_count +=
                 u64::from(group.size) * u64::from(self.schedule.measured_us.contains(&group.submit_us));
             return;
@@ -252,7 +266,11 @@ impl Fleets {
             let redrawn = (is_invalid || is_redrawn).then(|| {
                 let leg_count = self.draw_specification().leg_count.max(if is_invalid { 4 } else { 3 });
                 self.build_loop(
-                    LoopSpecification { leg_count, shared_leg: Some(first.0.shared_leg), ..specification },
+                    LoopSpecification {
+                        leg_count,
+                        shared_leg: Some(first_cycle.shared_leg),
+                        ..specification
+                    },
                     replica,
                 )
             });
@@ -263,25 +281,25 @@ impl Fleets {
                     false,
                 ),
                 Some(Some((cycle, legs))) => (cycle, Legs::from_slice(legs), true),
-                _ => (&first.0, Legs::from_slice(&first.1), true),
+                _ => (&first_cycle, Legs::from_slice(&first_legs), true),
             };
             let rotation = self.content_random.random_range(0..legs.len());
             legs.rotate_left(rotation);
-            let traits = ProposalTraits {
+            let attributes = ProposalAttributes {
                 class_index: class_index as u8,
                 is_valid,
                 has_recent_leg: cycle.has_recent_leg,
                 has_old_snapshot: submit_us > group.read_us + OLD_SNAPSHOT_AGE_US,
                 best_hot_rank: cycle.best_hot_rank,
             };
-            self.schedule_proposal(legs, traits, submit_us, replica, dispatcher);
+            self.schedule_proposal(legs, attributes, submit_us, replica, dispatcher);
         }
     }
 
     fn schedule_proposal(
         &mut self,
         legs: Legs,
-        traits: ProposalTraits,
+        attributes: ProposalAttributes,
         submit_us: u64,
         replica: &Replica,
         dispatcher: &mut Dispatcher,
@@ -290,7 +308,7 @@ impl Fleets {
             if self.context.options.same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
         let handle = dispatcher.create_request(
             Operation::Propose { legs, version_check },
-            Purpose::Proposal(traits),
+            Purpose::Proposal(attributes),
             submit_us,
         );
         if let Some(duplicate) = dispatcher.draw_duplicate(handle)
@@ -302,7 +320,7 @@ impl Fleets {
             }
         }
         let buffer_index =
-            self.class_buffers[usize::from(traits.class_index)].next().expect("a class has a fleet");
+            self.class_buffers[usize::from(attributes.class_index)].next().expect("a class has a fleet");
         self.timers.push(submit_us, (buffer_index, Some(handle)));
     }
 }

@@ -87,8 +87,8 @@ impl Loader {
             };
             let hot_rank =
                 if position < self.vacant_ranks.len() as u64 { self.vacant_ranks.pop() } else { None };
-            let listing = context.market.draw_listing(&context.workload, hot_rank, &mut self.random);
-            let post = Operation::Post(context.market.draw_terms(listing, &mut self.random));
+            let template = context.market.draw_template(&context.workload, hot_rank, &mut self.random);
+            let post = Operation::Post(context.market.draw_terms(template, &mut self.random));
             let handle = dispatcher.create_request(post, Purpose::Load, now_us);
             dispatcher.release_request(handle, now_us);
             self.remaining_count -= 1;

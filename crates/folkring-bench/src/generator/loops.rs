@@ -8,7 +8,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::market::{LOT_QUANTITY, Market, Shape};
-use super::replica::{Entry, Replica};
+use super::replica::{OfferEntry, Replica};
 use crate::workload::{Random, ZipfIndex};
 
 pub(crate) type Legs = SmallVec<[Leg; 8]>;
@@ -30,13 +30,13 @@ pub(crate) struct LoopSpecification {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SharedLeg {
-    entry: Entry,
+    entry: OfferEntry,
     hot_rank: Option<u32>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cycle {
-    entries: SmallVec<[Entry; 8]>,
+    entries: SmallVec<[OfferEntry; 8]>,
     /// The first hot leg, else the recent leg, else the first leg.
     pub shared_leg: SharedLeg,
     pub best_hot_rank: Option<u32>,
@@ -157,7 +157,7 @@ impl LoopBuilder<'_> {
     }
 
     /// Draws a recent offer for one of `shapes`, such that the other half of its pair exists.
-    fn draw_recent_leg(&mut self, shapes: &[Shape]) -> Option<(usize, Entry)> {
+    fn draw_recent_leg(&mut self, shapes: &[Shape]) -> Option<(usize, OfferEntry)> {
         (0..MAX_OFFER_DRAWS).find_map(|_| {
             let index = self.random.random_range(0..shapes.len());
             let entry = self.replica.draw_recent_offer(shapes[index], self.random)?;
@@ -174,9 +174,13 @@ impl LoopBuilder<'_> {
         !self.replica.get_offers(shape.with_good(good)).is_empty()
     }
 
-    fn fill_entries(&mut self, shapes: &[Shape], fixed: [Option<Entry>; 8]) -> Option<SmallVec<[Entry; 8]>> {
+    fn fill_entries(
+        &mut self,
+        shapes: &[Shape],
+        fixed: [Option<OfferEntry>; 8],
+    ) -> Option<SmallVec<[OfferEntry; 8]>> {
         let replica = self.replica;
-        let mut entries = SmallVec::<[&Entry; 8]>::new();
+        let mut entries = SmallVec::<[&OfferEntry; 8]>::new();
         let mut good = 0;
         for (index, &shape) in shapes.iter().enumerate() {
             if matches!(shape, Shape::Sell { .. }) {
@@ -190,7 +194,7 @@ impl LoopBuilder<'_> {
             );
         }
         // Reading the entries in one loop lets their cache misses overlap.
-        let mut entries: SmallVec<[Entry; 8]> = entries.into_iter().copied().collect();
+        let mut entries: SmallVec<[OfferEntry; 8]> = entries.into_iter().copied().collect();
         for index in (0..entries.len()).filter(|&index| fixed[index].is_none()) {
             self.redraw_repeated_member(&mut entries, index);
         }
@@ -198,7 +202,7 @@ impl LoopBuilder<'_> {
     }
 
     /// With a few dominant owners, drawing a whole loop again would rarely give distinct members.
-    fn redraw_repeated_member(&mut self, entries: &mut [Entry], index: usize) {
+    fn redraw_repeated_member(&mut self, entries: &mut [OfferEntry], index: usize) {
         for _ in 0..MAX_OFFER_DRAWS {
             if entries.iter().filter(|entry| entry.member_id == entries[index].member_id).count() == 1 {
                 return;
@@ -217,7 +221,7 @@ impl LoopBuilder<'_> {
     }
 }
 
-fn has_distinct_members(entries: &[Entry]) -> bool {
+fn has_distinct_members(entries: &[OfferEntry]) -> bool {
     (1..entries.len())
         .all(|index| entries[..index].iter().all(|other| other.member_id != entries[index].member_id))
 }

@@ -93,7 +93,7 @@ impl GoodsPair {
 
 /// The terms of a synthetic offer, without its price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Listing {
+pub(crate) struct OfferTemplate {
     pub member_id: u32,
     pub pair: GoodsPair,
     pub total_lots: u32,
@@ -108,12 +108,12 @@ pub(crate) struct Change {
     pub filled_lots: u32,
     pub is_open: bool,
     /// Present for a post or an edit of a synthetic offer.
-    pub listing: Option<Listing>,
+    pub template: Option<OfferTemplate>,
 }
 
 impl Change {
     pub fn claims_hot_rank(&self) -> bool {
-        self.listing.is_some_and(|listing| listing.hot_rank.is_some())
+        self.template.is_some_and(|template| template.hot_rank.is_some())
     }
 }
 
@@ -193,12 +193,17 @@ impl Market {
         Self::draw_shape(random).with_good(self.draw_good(random))
     }
 
-    pub fn draw_listing(&self, workload: &Workload, hot_rank: Option<u32>, random: &mut Random) -> Listing {
+    pub fn draw_template(
+        &self,
+        workload: &Workload,
+        hot_rank: Option<u32>,
+        random: &mut Random,
+    ) -> OfferTemplate {
         let (owners, pair, quantities) = match hot_rank {
             Some(rank) => (&self.hot_owners, Self::get_hot_pair(rank), &workload.hot_set.quantity_lots),
             None => (&self.owners, self.draw_pair(random), &workload.book.quantity_lots),
         };
-        Listing {
+        OfferTemplate {
             member_id: owners.draw_index(random) + 1,
             pair,
             total_lots: quantities.draw_value(random),
@@ -220,18 +225,18 @@ impl Market {
         goods.map(|good| Want { good, limit_give, limit_receive }).collect()
     }
 
-    pub fn draw_terms(&self, listing: Listing, random: &mut Random) -> Terms {
+    pub fn draw_terms(&self, template: OfferTemplate, random: &mut Random) -> Terms {
         Terms {
-            member_id: listing.member_id.into(),
-            give_good: self.to_good_id(listing.pair.to_goods().0),
-            quantity: u64::from(listing.total_lots) * LOT_QUANTITY,
-            wants: self.draw_wants(listing.pair, listing.hot_rank, random),
+            member_id: template.member_id.into(),
+            give_good: self.to_good_id(template.pair.to_goods().0),
+            quantity: u64::from(template.total_lots) * LOT_QUANTITY,
+            wants: self.draw_wants(template.pair, template.hot_rank, random),
             ..Terms::default()
         }
     }
 
     /// Returns `None` for an offer that no generator posted, so that a run never trades or cancels it.
-    fn parse_terms(&self, terms: &Terms) -> Option<Listing> {
+    fn parse_terms(&self, terms: &Terms) -> Option<OfferTemplate> {
         let want = terms.wants.last()?;
         let is_synthetic = terms.wants.len() == self.want_count as usize
             && (want.limit_give * 4 / 5..=want.limit_give).contains(&want.limit_receive)
@@ -243,7 +248,7 @@ impl Market {
             self.goods_count.checked_sub(want.good.max(1))?,
         )?;
         let hot_rank = u32::try_from(want.limit_give.checked_sub(BASE_LIMIT)?).ok()?.checked_sub(1);
-        is_synthetic.then_some(Listing {
+        is_synthetic.then_some(OfferTemplate {
             member_id: terms.member_id.try_into().ok()?,
             pair,
             total_lots: (terms.quantity / LOT_QUANTITY).try_into().ok()?,
@@ -257,7 +262,7 @@ impl Market {
             version: offer.version,
             filled_lots: offer.filled_quantity.div_ceil(LOT_QUANTITY).try_into().unwrap_or(u32::MAX),
             is_open: offer.status == Status::Open,
-            listing: offer.terms.as_ref().and_then(|terms| self.parse_terms(terms)),
+            template: offer.terms.as_ref().and_then(|terms| self.parse_terms(terms)),
         }
     }
 }

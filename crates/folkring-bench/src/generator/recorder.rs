@@ -17,6 +17,8 @@ use crate::system::Response;
 
 /// Each generator measures the feed lag of about this many changes per second, on every stream.
 const LAG_SAMPLES_PER_S: f64 = 200.0;
+/// An estimate, which only sets the sampling interval of the feed lag.
+const PROPOSALS_PER_CLEARED_LOOP: f64 = 10.0;
 /// The most cancels per worker and fault that test the offers of in-doubt proposals.
 const MAX_CANCEL_PROBES: usize = 64;
 
@@ -78,11 +80,11 @@ impl Observer for Recorder<'_> {
         match request.purpose {
             _ if request.attempt_count > 1 => return,
             Purpose::Trader { .. } => second.trader_operation_count += 1,
-            Purpose::Proposal(traits) => {
+            Purpose::Proposal(attributes) => {
                 second.proposal_count += 1;
-                measurements[Counter::HotProposals] += u64::from(traits.best_hot_rank.is_some());
-                measurements[Counter::TopRankProposals] += u64::from(traits.best_hot_rank == Some(0));
-                measurements[Counter::RecentProposals] += u64::from(traits.has_recent_leg);
+                measurements[Counter::HotProposals] += u64::from(attributes.best_hot_rank.is_some());
+                measurements[Counter::TopRankProposals] += u64::from(attributes.best_hot_rank == Some(0));
+                measurements[Counter::RecentProposals] += u64::from(attributes.has_recent_leg);
             }
             _ => return,
         }
@@ -130,8 +132,8 @@ impl Recorder<'_> {
         }
         progress.record_submit_time(commit.revision, request.first_sent_us);
         match request.purpose {
-            Purpose::Proposal(traits) => {
-                records.measurements[Counter::ClearedInvalidProposals] += u64::from(!traits.is_valid);
+            Purpose::Proposal(attributes) => {
+                records.measurements[Counter::ClearedInvalidProposals] += u64::from(!attributes.is_valid);
                 if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
                     let latency_us = now_us - request.scheduled_us;
                     records.measurements.record_clearing(offset_us, latency_us);
@@ -153,7 +155,8 @@ impl Recorder<'_> {
             _ => return,
         }
         records.commit_count += 1;
-        let commits_per_s = (workload.traders.operations_per_s + workload.proposals.proposals_per_s / 10.0)
+        let commits_per_s = (workload.traders.operations_per_s
+            + workload.proposals.proposals_per_s / PROPOSALS_PER_CLEARED_LOOP)
             / options.generator_count as f64;
         if records.commit_count.is_multiple_of((commits_per_s / LAG_SAMPLES_PER_S) as u64 + 1) {
             let (revision, scheduled_us) = (commit.revision, request.scheduled_us);
@@ -187,13 +190,13 @@ impl Recorder<'_> {
         is_cleared: bool,
         now_us: u64,
     ) {
-        let (Purpose::Proposal(traits), Operation::Propose { legs, .. }) =
+        let (Purpose::Proposal(attributes), Operation::Propose { legs, .. }) =
             (request.purpose, &request.operation)
         else {
             return;
         };
         // With `ID_CONFLICT`, a duplicate with a changed payload arrived first and cleared under this id.
-        if !traits.is_valid
+        if !attributes.is_valid
             || !self.schedule.measured_us.contains(&request.scheduled_us)
             || response.is_some_and(|response| response.reason == "ID_CONFLICT")
         {
@@ -202,7 +205,7 @@ impl Recorder<'_> {
         let limit_us = self.context.workload.pass.cleared_p99_ms.map_or(u64::MAX, ms_to_us);
         let cutoff_us = now_us.min(request.scheduled_us.saturating_add(limit_us));
         let verdict = Verdict {
-            traits,
+            attributes,
             is_cleared,
             scheduled_us: request.scheduled_us,
             received_at_us: now_us,

@@ -19,7 +19,7 @@ use crate::workload::Random;
 const SUPERSESSION_RETENTION_US: u64 = 8_000_000;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Entry {
+pub(crate) struct OfferEntry {
     pub offer_id: u64,
     pub version: u64,
     pub member_id: u32,
@@ -61,12 +61,12 @@ pub(crate) struct ChangeBatch {
 
 /// The worker keeps the non-hot offers whose hash is in range `index` of `count` equal ranges.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Partition {
+pub(crate) struct WorkerPartition {
     pub index: u64,
     pub count: u64,
 }
 
-impl Partition {
+impl WorkerPartition {
     fn contains_offer(self, offer_id: u64) -> bool {
         self.count == 1 || Self::find_index(offer_id, self.count) == self.index
     }
@@ -86,10 +86,10 @@ pub(crate) struct Replica {
     pub received_at_us: u64,
     /// Hot ranks whose offer has closed since the owner of this list last emptied it.
     pub vacated_ranks: Vec<u32>,
-    partition: Partition,
+    partition: WorkerPartition,
     locations: ShardedMap<Location>,
-    lists: Vec<Vec<Entry>>,
-    hot_offers: Vec<Option<Entry>>,
+    lists: Vec<Vec<OfferEntry>>,
+    hot_offers: Vec<Option<OfferEntry>>,
     /// One bit per rank, set if the current version of its offer was read. A worker of a large run reads few of
     /// the versions, and only those can be the subject of [`Self::find_supersession`].
     read_ranks: Vec<Cell<u64>>,
@@ -101,7 +101,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(market: &Market, partition: Partition, recent_window_us: u64) -> Self {
+    pub fn new(market: &Market, partition: WorkerPartition, recent_window_us: u64) -> Self {
         Self {
             revision: 0,
             received_at_us: 0,
@@ -146,13 +146,14 @@ impl Replica {
     }
 
     fn add_offer(&mut self, change: &Change, is_post: bool) {
-        let Change { offer_id, version, filled_lots, is_open: true, listing: Some(listing) } = *change else {
+        let Change { offer_id, version, filled_lots, is_open: true, template: Some(template) } = *change
+        else {
             return;
         };
-        let (member_id, pair, total_lots) = (listing.member_id, listing.pair, listing.total_lots);
+        let (member_id, pair, total_lots) = (template.member_id, template.pair, template.total_lots);
         let remaining_lots = total_lots.saturating_sub(filled_lots);
-        let entry = Entry { offer_id, version, member_id, pair, total_lots, remaining_lots };
-        match listing.hot_rank {
+        let entry = OfferEntry { offer_id, version, member_id, pair, total_lots, remaining_lots };
+        match template.hot_rank {
             _ if remaining_lots == 0 => {}
             Some(rank) => self.insert_hot_entry(rank, entry),
             None if self.partition.contains_offer(offer_id) => {
@@ -180,11 +181,11 @@ impl Replica {
             self.supersessions.insert(self.received_at_us, key, supersession);
         }
         entry.version = change.version;
-        entry.total_lots = change.listing.map_or(entry.total_lots, |listing| listing.total_lots);
+        entry.total_lots = change.template.map_or(entry.total_lots, |template| template.total_lots);
         entry.remaining_lots = entry.total_lots.saturating_sub(change.filled_lots);
         if !change.is_open || entry.remaining_lots == 0 {
             self.remove_entry(location);
-        } else if let Some(rank) = change.listing.and_then(|listing| listing.hot_rank)
+        } else if let Some(rank) = change.template.and_then(|template| template.hot_rank)
             && (location.list, location.index) != (HOT_LIST, rank)
         {
             let entry = self.remove_entry(location);
@@ -201,14 +202,14 @@ impl Replica {
         }
     }
 
-    fn insert_entry(&mut self, list: u32, entry: Entry) {
+    fn insert_entry(&mut self, list: u32, entry: OfferEntry) {
         self.estimated_offer_count += self.get_weight(list);
         let entries = &mut self.lists[list as usize];
         self.locations.insert(entry.offer_id, Location { list, index: entries.len() as u32 });
         entries.push(entry);
     }
 
-    fn insert_hot_entry(&mut self, rank: u32, entry: Entry) {
+    fn insert_hot_entry(&mut self, rank: u32, entry: OfferEntry) {
         self.locations.insert(entry.offer_id, Location { list: HOT_LIST, index: rank });
         match self.hot_offers[rank as usize].replace(entry) {
             None => self.estimated_offer_count += 1,
@@ -219,7 +220,7 @@ impl Replica {
         }
     }
 
-    fn remove_entry(&mut self, location: Location) -> Entry {
+    fn remove_entry(&mut self, location: Location) -> OfferEntry {
         self.estimated_offer_count -= self.get_weight(location.list);
         let index = location.index as usize;
         let entry = if location.list == HOT_LIST {
@@ -237,33 +238,33 @@ impl Replica {
         entry
     }
 
-    pub fn get_entry(&self, offer_id: u64) -> Option<Entry> {
+    pub fn get_entry(&self, offer_id: u64) -> Option<OfferEntry> {
         self.get_entry_at(self.locations.get(offer_id)?)
     }
 
-    fn get_entry_at(&self, location: Location) -> Option<Entry> {
+    fn get_entry_at(&self, location: Location) -> Option<OfferEntry> {
         match location.list {
             HOT_LIST => self.hot_offers[location.index as usize],
             list => Some(self.lists[list as usize][location.index as usize]),
         }
     }
 
-    pub fn get_hot_offer(&self, rank: u32) -> Option<Entry> {
+    pub fn get_hot_offer(&self, rank: u32) -> Option<OfferEntry> {
         self.read_ranks.get(rank as usize / 64)?.update(|word| word | 1 << (rank % 64));
         *self.hot_offers.get(rank as usize)?
     }
 
     /// The non-hot offers of `pair` in this partition.
-    pub fn get_offers(&self, pair: GoodsPair) -> &[Entry] {
+    pub fn get_offers(&self, pair: GoodsPair) -> &[OfferEntry] {
         if pair.0 == RETIRED_LIST { &[] } else { &self.lists[pair.0 as usize] }
     }
 
-    pub fn draw_offer(&self, pair: GoodsPair, random: &mut Random) -> Option<&Entry> {
+    pub fn draw_offer(&self, pair: GoodsPair, random: &mut Random) -> Option<&OfferEntry> {
         self.get_offers(pair).choose(random)
     }
 
     /// Draws a recent non-hot post. Returns `None` if there is none or the drawn one has closed.
-    pub fn draw_recent_offer(&self, shape: Shape, random: &mut Random) -> Option<Entry> {
+    pub fn draw_recent_offer(&self, shape: Shape, random: &mut Random) -> Option<OfferEntry> {
         let posts = &self.recent_posts[shape.to_index()];
         let (_, offer_id) = *posts.get(random.random_range(0..posts.len().max(1)))?;
         let location = self.locations.get(offer_id)?;

@@ -7,7 +7,7 @@ use crate::system::Sender;
 
 /// The properties of a proposal by which clear efficiency is sliced.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct ProposalTraits {
+pub(crate) struct ProposalAttributes {
     pub class_index: u8,
     pub is_valid: bool,
     pub has_recent_leg: bool,
@@ -25,7 +25,7 @@ pub(crate) enum Purpose {
         /// The hot rank that the offer takes if the request commits.
         claimed_rank: Option<u32>,
     },
-    Proposal(ProposalTraits),
+    Proposal(ProposalAttributes),
     /// One unmeasured transmission under the id of another request.
     Duplicate,
     /// A cancel which shows that an offer of a formerly in-doubt proposal is not locked.

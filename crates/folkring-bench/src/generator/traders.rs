@@ -9,12 +9,14 @@ use rand::RngExt;
 use super::Context;
 use super::dispatcher::Dispatcher;
 use super::market::{LOT_QUANTITY, Market};
-use super::replica::{Entry, Replica};
+use super::replica::{OfferEntry, Replica};
 use super::request::Purpose;
 use crate::measurements::Series;
 use crate::schedule::Schedule;
 use crate::workload::{HotSelection, Random, ZipfIndex, draw_index, draw_interval_us, seed_random};
 
+/// In the order of `OperationMix::to_weights`.
+const OPERATION_SERIES: [Series; 4] = [Series::Post, Series::Edit, Series::Reduce, Series::Cancel];
 const MAX_TARGET_DRAWS: usize = 16;
 /// The deviation of the live offer count beyond which posts become cancels or the reverse.
 const MAX_SIZE_DEVIATION: f64 = 0.02;
@@ -35,14 +37,14 @@ impl TraderRequest {
         Self { operation, series, claimed_rank: None }
     }
 
-    pub fn new_edit(market: &Market, entry: Entry, hot_rank: Option<u32>, random: &mut Random) -> Self {
+    pub fn new_edit(market: &Market, entry: OfferEntry, hot_rank: Option<u32>, random: &mut Random) -> Self {
         let wants = Some(market.draw_wants(entry.pair, hot_rank, random));
         let edit =
             Edit { offer_id: entry.offer_id, member_id: entry.member_id.into(), wants, ..Edit::default() };
         Self::new(Operation::Edit(edit), Series::Edit)
     }
 
-    pub fn new_cancel(entry: Entry, series: Series) -> Self {
+    pub fn new_cancel(entry: OfferEntry, series: Series) -> Self {
         Self::new(Operation::Cancel { offer_id: entry.offer_id, member_id: entry.member_id.into() }, series)
     }
 
@@ -159,9 +161,7 @@ impl Traders {
                 continue;
             }
             let weights = self.context.workload.traders.operation_mix.to_weights();
-            let series = match [Series::Post, Series::Edit, Series::Reduce, Series::Cancel]
-                [draw_index(&mut self.arrival_random, weights)]
-            {
+            let series = match OPERATION_SERIES[draw_index(&mut self.arrival_random, weights)] {
                 Series::Post if self.early_post_count > 0 => {
                     self.early_post_count -= 1;
                     continue;
@@ -198,7 +198,7 @@ impl Traders {
     fn build_post(&mut self) -> TraderRequest {
         let (Context { market, workload, .. }, random) = (&*self.context, &mut self.content_random);
         let claimed_rank = self.vacant_ranks.pop_front();
-        let terms = market.draw_terms(market.draw_listing(workload, claimed_rank, random), random);
+        let terms = market.draw_terms(market.draw_template(workload, claimed_rank, random), random);
         TraderRequest { operation: Operation::Post(terms), series: Series::Post, claimed_rank }
     }
 
@@ -219,15 +219,16 @@ impl Traders {
     }
 
     /// Returns an offer, and the hot rank that it has after the operation.
-    fn draw_target(&mut self, series: Series, replica: &Replica) -> Option<(Entry, Option<u32>)> {
+    fn draw_target(&mut self, series: Series, replica: &Replica) -> Option<(OfferEntry, Option<u32>)> {
         let (Context { market, workload, .. }, random) = (&*self.context, &mut self.content_random);
-        let is_eligible = |entry: &Entry| series != Series::Reduce || entry.remaining_lots > 1;
-        let level = random.random::<f64>() - workload.traders.hot_target_share;
+        let is_eligible = |entry: &OfferEntry| series != Series::Reduce || entry.remaining_lots > 1;
+        let quantile = random.random::<f64>() - workload.traders.hot_target_share;
+        let (is_hot, is_recent) = (quantile < 0.0, quantile < workload.traders.recent_target_share);
         let preferred = (0..MAX_TARGET_DRAWS).find_map(|_| {
-            if level < 0.0 {
+            if is_hot {
                 let rank = self.hot_ranks.draw_index(random);
                 Some((replica.get_hot_offer(rank).filter(is_eligible)?, Some(rank)))
-            } else if level < workload.traders.recent_target_share {
+            } else if is_recent {
                 Some((
                     replica.draw_recent_offer(Market::draw_shape(random), random).filter(is_eligible)?,
                     None,

@@ -21,6 +21,7 @@ pub struct Criterion {
     pub passed: Option<bool>,
 }
 
+/// A `[pass]` key, its limit and its measured value.
 type Row = (&'static str, Option<f64>, Option<f64>);
 
 fn list_latency_rows(limits: &PassLimits, measurements: &Measurements) -> [Row; 6] {

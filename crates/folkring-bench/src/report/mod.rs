@@ -2,6 +2,7 @@
 
 mod criteria;
 mod html;
+mod rates;
 mod recovery;
 mod text;
 mod usage;
@@ -9,6 +10,7 @@ mod usage;
 use std::collections::BTreeMap;
 
 pub use criteria::Criterion;
+pub use rates::Rates;
 pub(crate) use recovery::find_disturbance_start_s;
 pub use recovery::{ClearingGap, FaultResult, OverloadResult};
 use serde::Serialize;
@@ -18,72 +20,11 @@ pub use usage::{RoleUsage, ServerUsage};
 use crate::generator::Context;
 use crate::measurements::{Counter, EfficiencyCounts, Latencies, Measurements, Series};
 use crate::schedule::WINDOW_US;
-use crate::workload::{Expected, Fault, Workload};
-
-/// The relative difference from an `[expected]` rate above which the generator should be investigated.
-const EXPECTED_TOLERANCE: f64 = 0.25;
+use crate::workload::{Fault, Workload};
 
 /// JSON has no infinity, so a time that never ended is reported as the largest finite number.
 fn to_finite(value: f64) -> f64 {
     value.min(f64::MAX)
-}
-
-/// Means over the measured time, bursts and faults included.
-#[derive(Clone, Debug, Serialize)]
-pub struct Rates {
-    pub cleared_per_s: f64,
-    pub proposals_per_s: f64,
-    pub trader_operations_per_s: f64,
-    /// Transmissions, with retries and duplicates.
-    pub attempts_per_s: f64,
-    pub feed_records_per_s: f64,
-    pub top_rank_proposals_per_s: f64,
-    /// Arrivals that were not sent because the book held no loop.
-    pub unbuilt_proposals_per_s: f64,
-    pub hot_proposal_share: f64,
-    pub recent_proposal_share: f64,
-}
-
-impl Rates {
-    pub(crate) fn new(workload: &Workload, measurements: &Measurements) -> Self {
-        let to_rate = |count: u64| count as f64 / workload.duration_s;
-        let window_count = (workload.duration_s * 1e6 / WINDOW_US as f64).ceil() as usize;
-        let proposal_count: u64 = measurements.seconds.iter().map(|second| second.proposal_count).sum();
-        let to_share = |counter: Counter| measurements[counter] as f64 / proposal_count.max(1) as f64;
-        Self {
-            cleared_per_s: to_rate(measurements.cleared_windows.iter().take(window_count).sum()),
-            proposals_per_s: to_rate(proposal_count),
-            trader_operations_per_s: to_rate(
-                measurements.seconds.iter().map(|second| second.trader_operation_count).sum(),
-            ),
-            attempts_per_s: to_rate(measurements[Counter::Attempts]),
-            feed_records_per_s: to_rate(measurements[Counter::FeedRecords]),
-            top_rank_proposals_per_s: to_rate(measurements[Counter::TopRankProposals]),
-            unbuilt_proposals_per_s: to_rate(measurements[Counter::UnbuiltProposals]),
-            hot_proposal_share: to_share(Counter::HotProposals),
-            recent_proposal_share: to_share(Counter::RecentProposals),
-        }
-    }
-
-    pub fn get_requests_per_s(&self) -> f64 {
-        self.proposals_per_s + self.trader_operations_per_s
-    }
-
-    /// Describes each rate of a reference run at `scale` that is far from the workload's `[expected]` table.
-    pub fn compare_with_expected(&self, expected: &Expected, scale: f64) -> Vec<String> {
-        let rows = [
-            ("cleared_per_s", expected.cleared_per_s, self.cleared_per_s),
-            ("feed_records_per_s", expected.feed_records_per_s, self.feed_records_per_s),
-            ("top_rank_proposals_per_s", expected.top_rank_proposals_per_s, self.top_rank_proposals_per_s),
-        ];
-        let describe_row = |(key, expected, actual): (&str, Option<f64>, f64)| {
-            let expected = expected? * scale;
-            ((actual - expected).abs() > EXPECTED_TOLERANCE * expected).then(|| {
-                format!("the reference run has {key} = {actual:.0}, expected {expected:.0} at scale {scale}")
-            })
-        };
-        rows.into_iter().filter_map(describe_row).collect()
-    }
 }
 
 /// Quantiles in milliseconds.
@@ -231,7 +172,7 @@ impl Spread {
 
 /// What a run collects for its report.
 #[derive(Default)]
-pub(crate) struct Evidence {
+pub(crate) struct RunData {
     pub measurements: Measurements,
     pub check: folkring_checker::Report,
     pub ideal_cleared_per_s: Option<f64>,
@@ -287,55 +228,55 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn new(context: &Context, evidence: Evidence) -> Self {
-        let (Context { workload, options, .. }, measurements) = (context, &evidence.measurements);
+    pub(crate) fn new(context: &Context, run_data: RunData) -> Self {
+        let (Context { workload, options, .. }, measurements) = (context, &run_data.measurements);
         let rates = Rates::new(workload, measurements);
         let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
         let evaluate_fault = |(index, fault)| {
-            recovery::evaluate_fault(workload, measurements, fault, evidence.fault_machines.get(index))
+            recovery::evaluate_fault(workload, measurements, fault, run_data.fault_machines.get(index))
         };
         let mut report = Self {
             passed: false,
-            failures: evidence.errors,
+            failures: run_data.errors,
             workload: workload.name.clone(),
             scale: options.scale,
-            warmup_s: evidence.warmup_s,
+            warmup_s: run_data.warmup_s,
             duration_s: workload.duration_s,
-            measured_from_unix_s: evidence.measured_from_unix_s,
-            ideal_cleared_per_s: evidence.ideal_cleared_per_s,
-            ignored_keys: evidence.ignored_keys,
+            measured_from_unix_s: run_data.measured_from_unix_s,
+            ideal_cleared_per_s: run_data.ideal_cleared_per_s,
+            ignored_keys: run_data.ignored_keys,
             measured: BTreeMap::new(),
             criteria: Vec::new(),
             latency_ms: latencies
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
-            spreads: evidence
+            spreads: run_data
                 .spreads
                 .into_iter()
-                .chain(evidence.usage.iter().flat_map(UsageMonitor::list_event_spreads))
+                .chain(run_data.usage.iter().flat_map(UsageMonitor::list_event_spreads))
                 .collect(),
             efficiency: list_efficiency_slices(workload, &measurements.efficiency),
             reason_counts: measurements.reason_counts.clone(),
-            faults: evidence.faults.iter().enumerate().map(evaluate_fault).collect(),
+            faults: run_data.faults.iter().enumerate().map(evaluate_fault).collect(),
             overloads: recovery::evaluate_overloads(workload, measurements),
             clearing_gaps: recovery::find_clearing_gaps(
                 &measurements.clearing_bitmap,
                 workload.duration_s,
                 rates.cleared_per_s,
             ),
-            check: evidence.check,
-            book: evidence.book,
+            check: run_data.check,
+            book: run_data.book,
             generator: GeneratorSummary {
                 machine_count: options.generator_count,
                 worker_count: context.worker_count,
-                feed_count: evidence.feed_count,
+                feed_count: run_data.feed_count,
                 feed_reconnect_count: measurements[Counter::FeedReconnects],
                 worker_us_per_request: measurements[Counter::WorkerBusyUs] as f64
                     / (rates.get_requests_per_s() * workload.duration_s).max(1.0),
                 undetermined_proposal_count: measurements[Counter::UndeterminedProposals],
             },
-            servers: evidence.usage.and_then(|monitor| monitor.into_usage(rates.get_requests_per_s())),
-            notes: evidence.notes,
+            servers: run_data.usage.and_then(|monitor| monitor.into_usage(rates.get_requests_per_s())),
+            notes: run_data.notes,
             timeline: Timeline::new(workload, measurements),
             rates,
         };

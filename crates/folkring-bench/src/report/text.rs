@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Rates, Report, Spread};
+use super::{Report, Spread};
 use crate::workload::format_keyword;
 
 /// A table whose first row is its header.
@@ -43,23 +43,6 @@ pub(super) fn format_number(value: impl Into<Option<f64>>) -> String {
     }
 }
 
-impl Display for Rates {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "per second: {:.0} cleared of {:.0} proposals, {:.0} trader operations, {:.0} feed records\n\
-             proposals: {:.1}% with a hot leg, {:.1}% with a recent leg, {:.0} per second on the top rank",
-            self.cleared_per_s,
-            self.proposals_per_s,
-            self.trader_operations_per_s,
-            self.feed_records_per_s,
-            self.hot_proposal_share * 100.0,
-            self.recent_proposal_share * 100.0,
-            self.top_rank_proposals_per_s,
-        )
-    }
-}
-
 impl Report {
     pub(super) fn format_title(&self) -> String {
         let verdict = if self.passed { "passed" } else { "FAILED" };
@@ -68,6 +51,30 @@ impl Report {
 
     /// The non-empty tables of the summary.
     pub(super) fn list_tables(&self) -> Vec<Table> {
+        let gaps =
+            self.clearing_gaps.iter().map(|gap| [format!("{:.3}", gap.start_s), gap.duration_ms.to_string()]);
+        let stages = self.servers.iter().flat_map(|servers| &servers.stage_mean_ms);
+        let stages = stages.map(|(name, &mean_ms)| [name.clone(), format_number(mean_ms)]);
+        let spreads = self.spreads.iter().map(|Spread { group, quantity, values }| {
+            let worst =
+                values.iter().take(3).map(|(name, value)| format!("{} ({name})", format_number(*value)));
+            let median = format_number(values[values.len() / 2].1);
+            [format!("{} {group}s: {quantity}", values.len()), median, Vec::from_iter(worst).join(" ")]
+        });
+        let tables = [
+            self.build_criterion_table(),
+            self.build_latency_table(),
+            Table::new(["spread", "median", "worst"], spreads),
+            Table::new(["server stage", "mean (ms)"], stages),
+            self.build_fault_table(),
+            self.build_overload_table(),
+            Table::new(["clearing gap at (s)", "length (ms)"], gaps),
+            self.build_role_table(),
+        ];
+        tables.into_iter().filter(|table| table.0.len() > 1).collect()
+    }
+
+    fn build_criterion_table(&self) -> Table {
         let criteria = self.criteria.iter().map(|criterion| {
             let verdict = criterion.passed.map_or("ignored", |passed| if passed { "ok" } else { "FAILED" });
             [
@@ -77,11 +84,19 @@ impl Report {
                 verdict.into(),
             ]
         });
+        Table::new(["criterion", "measured", "limit", "result"], criteria)
+    }
+
+    fn build_latency_table(&self) -> Table {
         let latencies = self.latency_ms.iter().map(|(name, summary)| {
             let [p50, p90, p99, p999, max] =
                 [summary.p50, summary.p90, summary.p99, summary.p999, summary.max].map(format_number);
             [name.to_string(), summary.count.to_string(), p50, p90, p99, p999, max]
         });
+        Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies)
+    }
+
+    fn build_fault_table(&self) -> Table {
         let faults = self.faults.iter().map(|fault| {
             let name = format!(
                 "{} of {} {:?}",
@@ -96,6 +111,10 @@ impl Report {
                 format_number(fault.max_recovery_ms),
             ]
         });
+        Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults)
+    }
+
+    fn build_overload_table(&self) -> Table {
         let overloads = self.overloads.iter().map(|burst| {
             [
                 burst.fleet_class.clone(),
@@ -104,8 +123,10 @@ impl Report {
                 format_number(burst.recovery_ms),
             ]
         });
-        let gaps =
-            self.clearing_gaps.iter().map(|gap| [format!("{:.3}", gap.start_s), gap.duration_ms.to_string()]);
+        Table::new(["overload of class", "start (s)", "goodput ratio", "recovery (ms)"], overloads)
+    }
+
+    fn build_role_table(&self) -> Table {
         let roles = self.servers.iter().flat_map(|servers| &servers.roles).map(|(name, role)| {
             let [cores, max_cores] = [role.cores, role.max_node_cores].map(|cores| format!("{cores:.2}"));
             [
@@ -116,25 +137,7 @@ impl Report {
                 format!("{:.0}", role.max_node_memory_mib),
             ]
         });
-        let stages = self.servers.iter().flat_map(|servers| &servers.stage_mean_ms);
-        let stages = stages.map(|(name, &mean_ms)| [name.clone(), format_number(mean_ms)]);
-        let spreads = self.spreads.iter().map(|Spread { group, quantity, values }| {
-            let worst =
-                values.iter().take(3).map(|(name, value)| format!("{} ({name})", format_number(*value)));
-            let median = format_number(values[values.len() / 2].1);
-            [format!("{} {group}s: {quantity}", values.len()), median, Vec::from_iter(worst).join(" ")]
-        });
-        let tables = [
-            Table::new(["criterion", "measured", "limit", "result"], criteria),
-            Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies),
-            Table::new(["spread", "median", "worst"], spreads),
-            Table::new(["server stage", "mean (ms)"], stages),
-            Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults),
-            Table::new(["overload of class", "start (s)", "goodput ratio", "recovery (ms)"], overloads),
-            Table::new(["clearing gap at (s)", "length (ms)"], gaps),
-            Table::new(["role", "nodes", "cores", "busiest node", "largest node (MiB)"], roles),
-        ];
-        tables.into_iter().filter(|table| table.0.len() > 1).collect()
+        Table::new(["role", "nodes", "cores", "busiest node", "largest node (MiB)"], roles)
     }
 
     /// The lines of the summary that follow its tables.

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 
 /// A peer that sends or accepts nothing for this long is lost.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
-pub(super) const MAX_GREETING_BYTES: u64 = 64;
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const MAX_HANDSHAKE_BYTES: u64 = 64;
 pub(super) const MAX_VALUE_BYTES: u64 = 1 << 30;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// Clock samples are taken until one has this round trip, within these bounds on their number.
@@ -45,8 +45,8 @@ pub(super) fn read_value<T: DeserializeOwned>(mut stream: &TcpStream, max_bytes:
 pub(super) fn configure_stream(stream: TcpStream) -> Result<TcpStream> {
     stream.set_nonblocking(false)?;
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(SILENCE_TIMEOUT))?;
-    stream.set_write_timeout(Some(SILENCE_TIMEOUT))?;
+    stream.set_read_timeout(Some(PEER_TIMEOUT))?;
+    stream.set_write_timeout(Some(PEER_TIMEOUT))?;
     Ok(stream)
 }
 
@@ -113,7 +113,7 @@ impl Connection {
         for sample_count in 1..CLOCK_SAMPLE_COUNTS.end {
             let sent_at = Instant::now();
             write_value(&self.writer.lock(), &Message::TimeRequest)?;
-            let origin_us = self.times_us.recv_timeout(SILENCE_TIMEOUT)?;
+            let origin_us = self.times_us.recv_timeout(PEER_TIMEOUT)?;
             let round_trip = sent_at.elapsed();
             if round_trip < best.1 {
                 best = (Clock::Real { origin: sent_at + round_trip / 2, origin_us }, round_trip);

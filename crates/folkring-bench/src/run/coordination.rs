@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{
-    Connection, MAX_GREETING_BYTES, configure_stream, poll_listener, read_value, write_value,
+    Connection, MAX_HANDSHAKE_BYTES, configure_stream, poll_listener, read_value, write_value,
 };
 use super::exchange::{Exchange, bind_exchange_listener};
 use crate::clock::Clock;
@@ -27,20 +27,25 @@ const LATE_JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(150);
 
 #[derive(Serialize, Deserialize)]
-struct Greeting {
+struct Handshake {
     generator_id: usize,
     fingerprint: u64,
     exchange_port: u16,
 }
 
-/// A generator's `--generator-index`, and the address on which it accepts connections for an [`Exchange`].
-type Member = (usize, SocketAddr);
+#[derive(Serialize, Deserialize)]
+pub(super) struct Participant {
+    /// Its `--generator-index`.
+    generator_id: usize,
+    /// Where it accepts connections for an [`Exchange`].
+    exchange_address: SocketAddr,
+}
 
 pub(super) struct Generators {
-    /// This generator's position in `members`.
+    /// This generator's position in `participants`.
     pub index: usize,
     /// The generators that joined.
-    pub members: Vec<Member>,
+    pub participants: Vec<Participant>,
     /// The time of generator 0.
     pub clock: Clock,
     /// The largest difference between the clocks of two generators when they joined.
@@ -57,7 +62,10 @@ impl Generators {
     pub fn join(options: &RunOptions, fingerprint: u64) -> Result<Self> {
         let mut generators = Self {
             index: 0,
-            members: vec![(0, SocketAddr::from(([0; 4], 0)))],
+            participants: vec![Participant {
+                generator_id: 0,
+                exchange_address: SocketAddr::from(([0; 4], 0)),
+            }],
             clock: Clock::start_real(),
             clock_error_us: 0,
             connections: RefCell::default(),
@@ -80,14 +88,15 @@ impl Generators {
         let listener = TcpListener::bind(address)
             .with_context(|| format!("cannot listen on --coordinator {address}"))?;
         listener.set_nonblocking(true)?;
-        self.members[0].1 =
+        self.participants[0].exchange_address =
             self.exchange_listener.insert(bind_exchange_listener(listener.local_addr()?)?).local_addr()?;
         let (expected_count, started_at) = (options.generator_count, Instant::now());
         options.print_progress(format_args!("waiting for {expected_count} generators"));
-        let ((sender, greeted), mut last_join_at) = (mpsc::channel(), started_at);
+        let ((sender, accepted), mut last_join_at) = (mpsc::channel(), started_at);
         let connections = self.connections.get_mut();
-        while self.members.len() < expected_count
-            && (self.members.len() * 10 < expected_count * 9 || last_join_at.elapsed() < LATE_JOIN_TIMEOUT)
+        while self.participants.len() < expected_count
+            && (self.participants.len() * 10 < expected_count * 9
+                || last_join_at.elapsed() < LATE_JOIN_TIMEOUT)
         {
             ensure!(
                 started_at.elapsed() < JOIN_TIMEOUT,
@@ -96,21 +105,21 @@ impl Generators {
             );
             if let Some(stream) = poll_listener(&listener)? {
                 let (sender, clock, fingerprint) = (sender.clone(), self.clock.clone(), self.fingerprint);
-                std::thread::spawn(move || _ = sender.send(answer_greeting(stream, clock, fingerprint)));
+                std::thread::spawn(move || _ = sender.send(accept_handshake(stream, clock, fingerprint)));
             }
-            // A connection that fails its greeting is not from a generator of this run.
-            for (member, connection) in greeted.try_iter().flatten() {
+            // A connection that fails its handshake is not from a generator of this run.
+            for (participant, connection) in accepted.try_iter().flatten() {
                 ensure!(
-                    connections.insert(member.0, connection).is_none(),
+                    connections.insert(participant.generator_id, connection).is_none(),
                     "two generators have index {}",
-                    member.0
+                    participant.generator_id
                 );
-                self.members.push(member);
+                self.participants.push(participant);
                 last_join_at = Instant::now();
             }
         }
-        self.members.sort_unstable();
-        self.broadcast_value(&self.members);
+        self.participants.sort_unstable_by_key(|participant| participant.generator_id);
+        self.broadcast_value(&self.participants);
         Ok(())
     }
 
@@ -125,37 +134,42 @@ impl Generators {
         let first_address = stream.peer_addr()?;
         let exchange_port =
             self.exchange_listener.insert(bind_exchange_listener(first_address)?).local_addr()?.port();
-        write_value(&stream, &Greeting { generator_id, fingerprint: self.fingerprint, exchange_port })?;
-        ensure!(read_value::<bool>(&stream, 1)?, "it runs another workload, scale or generator count");
+        write_value(&stream, &Handshake { generator_id, fingerprint: self.fingerprint, exchange_port })?;
+        ensure!(
+            read_value::<bool>(&stream, 1)?,
+            "its workload, scale, generator count, variations or --max-replica-offers differ"
+        );
         let connection = Connection::start(stream, self.clock.clone())?;
         let (clock, round_trip) = connection.measure_clock()?;
         (self.clock, self.clock_error_us) = (clock, round_trip.as_micros() as u64);
         connection.start_heartbeats();
-        self.members =
+        self.participants =
             connection.receive_value(None).context("it started or stopped without this generator")?;
-        self.index = (self.members.iter().position(|member| member.0 == generator_id))
-            .context("its list of members lacks this generator")?;
-        self.members[0].1.set_ip(first_address.ip());
+        self.index =
+            (self.participants.iter().position(|participant| participant.generator_id == generator_id))
+                .context("its list of participants lacks this generator")?;
+        self.participants[0].exchange_address.set_ip(first_address.ip());
         self.connections.get_mut().insert(0, connection);
         Ok(())
     }
 
     /// On generator 0, the `--generator-index` of each generator that joined and then stopped answering.
     pub fn list_lost_generators(&self) -> Vec<usize> {
-        let other_ids = self.members[1..].iter().map(|member| member.0);
+        let other_ids = self.participants[1..].iter().map(|participant| participant.generator_id);
         other_ids.filter(|id| self.index == 0 && !self.connections.borrow().contains_key(id)).collect()
     }
 
     /// Connects to the few generators through which this one exchanges data with all others.
     pub fn open_exchange(&self) -> Result<Exchange> {
-        let addresses = Vec::from_iter(self.members.iter().map(|member| member.1));
+        let addresses =
+            Vec::from_iter(self.participants.iter().map(|participant| participant.exchange_address));
         let listener = self.exchange_listener.as_ref().context("an exchange needs several generators")?;
         Exchange::open(listener, self.index, &addresses, self.fingerprint)
     }
 
     /// Returns each remaining generator's `--generator-index` and value on generator 0, and elsewhere only its own.
     pub fn gather_values<T: Serialize + DeserializeOwned>(&self, value: T) -> Result<Vec<(usize, T)>> {
-        let mut values = vec![(self.members[self.index].0, value)];
+        let mut values = vec![(self.participants[self.index].generator_id, value)];
         let mut connections = self.connections.borrow_mut();
         if self.index > 0 {
             connections[&0].send_value(&values[0].1).context("generator 0 has stopped")?;
@@ -197,10 +211,13 @@ impl Generators {
     }
 }
 
-fn answer_greeting(stream: TcpStream, clock: Clock, fingerprint: u64) -> Result<(Member, Connection)> {
-    let greeting: Greeting = read_value(&stream, MAX_GREETING_BYTES)?;
-    write_value(&stream, &(greeting.fingerprint == fingerprint))?;
-    ensure!(greeting.fingerprint == fingerprint, "generator {} has other inputs", greeting.generator_id);
-    let address = SocketAddr::new(stream.peer_addr()?.ip(), greeting.exchange_port);
-    Ok(((greeting.generator_id, address), Connection::start(stream, clock)?))
+fn accept_handshake(stream: TcpStream, clock: Clock, fingerprint: u64) -> Result<(Participant, Connection)> {
+    let handshake: Handshake = read_value(&stream, MAX_HANDSHAKE_BYTES)?;
+    write_value(&stream, &(handshake.fingerprint == fingerprint))?;
+    ensure!(handshake.fingerprint == fingerprint, "generator {} has other inputs", handshake.generator_id);
+    let exchange_address = SocketAddr::new(stream.peer_addr()?.ip(), handshake.exchange_port);
+    Ok((
+        Participant { generator_id: handshake.generator_id, exchange_address },
+        Connection::start(stream, clock)?,
+    ))
 }

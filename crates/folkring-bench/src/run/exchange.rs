@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{
-    MAX_GREETING_BYTES, MAX_VALUE_BYTES, SILENCE_TIMEOUT, configure_stream, poll_listener, read_value,
+    MAX_HANDSHAKE_BYTES, MAX_VALUE_BYTES, PEER_TIMEOUT, configure_stream, poll_listener, read_value,
     write_value,
 };
 
@@ -57,7 +57,7 @@ impl Exchange {
         let round_count = generator_count.next_power_of_two().ilog2() as usize;
         let connect_round = |round: usize| {
             let address = addresses[(index + (1 << round)) % generator_count];
-            let stream = TcpStream::connect_timeout(&address, SILENCE_TIMEOUT)
+            let stream = TcpStream::connect_timeout(&address, PEER_TIMEOUT)
                 .with_context(|| format!("cannot connect to the generator at {address}"))?;
             let stream = configure_stream(stream)?;
             write_value(&stream, &(fingerprint, round)).map(|()| stream)
@@ -103,11 +103,12 @@ fn accept_rounds(listener: &TcpListener, round_count: usize, fingerprint: u64) -
     let (mut streams, started_at) = (Vec::from_iter((0..round_count).map(|_| None)), Instant::now());
     while let Some(round) = streams.iter().position(Option::is_none) {
         ensure!(
-            started_at.elapsed() < SILENCE_TIMEOUT,
+            started_at.elapsed() < PEER_TIMEOUT,
             "no generator connected for round {round} of the exchange"
         );
         if let Some(stream) = poll_listener(listener)?
-            && let Ok((received_fingerprint, round)) = read_value::<(u64, usize)>(&stream, MAX_GREETING_BYTES)
+            && let Ok((received_fingerprint, round)) =
+                read_value::<(u64, usize)>(&stream, MAX_HANDSHAKE_BYTES)
             && received_fingerprint == fingerprint
             && round < round_count
         {

@@ -6,24 +6,24 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, bail, ensure};
 
 use crate::generator::Context;
-use crate::report::{Evidence, find_disturbance_start_s};
+use crate::report::{RunData, find_disturbance_start_s};
 use crate::workload::{Fault, format_keyword};
 
 const FILE_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Returns the workload's faults with their real times, and notes in `evidence` how they were found.
-pub(super) fn find_real_faults(context: &Context, evidence: &mut Evidence) -> Vec<Fault> {
+/// Returns the workload's faults with their real times, and notes in `run_data` how they were found.
+pub(super) fn find_real_faults(context: &Context, run_data: &mut RunData) -> Vec<Fault> {
     let Context { options, workload, .. } = context;
     if let Some(path) = &options.fault_times {
         options.print_progress(format_args!("waiting for --fault-times {}", path.display()));
         let deadline = Instant::now() + FILE_TIMEOUT;
         loop {
-            match read_fault_times(path, &workload.faults, evidence.measured_from_unix_s, workload.duration_s)
+            match read_fault_times(path, &workload.faults, run_data.measured_from_unix_s, workload.duration_s)
             {
                 Ok(faults) => return faults,
                 Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
                 Err(error) => {
-                    break evidence.errors.push(format!("--fault-times {}: {error:#}", path.display()));
+                    break run_data.errors.push(format!("--fault-times {}: {error:#}", path.display()));
                 }
             }
         }
@@ -33,7 +33,7 @@ pub(super) fn find_real_faults(context: &Context, evidence: &mut Evidence) -> Ve
         let next_start_s = workload.faults.get(index + 1).map_or(workload.duration_s, |next| next.start_s);
         let times_s = fault.start_s..next_start_s.min(fault.start_s + options.max_fault_delay_s);
         let description = format!("{} planned at {} s", format_keyword(fault.kind), fault.start_s);
-        evidence.notes.push(match find_disturbance_start_s(workload, &evidence.measurements, times_s) {
+        run_data.notes.push(match find_disturbance_start_s(workload, &run_data.measurements, times_s) {
             Some(start_s) => {
                 fault.start_s = start_s;
                 format!("{description} counts from its first effect on clearing, at {start_s} s")

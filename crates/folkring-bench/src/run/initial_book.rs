@@ -95,12 +95,13 @@ impl SharedDownload<'_> {
         let mut retained_offers: Vec<Vec<&OfferState>> = vec![Vec::new(); options.generator_count];
         for offer in chunks.iter().flat_map(|chunk| &chunk.offers) {
             let change = market.parse_offer(offer);
-            offer_count += u64::from(change.listing.is_some());
+            offer_count += u64::from(change.template.is_some());
             let generator_index =
                 self.context.find_worker(offer.offer_id) / self.context.list_local_workers().len();
             if change.claims_hot_rank() {
                 hot_offers.push(offer);
-            } else if let (Some(_), Some(offers)) = (change.listing, retained_offers.get_mut(generator_index))
+            } else if let (Some(_), Some(offers)) =
+                (change.template, retained_offers.get_mut(generator_index))
             {
                 offers.push(offer);
             }

@@ -3,6 +3,7 @@
 
 mod connection;
 mod coordination;
+mod driver;
 mod exchange;
 mod fault_times;
 mod faults;
@@ -16,7 +17,9 @@ mod stages;
 mod subscriber;
 mod workers;
 
-use std::path::Path;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
@@ -31,7 +34,7 @@ use crate::generator::Context;
 use crate::measurements::Series;
 use crate::options::RunOptions;
 use crate::reference::run_reference;
-use crate::report::{Evidence, Report};
+use crate::report::{Report, RunData};
 use crate::servers::Servers;
 use crate::system::System;
 use crate::workload::Workload;
@@ -51,62 +54,61 @@ pub fn run_benchmark(
     servers: Option<Arc<dyn Servers>>,
 ) -> Result<Report> {
     let mut resolved = options.resolve_workload(workload)?;
-    let inputs =
-        (&resolved, options.generator_count, options.want_count, options.feed_count, options.external_faults);
-    let generators = Generators::join(options, xxh3_64(&postcard::to_stdvec(&inputs)?))?;
+    let generators = Generators::join(options, compute_fingerprint(&resolved, options)?)?;
     let servers = servers.filter(|_| options.generator_index == 0);
-    let mut evidence = Evidence::default();
-    if let absent_count @ 1.. = options.generator_count - generators.members.len() {
-        evidence
-            .notes
-            .push(format!("generators that did not join, and whose load the others took: {absent_count}"));
-    }
-    let (generator_index, generator_count) = (generators.index, generators.members.len());
+    let (generator_index, generator_count) = (generators.index, generators.participants.len());
+    let notes = describe_omissions(workload, &resolved, options.generator_count - generator_count);
+    let mut run_data = RunData { notes, ..RunData::default() };
     let options = &RunOptions { generator_index, generator_count, ..options.clone() };
-    let count_entries =
-        |workload: &Workload| workload.bursts.len() + workload.events.len() + workload.faults.len();
-    if let omitted_count @ 1.. = count_entries(workload) - count_entries(&resolved) {
-        evidence
-            .notes
-            .push(format!("bursts, events and faults that start after the run ends: {omitted_count}"));
-    }
     let has_faults =
         options.external_faults || servers.as_ref().is_some_and(|servers| servers.can_inject_faults());
-    if generators.agree_on_maximum(has_faults.into())? == 0
-        && !std::mem::take(&mut resolved.faults).is_empty()
-    {
-        evidence.ignored_keys.push("faults".into());
+    if generators.agree_on_maximum(has_faults.into())? == 0 && !resolved.faults.is_empty() {
+        resolved.faults.clear();
+        run_data.ignored_keys.push("faults".into());
     }
 
-    let local_count =
-        generators
-            .agree_on_maximum(choose_worker_count(&resolved, options, system.get_endpoint_count()) as u64)?
-            as usize;
-    let context = Context::new(
-        resolved,
-        options.clone(),
-        generators.clock.clone(),
-        local_count * options.generator_count,
-    );
-    // An unnamed file disappears however the process ends.
-    let temporary_file = options
-        .history
-        .is_none()
-        .then(tempfile::tempfile)
-        .transpose()
-        .context("cannot create a temporary history file")?;
-    let history_path = match &temporary_file {
-        Some(file) => format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file)).into(),
-        None => options.history.clone().unwrap_or_default(),
-    };
+    let local_worker_count = choose_worker_count(&resolved, options, system.get_endpoint_count());
+    let worker_count = generators.agree_on_maximum(local_worker_count as u64)? as usize * generator_count;
+    let context = Context::new(resolved, options.clone(), generators.clock.clone(), worker_count);
+    let (history_path, _temporary_file) = select_history_path(options)?;
     let (schedule, result) = Stages::start(Arc::clone(&context), &generators, system, &history_path)?
-        .run(servers.as_deref(), &mut evidence)?;
-    merge_results(&context, &generators, &schedule, result, &mut evidence)?;
-    check_history(options, &generators, &history_path, &mut evidence)?;
+        .run(servers.as_deref(), &mut run_data)?;
+    merge_results(&context, &generators, &schedule, result, &mut run_data)?;
+    check_history(options, &generators, &history_path, &mut run_data)?;
     if options.generator_index == 0 {
-        evidence.ideal_cleared_per_s = find_ideal_rate(workload, options, &mut evidence.notes)?;
+        run_data.ideal_cleared_per_s = find_ideal_rate(workload, options, &mut run_data.notes)?;
     }
-    Ok(Report::new(&context, evidence))
+    Ok(Report::new(&context, run_data))
+}
+
+/// Hashes the inputs that must be equal on all generators.
+fn compute_fingerprint(workload: &Workload, options: &RunOptions) -> Result<u64> {
+    let RunOptions { generator_count, want_count, feed_count, same_terms, max_replica_offers, .. } = options;
+    let inputs = (workload, generator_count, want_count, feed_count, same_terms, max_replica_offers);
+    Ok(xxh3_64(&postcard::to_stdvec(&(inputs, options.external_faults))?))
+}
+
+/// Notes the generators that did not join, and the entries of `workload` that `resolved` is too short for.
+fn describe_omissions(workload: &Workload, resolved: &Workload, absent_count: usize) -> Vec<String> {
+    let mut notes = Vec::new();
+    if absent_count > 0 {
+        notes.push(format!("generators that did not join, and whose load the others took: {absent_count}"));
+    }
+    let count_entries =
+        |workload: &Workload| workload.bursts.len() + workload.events.len() + workload.faults.len();
+    if let omitted_count @ 1.. = count_entries(workload) - count_entries(resolved) {
+        notes.push(format!("bursts, events and faults that start after the run ends: {omitted_count}"));
+    }
+    notes
+}
+
+/// Without `--history`, the path is that of the returned unnamed file, which disappears however the process ends.
+fn select_history_path(options: &RunOptions) -> Result<(PathBuf, Option<File>)> {
+    if let Some(path) = &options.history {
+        return Ok((path.clone(), None));
+    }
+    let file = tempfile::tempfile().context("cannot create a temporary history file")?;
+    Ok((format!("/dev/fd/{}", file.as_raw_fd()).into(), Some(file)))
 }
 
 /// A history that cannot be checked fails the run, but its measurements are still reported.
@@ -114,10 +116,10 @@ fn check_history(
     options: &RunOptions,
     generators: &Generators,
     path: &Path,
-    evidence: &mut Evidence,
+    run_data: &mut RunData,
 ) -> Result<()> {
     let [cleared_ms, feed_lag_ms, send_delay_ms] = [Series::Cleared, Series::FeedLag, Series::SendDelay]
-        .map(|series| evidence.measurements[series].get_quantile_ms(0.99).unwrap_or(f64::NAN));
+        .map(|series| run_data.measurements[series].get_quantile_ms(0.99).unwrap_or(f64::NAN));
     options.print_progress(format_args!(
         "checking the history; p99 in ms: cleared {cleared_ms:.1}, feed lag {feed_lag_ms:.1}, send delay {send_delay_ms:.1}"
     ));
@@ -132,14 +134,14 @@ fn check_history(
             }
         }
     }
-    evidence.errors.extend(first_error);
+    run_data.errors.extend(first_error);
     let lost_ids = generators.list_lost_generators();
-    evidence
+    run_data
         .errors
         .extend((!lost_ids.is_empty()).then(|| format!("invalid run: lost generators {lost_ids:?}")));
     // Closing a connection can discard unsent data, so the others wait until generator 0 has their summaries.
     generators.agree_on_value((), drop)?;
-    evidence.check = match summaries.first() {
+    run_data.check = match summaries.first() {
         Some(summary) if options.generator_index > 0 => summary.report().clone(),
         _ => merge_summaries(summaries)?,
     };

@@ -8,7 +8,7 @@ use super::fault_times::find_real_faults;
 use super::host::HostLoad;
 use crate::generator::Context;
 use crate::measurements::{Counter, GatewayMeasurements, Measurements, Series};
-use crate::report::{Evidence, Spread};
+use crate::report::{RunData, Spread};
 use crate::schedule::Schedule;
 
 const MAX_LISTED_ERROR_COUNT: usize = 3;
@@ -27,41 +27,41 @@ pub(super) struct GeneratorResult {
     pub errors: Vec<String>,
 }
 
-/// Adds the results of all generators to `evidence` on generator 0, and `result` alone elsewhere.
+/// Adds the results of all generators to `run_data` on generator 0, and `result` alone elsewhere.
 pub(super) fn merge_results(
     context: &Context,
     generators: &Generators,
     schedule: &Schedule,
     mut result: GeneratorResult,
-    evidence: &mut Evidence,
+    run_data: &mut RunData,
 ) -> Result<()> {
     let deferred_observations = std::mem::take(&mut result.measurements.deferred_observations);
     let results = generators.gather_values(result)?;
-    evidence.spreads = list_generator_spreads(&results);
+    run_data.spreads = list_generator_spreads(&results);
     let mut errors = Vec::new();
     for (generator_id, result) in results {
-        evidence.measurements += result.measurements;
-        evidence.book.final_offer_count += result.final_offer_count;
-        evidence.book.snapshot_s = evidence.book.snapshot_s.max(result.snapshot_s);
+        run_data.measurements += result.measurements;
+        run_data.book.final_offer_count += result.final_offer_count;
+        run_data.book.snapshot_s = run_data.book.snapshot_s.max(result.snapshot_s);
         errors.extend(result.errors.iter().map(|error| format!("generator {generator_id}: {error}")));
     }
     let omitted_count = errors.len().saturating_sub(MAX_LISTED_ERROR_COUNT);
-    evidence.errors.extend(errors.into_iter().take(MAX_LISTED_ERROR_COUNT));
-    evidence.errors.extend((omitted_count > 0).then(|| format!("{omitted_count} more errors of generators")));
-    evidence.spreads.extend(list_gateway_spreads(&evidence.measurements));
+    run_data.errors.extend(errors.into_iter().take(MAX_LISTED_ERROR_COUNT));
+    run_data.errors.extend((omitted_count > 0).then(|| format!("{omitted_count} more errors of generators")));
+    run_data.spreads.extend(list_gateway_spreads(&run_data.measurements));
 
-    evidence.faults.clone_from(&context.workload.faults);
+    run_data.faults.clone_from(&context.workload.faults);
     if schedule.has_provisional_faults {
-        evidence.faults = generators.agree_on_value((), |_| find_real_faults(context, evidence))?;
+        run_data.faults = generators.agree_on_value((), |_| find_real_faults(context, run_data))?;
         let (schedule, mut measurements) =
-            (schedule.with_real_faults(&evidence.faults), Measurements::default());
+            (schedule.with_real_faults(&run_data.faults), Measurements::default());
         for (scheduled_us, observation) in deferred_observations {
             measurements.record_observation(&schedule, scheduled_us, observation);
         }
         let results =
             generators.gather_values(GeneratorResult { measurements, ..GeneratorResult::default() })?;
-        evidence.spreads.extend(list_generator_spreads(&results));
-        results.into_iter().for_each(|(_, result)| evidence.measurements += result.measurements);
+        run_data.spreads.extend(list_generator_spreads(&results));
+        results.into_iter().for_each(|(_, result)| run_data.measurements += result.measurements);
     }
     Ok(())
 }

@@ -13,18 +13,19 @@ use tokio::task::JoinHandle;
 
 use super::coordination::Generators;
 use super::count_cores;
+use super::driver::Input;
 use super::faults::inject_fault;
 use super::host::measure_load;
 use super::initial_book::SharedDownload;
 use super::results::GeneratorResult;
 use super::snapshots::{SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::subscriber::{Feeds, Subscriber};
-use super::workers::{Input, WorkerThreads};
+use super::workers::WorkerThreads;
 use crate::clock::seconds_to_us;
 use crate::generator::Context;
 use crate::history_file::{History, create_history};
 use crate::measurements::Measurements;
-use crate::report::{Evidence, UsageMonitor};
+use crate::report::{RunData, UsageMonitor};
 use crate::schedule::{Schedule, ScheduledEvent};
 use crate::servers::Servers;
 use crate::system::{Reader, SnapshotChunk, System};
@@ -115,15 +116,15 @@ impl<'a> Stages<'a> {
     pub fn run(
         mut self,
         servers: Option<&dyn Servers>,
-        evidence: &mut Evidence,
+        run_data: &mut RunData,
     ) -> Result<(Arc<Schedule>, GeneratorResult)> {
-        evidence.feed_count = self.feed_count;
-        self.load_book(evidence)?;
-        let schedule = self.agree_on_schedule(evidence)?;
+        run_data.feed_count = self.feed_count;
+        self.load_book(run_data)?;
+        let schedule = self.agree_on_schedule(run_data)?;
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
         let cpu_times = folkring_server::host_usage::CpuTimes::read();
-        self.run_workload(&schedule, servers, evidence)?;
+        self.run_workload(&schedule, servers, run_data)?;
         let mut result = GeneratorResult { load: cpu_times.and_then(measure_load), ..Default::default() };
 
         let acknowledged_revision =
@@ -175,7 +176,7 @@ impl<'a> Stages<'a> {
                 offer_count = 0;
             }
             let changes = chunk.offers.iter().map(|offer| self.context.market.parse_offer(offer));
-            offer_count += changes.filter(|change| change.listing.is_some()).count() as u64;
+            offer_count += changes.filter(|change| change.template.is_some()).count() as u64;
             handle_chunk(&chunk);
             recorder.record_chunk(attempt_index, chunk);
         });
@@ -201,7 +202,7 @@ impl<'a> Stages<'a> {
         download.download_replica(&mut self.history, handle_chunk)
     }
 
-    fn load_book(&mut self, evidence: &mut Evidence) -> Result<()> {
+    fn load_book(&mut self, run_data: &mut RunData) -> Result<()> {
         let mut workers = self.workers.create_change_sender(&self.context);
         let (revision, existing_count) = self.read_initial_book(|chunk| {
             chunk.offers.iter().for_each(|offer| _ = workers.distributor.add_entry(offer));
@@ -231,24 +232,24 @@ impl<'a> Stages<'a> {
         options.print_progress("waiting for the other posts and the feed");
         self.wait_for_feed(self.generators.agree_on_maximum(progress.get_acknowledged_revision())?)?;
         let loaded_count = progress.loaded_offer_count.load(Ordering::Relaxed);
-        evidence.book.loaded_offer_count = self.generators.agree_on_sum(loaded_count)?;
-        (evidence.book.existing_offer_count, evidence.book.load_s) =
+        run_data.book.loaded_offer_count = self.generators.agree_on_sum(loaded_count)?;
+        (run_data.book.existing_offer_count, run_data.book.load_s) =
             (existing_count, started_at.elapsed().as_secs_f64());
         Ok(())
     }
 
     fn wait_for_feed(&self, target_revision: u64) -> Result<()> {
         let started_at = Instant::now();
-        let mut last_advance = (0, started_at);
+        let (mut previous_revision, mut advanced_at) = (0, started_at);
         loop {
             let revision = self.feeds.forwarded_revision.load(Ordering::Acquire);
             if revision >= target_revision {
                 return Ok(());
-            } else if revision > last_advance.0 {
-                last_advance = (revision, Instant::now());
+            } else if revision > previous_revision {
+                (previous_revision, advanced_at) = (revision, Instant::now());
             }
             ensure!(
-                last_advance.1.elapsed() < FEED_STALL_TIMEOUT && started_at.elapsed() < FEED_CATCH_UP_TIMEOUT,
+                advanced_at.elapsed() < FEED_STALL_TIMEOUT && started_at.elapsed() < FEED_CATCH_UP_TIMEOUT,
                 "the feed reached only revision {revision} of {target_revision}; last error: {:?}",
                 self.feeds.last_error.lock()
             );
@@ -256,12 +257,15 @@ impl<'a> Stages<'a> {
         }
     }
 
-    fn agree_on_schedule(&self, evidence: &mut Evidence) -> Result<Arc<Schedule>> {
+    fn agree_on_schedule(&self, run_data: &mut RunData) -> Result<Arc<Schedule>> {
         let Context { options, workload, clock, .. } = &*self.context;
-        let earliest_us = self.generators.agree_on_value((), |_| clock.get_time_us() + START_DELAY_US)?;
+        // The times of generator 0 apply to all, because their measurements are merged by the second.
+        let (earliest_us, measure_at_unix_s) = self
+            .generators
+            .agree_on_value((), |_| (clock.get_time_us() + START_DELAY_US, options.measure_at_unix_s))?;
         let mut schedule = Schedule::new(workload, earliest_us);
         // External faults keep their wall-clock times, so a late start shortens the warmup.
-        if let Some(origin_us) = options.measure_at_unix_s.map(seconds_to_us) {
+        if let Some(origin_us) = measure_at_unix_s.map(seconds_to_us) {
             let late_s = earliest_us.saturating_sub(origin_us) as f64 / 1e6;
             ensure!(
                 late_s == 0.0,
@@ -271,9 +275,9 @@ impl<'a> Stages<'a> {
             schedule.start_us = schedule.start_us.max(earliest_us);
         }
         schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
-        evidence.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
-        evidence.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
-        options.print_progress(format_args!("warmup ends at Unix time {:.3}", evidence.measured_from_unix_s));
+        run_data.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
+        run_data.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
+        options.print_progress(format_args!("warmup ends at Unix time {:.3}", run_data.measured_from_unix_s));
         Ok(Arc::new(schedule))
     }
 
@@ -294,7 +298,7 @@ impl<'a> Stages<'a> {
         &self,
         schedule: &Arc<Schedule>,
         servers: Option<&dyn Servers>,
-        evidence: &mut Evidence,
+        run_data: &mut RunData,
     ) -> Result<()> {
         let (context, runtime) = (&*self.context, self.feed_runtime.handle());
         std::thread::scope(|scope| {
@@ -316,26 +320,24 @@ impl<'a> Stages<'a> {
                 .collect();
             self.workers.run_stage(
                 || Input::Start(Arc::clone(schedule)),
-                || {
-                    let elapsed_s =
-                        (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
-                    let (duration_s, revision) =
-                        (context.workload.duration_s, context.progress.get_acknowledged_revision());
-                    context.options.print_progress(format_args!(
-                        "{elapsed_s:.0} of {duration_s} s, revision {revision}"
-                    ));
-                },
+                || print_workload_progress(context, schedule),
             )?;
             for fault in faults {
-                evidence.fault_machines.push(fault.join().map_err(|_| anyhow!("a fault thread panicked"))?);
+                run_data.fault_machines.push(fault.join().map_err(|_| anyhow!("a fault thread panicked"))?);
             }
-            evidence.usage = monitor
+            run_data.usage = monitor
                 .map(|monitor| monitor.join())
                 .transpose()
                 .map_err(|_| anyhow!("the usage thread panicked"))?;
             Ok(())
         })
     }
+}
+
+fn print_workload_progress(context: &Context, schedule: &Schedule) {
+    let elapsed_s = (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
+    let (duration_s, revision) = (context.workload.duration_s, context.progress.get_acknowledged_revision());
+    context.options.print_progress(format_args!("{elapsed_s:.0} of {duration_s} s, revision {revision}"));
 }
 
 /// Selects every `1 / fraction`-th fleet for each fleet event, and spreads resynchronizations over its duration.

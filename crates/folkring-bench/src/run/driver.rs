@@ -1,0 +1,166 @@
+//! The loop of one worker thread: send, handle responses, apply the feed, and sleep until the next send interval.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use super::host::set_real_time_priority;
+use crate::generator::{ChangeBatch, Context, Worker};
+use crate::measurements::{Counter, Measurements};
+use crate::schedule::Schedule;
+
+/// How long requests may stay without a final result after the measured time and every fault have ended.
+const DRAIN_TIMEOUT_US: u64 = 15_000_000;
+const LOAD_STALL_TIMEOUT_US: u64 = 30_000_000;
+
+pub(super) enum Input {
+    Changes(ChangeBatch),
+    Load { existing_count: u64 },
+    Start(Arc<Schedule>),
+    Finish,
+}
+
+/// Not a channel, whose receiver spins while a sender is halfway through a send. A real-time worker that has
+/// preempted that sender on the only core would spin forever.
+pub(super) type InputQueue = Mutex<VecDeque<Input>>;
+
+enum Stage {
+    Waiting,
+    /// The acknowledged revision, and when it last advanced.
+    Loading {
+        revision: u64,
+        advanced_at_us: u64,
+    },
+    Running(Arc<Schedule>),
+}
+
+pub(super) struct Driver {
+    context: Arc<Context>,
+    worker: Worker,
+    inputs: Arc<InputQueue>,
+    stage_results: mpsc::Sender<Result<()>>,
+    stage: Stage,
+    is_real_time: bool,
+    busy_time: Duration,
+}
+
+impl Driver {
+    pub fn new(
+        context: Arc<Context>,
+        worker: Worker,
+        inputs: Arc<InputQueue>,
+        stage_results: mpsc::Sender<Result<()>>,
+    ) -> Self {
+        Self {
+            context,
+            worker,
+            inputs,
+            stage_results,
+            stage: Stage::Waiting,
+            is_real_time: false,
+            busy_time: Duration::ZERO,
+        }
+    }
+
+    /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
+    pub fn run(mut self) -> Measurements {
+        let interval = Duration::from_micros(self.context.options.send_interval_us);
+        loop {
+            let woken_at = Instant::now();
+            if let result @ (Ok(true) | Err(_)) = self.run_step() {
+                self.set_stage(Stage::Waiting);
+                let _ = self.stage_results.send(result.map(drop));
+            }
+            // The feed gets the rest of the interval, and on a saturated worker a third of the time.
+            if self.apply_inputs(woken_at + interval.max(woken_at.elapsed() * 3 / 2)).is_break() {
+                break;
+            }
+            let busy_time = woken_at.elapsed();
+            if let Stage::Running(schedule) = &self.stage
+                && schedule.measured_us.contains(&self.context.clock.get_time_us())
+            {
+                self.busy_time += busy_time;
+            }
+            std::thread::sleep(interval.saturating_sub(busy_time));
+        }
+        let mut measurements = self.worker.into_measurements();
+        measurements[Counter::WorkerBusyUs] = self.busy_time.as_micros() as u64;
+        measurements
+    }
+
+    /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
+    fn set_stage(&mut self, stage: Stage) {
+        // A large machine has idle cores, and often runs the servers too, whose disk requests these threads would
+        // delay; see `journal/one-large-machine.md`.
+        const MAX_PREEMPTING_CORE_COUNT: usize = 8;
+        let should_preempt =
+            matches!(stage, Stage::Running(_)) && super::count_cores() <= MAX_PREEMPTING_CORE_COUNT;
+        Handle::current().spawn(async move { set_real_time_priority(should_preempt) });
+        self.is_real_time = set_real_time_priority(should_preempt);
+        self.stage = stage;
+    }
+
+    fn apply_inputs(&mut self, deadline: Instant) -> ControlFlow<()> {
+        loop {
+            let input = self.inputs.lock().pop_front();
+            match input {
+                Some(Input::Changes(batch)) => self.worker.apply_batch(&batch),
+                Some(Input::Load { existing_count }) => {
+                    self.worker.start_loading(existing_count);
+                    self.set_stage(Stage::Loading {
+                        revision: 0,
+                        advanced_at_us: self.context.clock.get_time_us(),
+                    });
+                }
+                Some(Input::Start(schedule)) => {
+                    self.worker.start_workload(Arc::clone(&schedule));
+                    self.set_stage(Stage::Running(schedule));
+                }
+                Some(Input::Finish) => return ControlFlow::Break(()),
+                None => return ControlFlow::Continue(()),
+            }
+            if Instant::now() >= deadline {
+                return ControlFlow::Continue(());
+            }
+        }
+    }
+
+    /// Returns whether the stage is complete.
+    fn run_step(&mut self) -> Result<bool> {
+        if self.worker.send_requests() && self.is_real_time {
+            // The link thread has the same priority. If it shares this core, it writes the batch now.
+            std::thread::yield_now();
+        }
+        self.worker.handle_responses()?;
+        let now_us = self.context.clock.get_time_us();
+        match &mut self.stage {
+            Stage::Waiting => Ok(false),
+            Stage::Loading { revision, advanced_at_us } => {
+                let acknowledged_revision = self.context.progress.get_acknowledged_revision();
+                if std::mem::replace(revision, acknowledged_revision) < acknowledged_revision {
+                    *advanced_at_us = now_us;
+                } else if now_us > *advanced_at_us + LOAD_STALL_TIMEOUT_US {
+                    let reasons = self.worker.list_failure_reasons();
+                    bail!(
+                        "no post of the initial book committed for {} s; failure reasons: {reasons:?}",
+                        LOAD_STALL_TIMEOUT_US / 1_000_000
+                    );
+                }
+                Ok(self.worker.is_idle())
+            }
+            Stage::Running(schedule) => {
+                let is_complete =
+                    self.worker.is_idle() || now_us > schedule.measured_us.end + DRAIN_TIMEOUT_US;
+                if is_complete {
+                    self.worker.abandon_requests();
+                }
+                Ok(is_complete)
+            }
+        }
+    }
+}
