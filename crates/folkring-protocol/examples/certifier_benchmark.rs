@@ -8,7 +8,7 @@ use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
 use folkring_protocol::batch::{LoggedRequest, RequestDigest, TransactionWriter};
-use folkring_protocol::certification::{CandidateKind, CandidateOffer, append_candidate};
+use folkring_protocol::certification::{CandidateKind, CandidateOffer, CandidateWriter, VerdictWriter};
 use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
 use folkring_protocol::{Settings, ShardId};
 
@@ -30,7 +30,7 @@ impl Generator {
         xxhash_rust::xxh3::xxh3_64(&self.draw_count.to_le_bytes()) % limit
     }
 
-    fn append_candidate(&mut self, batch: &mut Vec<u8>, validated_at: Revision) {
+    fn append_candidate(&mut self, writer: &mut CandidateWriter, validated_at: Revision) {
         let (identity, wants, body) = (&[1; 10][..], &[1; 8][..], &[1; 96]);
         let leg_count = 3 + self.draw_below(6) as u32;
         let (kind, operation) = match self.draw_below(35) {
@@ -53,22 +53,20 @@ impl Generator {
         let offer_count = if operation.is_some() { 1 } else { leg_count };
         let offers = (0..offer_count).map(|_| {
             let version = Revision(START.0 - self.draw_below(OFFER_COUNT));
-            let state = OfferState {
-                version,
-                terms_version: version,
-                quantity: 1_000,
-                lot_size: 1,
-                ..OfferState::default()
-            };
+            let state =
+                OfferState { version, terms_version: version, quantity: 1_000, ..OfferState::default() };
             let operation = operation.unwrap_or(StateOperation::Spend {
                 version,
                 version_check: VersionCheck::Exact,
                 quantity: 200,
             });
-            let offer_id = OfferId::new(version, Slot::from_hash(version.0 * 31));
+            let offer_id = OfferId::new(
+                version,
+                if offer_count == 1 { key.slot } else { Slot::from_hash(version.0 * 31) },
+            );
             CandidateOffer { offer_id, validated_at, state, operation }
         });
-        append_candidate(batch, Some((request, validated_at)), kind, offers.collect::<Vec<_>>());
+        writer.append_candidate(Some((request, validated_at)), kind, offers.collect::<Vec<_>>());
     }
 }
 
@@ -89,12 +87,12 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let mut certifier = Certifier::new(window_entries, START);
     let allocation_time = allocation_start.elapsed();
     let (mut generator, mut durations, mut revalidation_count) = (Generator { draw_count: 0 }, Vec::new(), 0);
-    let (mut batch, mut transactions, mut verdicts) = (Vec::new(), TransactionWriter::default(), Vec::new());
+    let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());
+    let mut byte_counts = [0; 3];
     for _ in 0..BATCH_COUNT {
-        [&mut batch, &mut verdicts].into_iter().for_each(Vec::clear);
-        transactions.take_bytes();
         let validated_at = START.max(Revision(certifier.revision().0 - lag_ms * CANDIDATES_PER_S / 1_000));
-        (0..BATCH_SIZE).for_each(|_| generator.append_candidate(&mut batch, validated_at));
+        (0..BATCH_SIZE).for_each(|_| generator.append_candidate(&mut writer, validated_at));
+        let (batch, mut verdicts) = (writer.take_bytes(), VerdictWriter::default());
         let mut output = Output {
             transactions: &mut transactions,
             verdicts: &mut verdicts,
@@ -103,6 +101,11 @@ fn main() -> Result<(), std::num::ParseIntError> {
         let start = Instant::now();
         revalidation_count += certifier.certify_batch(&batch, &conditions, &mut output).1;
         durations.push(start.elapsed());
+        for (count, bytes) in
+            byte_counts.iter_mut().zip([batch, transactions.take_bytes(), verdicts.into_bytes()])
+        {
+            *count += bytes.len() as u64;
+        }
     }
     // The median ignores the batches during which the thread was descheduled.
     durations.sort_unstable();
@@ -115,5 +118,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
         to_percent(certifier.revision().0 - START.0),
         to_percent(revalidation_count),
     );
+    let [candidate, transaction, verdict] = byte_counts.map(|count| count / (BATCH_COUNT * BATCH_SIZE));
+    println!("bytes per candidate: {candidate}, of log: {transaction}, of verdicts: {verdict}");
     Ok(())
 }

@@ -4,6 +4,7 @@ mod decoding;
 mod encoding;
 mod request;
 mod slicing;
+pub(crate) mod tag;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -20,7 +21,6 @@ use smallvec::SmallVec;
 
 pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
-pub(crate) use self::request::REQUEST_FLAGS_MASK;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, slice_batch};
 use crate::ClusterMap;

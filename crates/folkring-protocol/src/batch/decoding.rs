@@ -7,12 +7,12 @@ use folkring_book::{Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, 
 use smallvec::SmallVec;
 
 use super::encoding::{
-    CANCEL, CLOSE_OFFERS, EDIT, GAP_MARKER, HAS_EARLIER_FILLS, HAS_PREVIOUS_VERSION, HAS_SLOT_COUNT,
-    KIND_MASK, LONG_RECORD_MARKER, LOOP, OWNER_FILL, POST, REJECTION, STATUS_SHIFT,
+    GAP_MARKER, HAS_EARLIER_FILLS, HAS_PREVIOUS_VERSION, HAS_SLOT_COUNT, LONG_RECORD_MARKER, STATUS_SHIFT,
 };
-use super::{
-    Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, REQUEST_FLAGS_MASK, Record, Transaction,
+use super::tag::{
+    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, REJECTION, REQUEST_FLAGS_MASK,
 };
+use super::{Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Record, Transaction};
 use crate::codec::{decode_value, take_array, take_constraints, take_slice, take_varint};
 
 /// A cursor in a sequence of transactions.

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use folkring_book::varint::append_varint_if;
 use folkring_book::{OfferStatus, Revision, append_constraints};
 
+use super::tag::{CANCEL, CLOSE_OFFERS, EDIT, LOOP, OWNER_FILL, POST, REJECTION};
 use super::{Change, Detail, LoggedRequest, LoggedTerms, Transaction};
 use crate::codec::{append_value, append_varints};
 
@@ -24,15 +25,7 @@ pub(super) const GAP_MARKER: u8 = 0;
 /// Replaces a record's length, which follows in four bytes.
 pub(super) const LONG_RECORD_MARKER: u8 = u8::MAX;
 
-// The tag, above the flags of the request.
-pub(super) const KIND_MASK: u8 = 7 << 4;
-pub(super) const POST: u8 = 0 << 4;
-pub(super) const EDIT: u8 = 1 << 4;
-pub(super) const CANCEL: u8 = 2 << 4;
-pub(super) const CLOSE_OFFERS: u8 = 3 << 4;
-pub(super) const OWNER_FILL: u8 = 4 << 4;
-pub(super) const LOOP: u8 = 5 << 4;
-pub(super) const REJECTION: u8 = 6 << 4;
+/// In the tag.
 pub(super) const HAS_SLOT_COUNT: u8 = 1 << 7;
 
 // A slot word, above the slot.

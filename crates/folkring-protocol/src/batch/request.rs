@@ -19,8 +19,6 @@ const AT_BASE_TIME: u8 = 2;
 const AT_OTHER_TIME: u8 = 3;
 const HAS_KEY_SUFFIX: u8 = 4;
 const HAS_BODY_HASH: u8 = 8;
-/// The bits of a tag byte that describe the request.
-pub(crate) const REQUEST_FLAGS_MASK: u8 = 15;
 
 /// A request id with the hash of the body that it was used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,226 +1,321 @@
-//! The encoding of candidates. The one leader decodes all of them, so it avoids varints, which must be read
-//! byte by byte (`journal/certifier.md`).
+//! The bytes of a batch of candidates. The one leader receives them all, and a byte costs it more than decoding
+//! does, so whatever is usual takes none (`journal/wire-encoding.md`).
 //!
-//! A record is a fixed number of words: eight bytes with one length nibble per word, then each word's
-//! significant bytes. The offsets follow from the first eight bytes, so the words load in parallel.
+//! ```text
+//! candidate = tag [validated_at] [offer_count [request slot]] offer* [request] kind fields
+//! offer     = slot_word [age] quantity [versions and filled_quantity] [status and constraints] [operation]
+//! ```
+//!
+//! Revisions and times are differences from those of an earlier candidate in the batch. A slot word has 12 bits
+//! of slot and the offer's flags. A trader's write has one offer, whose slot is also that of the request.
+//!
+//! A candidate has one `validated_at`, the oldest of its validations. An id that is absent was also absent
+//! earlier, and a state has been current since its version, so the decoded claims follow from the encoded ones.
 
-use folkring_book::{OfferId, OfferState, OfferStatus, Revision, Slot, StateOperation, VersionCheck};
+use bytes::Bytes;
+use folkring_book::varint::{append_varint_if, take_varint_if};
+use folkring_book::{
+    OfferId, OfferState, OfferStatus, Revision, Slot, StateEdit, StateOperation, UnixMillis, VersionCheck,
+    append_constraints,
+};
 
 use super::{CandidateHeader, CandidateKind, CandidateOffer};
 use crate::batch::LoggedRequest;
-use crate::codec::{append_value, take_array, take_value};
+use crate::batch::tag::{
+    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, REJECTION, REQUEST_FLAGS_MASK,
+    is_offer_write,
+};
+use crate::codec::{
+    append_delta, append_value, append_varints, take_array, take_constraints, take_delta, take_slice,
+    take_value, take_varint,
+};
 
-/// Any `u8` offset leaves room for a word, so no access needs a bounds check.
-const RECORD_BUFFER_BYTES: usize = 256 + 8;
+/// In the tag.
+const HAS_VALIDATED_AT: u8 = 1 << 7;
 
-// The low two bits of an offer's flags index `OfferStatus::ALL`.
-const HAS_EXPIRY: u64 = 4;
-const IS_SPEND: u64 = 8;
-const IS_EXACT: u64 = 16;
+// A slot word, above the slot.
+const IS_MODIFIED: u16 = 1 << 12;
+const HAS_CONSTRAINTS: u16 = 1 << 13;
+const OPERATION_MASK: u16 = 3 << 14;
+/// The operation is [`get_default_operation`].
+const DEFAULT_OPERATION: u16 = 0 << 14;
+/// These two spend the validated version, and only the quantity follows.
+const EXACT_SPEND: u16 = 1 << 14;
+const SAME_TERMS_SPEND: u16 = 2 << 14;
+const OTHER_OPERATION: u16 = 3 << 14;
 
-#[inline]
-fn append_words<const N: usize>(buffer: &mut Vec<u8>, words: [u64; N]) {
-    let (mut record, mut offset, mut lengths) = ([0; RECORD_BUFFER_BYTES], 8_u8, 0_u64);
-    for (index, word) in words.into_iter().enumerate() {
-        let length = 8 - word.leading_zeros() as u8 / 8;
-        record[usize::from(offset)..][..8].copy_from_slice(&word.to_le_bytes());
-        lengths |= u64::from(length) << (4 * index);
-        offset += length;
+/// The last value of each field that is encoded as a difference.
+#[derive(Default)]
+struct DeltaBases {
+    validated_at: Revision,
+    time_s: u64,
+    min_close_time: UnixMillis,
+}
+
+/// Builds the `candidates` of a `Certify` message.
+#[derive(Default)]
+pub struct CandidateWriter {
+    bytes: Vec<u8>,
+    bases: DeltaBases,
+}
+
+impl CandidateWriter {
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
     }
-    record[..8].copy_from_slice(&lengths.to_le_bytes());
-    buffer.extend_from_slice(&record[..usize::from(offset)]);
+
+    /// Starts a new batch.
+    pub fn take_bytes(&mut self) -> Bytes {
+        self.bases = DeltaBases::default();
+        Bytes::copy_from_slice(self.bytes.drain(..).as_slice())
+    }
+
+    /// `request` is the id with the revision at which it was absent. A trader's write must have one, in the slot
+    /// of its only offer. Of a post's offer, only the terms count.
+    pub fn append_candidate(
+        &mut self,
+        request: Option<(LoggedRequest, Revision)>,
+        kind: CandidateKind,
+        offers: impl IntoIterator<Item = CandidateOffer, IntoIter: Clone>,
+    ) {
+        let (offers, kind_tag) = (offers.into_iter(), get_kind_tag(&kind));
+        let (buffer, bases, mut tag) = (&mut self.bytes, &mut self.bases, kind_tag);
+        let (tag_index, (request, id_validated_at)) = (buffer.len(), request.unzip());
+        buffer.push(0);
+        let offer_validations = offers.clone().filter(|_| kind_tag != POST).map(|offer| offer.validated_at);
+        let validated_at = offer_validations.chain(id_validated_at).min().unwrap_or(bases.validated_at);
+        if validated_at != bases.validated_at {
+            append_delta(buffer, validated_at.0, bases.validated_at.0);
+            (bases.validated_at, tag) = (validated_at, tag | HAS_VALIDATED_AT);
+        }
+        let slot = request.map(|request| request.slot);
+        let offers = offers.map(|offer| match slot {
+            Some(slot) if kind_tag == POST => {
+                CandidateOffer { offer_id: OfferId::new(Revision(0), slot), ..offer }
+            }
+            _ => offer,
+        });
+        if is_offer_write(kind_tag) {
+            let offer_slots = offers.clone().map(|offer| Some(offer.offer_id.slot()));
+            assert!(
+                offer_slots.eq([slot]),
+                "a trader's write needs one offer in its request's slot {slot:?}"
+            );
+        } else {
+            append_varints(buffer, [offers.clone().count() as u64]);
+            slot.iter().for_each(|slot| buffer.extend_from_slice(&slot.0.to_le_bytes()));
+        }
+        offers.for_each(|offer| append_offer(buffer, kind_tag, validated_at, &offer));
+        if let Some(request) = request {
+            tag |= request.append_to(buffer, bases.time_s);
+            bases.time_s = request.time_s.unwrap_or(bases.time_s);
+        }
+        buffer[tag_index] = tag;
+        self.append_kind_fields(&kind);
+    }
+
+    fn append_kind_fields(&mut self, kind: &CandidateKind) {
+        let buffer = &mut self.bytes;
+        let mut append_terms = |identity: &[u8], wants: &[u8], flags: [bool; 2]| {
+            for (bytes, flag) in [identity, wants].into_iter().zip(flags) {
+                append_varints(buffer, [(bytes.len() as u64) << 1 | u64::from(flag)]);
+                buffer.extend_from_slice(bytes);
+            }
+        };
+        match *kind {
+            CandidateKind::Post { identity, wants } => append_terms(identity, wants, [false; 2]),
+            CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants } => {
+                append_terms(identity, wants, [replaces_identity, replaces_wants]);
+            }
+            CandidateKind::Cancel { min_close_time } => {
+                append_delta(buffer, min_close_time, self.bases.min_close_time);
+                self.bases.min_close_time = min_close_time;
+            }
+            CandidateKind::Loop { body } => {
+                append_varints(buffer, [body.len() as u64]);
+                buffer.extend_from_slice(body);
+            }
+            CandidateKind::Reject { ref rejection, is_permanent } => {
+                append_value(buffer, &(rejection, is_permanent))
+            }
+            CandidateKind::OwnerFill | CandidateKind::CloseOffers => {}
+        }
+    }
+}
+
+/// A cursor in a batch of candidates.
+pub struct CandidateReader<'a> {
+    rest: &'a [u8],
+    bases: DeltaBases,
+}
+
+impl<'a> CandidateReader<'a> {
+    pub fn new(candidates: &'a [u8]) -> Self {
+        Self { rest: candidates, bases: DeltaBases::default() }
+    }
+
+    /// Passes the next candidate's offers to `visit_offer`, and returns its header.
+    #[inline(always)]
+    pub fn take_candidate(
+        &mut self,
+        mut visit_offer: impl FnMut(CandidateOffer),
+    ) -> Option<CandidateHeader<'a>> {
+        let (&tag, mut rest) = self.rest.split_first()?;
+        let (bytes, bases) = (&mut rest, &mut self.bases);
+        let (kind_tag, has_request) = (tag & KIND_MASK, tag & REQUEST_FLAGS_MASK != 0);
+        if tag & HAS_VALIDATED_AT != 0 {
+            bases.validated_at = Revision(take_delta(bytes, bases.validated_at.0));
+        }
+        let has_offer_count = !is_offer_write(kind_tag);
+        let offer_count = take_varint_if(bytes, has_offer_count) as u32 + u32::from(!has_offer_count);
+        let slot = has_request.then(|| take_slot_word(&mut { *bytes }).0);
+        *bytes = &bytes[2 * usize::from(has_request & has_offer_count)..];
+        for _ in 0..offer_count {
+            visit_offer(take_offer(bytes, kind_tag, bases.validated_at));
+        }
+        let request = slot.map(|slot| {
+            let request = LoggedRequest::take_from(bytes, tag, slot, bases.time_s);
+            bases.time_s = request.time_s.unwrap_or(bases.time_s);
+            (request, bases.validated_at)
+        });
+        let kind = take_kind(bytes, kind_tag, bases);
+        self.rest = rest;
+        Some(CandidateHeader { request, offer_count, kind })
+    }
+}
+
+fn get_kind_tag(kind: &CandidateKind) -> u8 {
+    match kind {
+        CandidateKind::Post { .. } => POST,
+        CandidateKind::Edit { .. } => EDIT,
+        CandidateKind::OwnerFill => OWNER_FILL,
+        CandidateKind::Cancel { .. } => CANCEL,
+        CandidateKind::CloseOffers => CLOSE_OFFERS,
+        CandidateKind::Loop { .. } => LOOP,
+        CandidateKind::Reject { .. } => REJECTION,
+    }
 }
 
 #[inline(always)]
-fn take_words<const N: usize>(bytes: &mut &[u8]) -> [u64; N] {
-    const MASKS: [u64; 16] = {
-        let (mut masks, mut length) = ([u64::MAX; 16], 0);
-        while length < 8 {
-            masks[length] = (1 << (8 * length)) - 1;
-            length += 1;
-        }
-        masks
-    };
-    let mut padded;
-    let record: &[u8; RECORD_BUFFER_BYTES] = match bytes.first_chunk() {
-        Some(record) => record,
-        None => {
-            padded = [0; RECORD_BUFFER_BYTES];
-            padded[..bytes.len()].copy_from_slice(bytes);
-            &padded
-        }
-    };
-    let load_word = |offset: u8| {
-        u64::from_le_bytes(*record[usize::from(offset)..].first_chunk().expect("the buffer is padded"))
-    };
-    let (mut words, mut offset, lengths) = ([0; N], 8_u8, load_word(0));
-    for (index, word) in words.iter_mut().enumerate() {
-        let length = (lengths >> (4 * index)) as u8 % 16;
-        *word = load_word(offset) & MASKS[usize::from(length)];
-        offset += length;
-    }
-    *bytes = &bytes[usize::from(offset)..];
-    words
-}
-
-/// Appends a [`CandidateHeader`] and its offers.
-pub fn append_candidate(
-    buffer: &mut Vec<u8>,
-    request: Option<(LoggedRequest, Revision)>,
-    kind: CandidateKind,
-    offers: impl IntoIterator<Item = CandidateOffer, IntoIter: Clone>,
-) {
-    let offers = offers.into_iter();
-    let offer_count = offers.clone().count() as u64;
-    let (slot, validated_at) =
-        request.map_or((0, 0), |(request, revision)| (request.slot.0.into(), revision.0));
-    append_words(buffer, [offer_count, slot, validated_at]);
-    let flags_index = buffer.len();
-    buffer.push(0);
-    buffer[flags_index] = request.map_or(0, |(request, _)| request.append_to(buffer, 0));
-    append_value(buffer, &kind);
-    offers.for_each(|offer| offer.append_to(buffer));
-}
-
-impl<'a> CandidateHeader<'a> {
-    #[inline(always)]
-    pub fn take_from(bytes: &mut &'a [u8]) -> Self {
-        let [offer_count, slot, validated_at] = take_words(bytes);
-        let [flags] = take_array(bytes);
-        let request = (flags != 0)
-            .then(|| (LoggedRequest::take_from(bytes, flags, Slot(slot as u16), 0), Revision(validated_at)));
-        Self { request, offer_count: offer_count as u32, kind: take_value(bytes) }
-    }
-}
-
-impl CandidateOffer {
-    /// The record holds a `Spend`. Any other operation follows it.
-    fn append_to(&self, buffer: &mut Vec<u8>) {
-        let OfferState {
-            version,
-            terms_version,
-            quantity,
-            filled_quantity,
-            lot_size,
-            minimum_fill,
-            expires_at,
-            status,
-        } = self.state;
-        let [spend_flags, spent_version, spent_quantity] = match self.operation {
-            StateOperation::Spend { version, version_check: VersionCheck::Exact, quantity } => {
-                [IS_SPEND | IS_EXACT, version.0, quantity]
+fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> CandidateKind<'a> {
+    match kind_tag {
+        POST | EDIT => {
+            let mut take_flagged_bytes = || {
+                let length_and_flag = take_varint(bytes);
+                (take_slice(bytes, length_and_flag >> 1), length_and_flag & 1 != 0)
+            };
+            let ((identity, replaces_identity), (wants, replaces_wants)) =
+                (take_flagged_bytes(), take_flagged_bytes());
+            match kind_tag {
+                POST => CandidateKind::Post { identity, wants },
+                _ => CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants },
             }
-            StateOperation::Spend { version, version_check: VersionCheck::SameTerms, quantity } => {
-                [IS_SPEND, version.0, quantity]
-            }
-            _ => [0, version.0, 0],
-        };
-        let flags = status as u64 | expires_at.map_or(0, |_| HAS_EXPIRY) | spend_flags;
-        // The three versions are usually equal, and a zero word takes no byte.
-        let words = [
-            flags,
-            self.offer_id.0,
-            self.validated_at.0,
-            version.0,
-            terms_version.0 ^ version.0,
-            quantity,
-            filled_quantity,
-            lot_size,
-            minimum_fill,
-            expires_at.unwrap_or(0),
-            spent_version ^ version.0,
-            spent_quantity,
-        ];
-        append_words(buffer, words);
-        if flags & IS_SPEND == 0 {
-            append_value(buffer, &self.operation);
         }
+        LOOP => {
+            let length = take_varint(bytes);
+            CandidateKind::Loop { body: take_slice(bytes, length) }
+        }
+        CANCEL => {
+            bases.min_close_time = take_delta(bytes, bases.min_close_time);
+            CandidateKind::Cancel { min_close_time: bases.min_close_time }
+        }
+        OWNER_FILL => CandidateKind::OwnerFill,
+        CLOSE_OFFERS => CandidateKind::CloseOffers,
+        REJECTION => CandidateKind::Reject { rejection: take_value(bytes), is_permanent: take_value(bytes) },
+        _ => panic!("a candidate has the unknown kind {}", { kind_tag }),
     }
+}
 
-    #[inline(always)]
-    pub fn take_from(bytes: &mut &[u8]) -> Self {
-        let [flags, offer_id, validated_at, version, state @ .., spent_delta, spent_quantity] =
-            take_words::<12>(bytes);
-        let [terms_delta, quantity, filled_quantity, lot_size, minimum_fill, expires_at] = state;
-        let state = OfferState {
-            version: Revision(version),
-            terms_version: Revision(terms_delta ^ version),
-            quantity,
-            filled_quantity,
-            lot_size,
-            minimum_fill,
-            expires_at: (flags & HAS_EXPIRY != 0).then_some(expires_at),
-            status: OfferStatus::ALL[flags as usize % OfferStatus::ALL.len()],
-        };
-        let operation = if flags & IS_SPEND == 0 {
-            take_value(bytes)
+#[inline(always)]
+fn get_default_operation(kind_tag: u8) -> StateOperation {
+    match kind_tag {
+        POST => StateOperation::Post,
+        EDIT => StateOperation::Edit(StateEdit::default()),
+        _ => StateOperation::Cancel,
+    }
+}
+
+fn append_offer(buffer: &mut Vec<u8>, kind_tag: u8, validated_at: Revision, offer: &CandidateOffer) {
+    let (state, post_revision) = (&offer.state, offer.offer_id.post_revision());
+    let is_modified =
+        (state.version, state.terms_version, state.filled_quantity) != (post_revision, post_revision, 0);
+    let has_constraints =
+        !state.is_open() || (state.lot_size, state.minimum_fill, state.expires_at) != (0, 0, None);
+    let (operation_flags, spent_quantity) = match offer.operation {
+        StateOperation::Spend { version, version_check, quantity } if version == state.version => (
+            if version_check == VersionCheck::Exact { EXACT_SPEND } else { SAME_TERMS_SPEND },
+            Some(quantity),
+        ),
+        operation if operation == get_default_operation(kind_tag) => (DEFAULT_OPERATION, None),
+        _ => (OTHER_OPERATION, None),
+    };
+    let flags = operation_flags
+        | (u16::from(is_modified) * IS_MODIFIED)
+        | (u16::from(has_constraints) * HAS_CONSTRAINTS);
+    buffer.extend_from_slice(&(offer.offer_id.slot().0 | flags).to_le_bytes());
+    append_varint_if(buffer, kind_tag != POST, validated_at.0.wrapping_sub(post_revision.0));
+    append_varints(buffer, [state.quantity]);
+    if is_modified {
+        assert!(state.terms_version <= state.version, "the terms_version of {offer:?} exceeds its version");
+        // The last edit is usually the last change, or there is none.
+        let edit_distance = if state.terms_version == post_revision {
+            0
         } else {
-            let version_check =
-                if flags & IS_EXACT != 0 { VersionCheck::Exact } else { VersionCheck::SameTerms };
-            StateOperation::Spend {
-                version: Revision(spent_delta ^ version),
-                version_check,
-                quantity: spent_quantity,
-            }
+            state.version.0 - state.terms_version.0 + 1
         };
-        Self { offer_id: OfferId(offer_id), validated_at: Revision(validated_at), state, operation }
+        append_varints(
+            buffer,
+            [validated_at.0.wrapping_sub(state.version.0), edit_distance, state.filled_quantity],
+        );
+    }
+    if has_constraints {
+        buffer.push(state.status as u8);
+        append_constraints(buffer, state.lot_size, state.minimum_fill, state.expires_at);
+    }
+    append_varints(buffer, spent_quantity);
+    if operation_flags == OTHER_OPERATION {
+        append_value(buffer, &offer.operation);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use folkring_book::RequestKey;
+#[inline(always)]
+fn take_slot_word(bytes: &mut &[u8]) -> (Slot, u16) {
+    let word = u16::from_le_bytes(take_array(bytes));
+    (Slot::from_hash(word.into()), word)
+}
 
-    use super::*;
-    use crate::batch::RequestDigest;
-
-    #[test]
-    fn candidates_round_trip_with_words_of_every_length() {
-        for shift in 0..=64 {
-            let build_word = |salt: u64| (u64::MAX - salt).unbounded_shr(shift);
-            let [version, terms_version, validated_at] =
-                [1, 1 << 62, 1 << 63].map(|salt| Revision(build_word(salt)));
-            let time = (shift % 3 != 0).then(|| build_word(2));
-            let key = RequestKey { high: build_word(3), low: build_word(4), slot: Slot(4_095), time_s: time };
-            let request = (shift % 5 != 1)
-                .then_some((RequestDigest { key, body_hash: build_word(5) }.into(), validated_at));
-            let [quantity, filled_quantity, lot_size, minimum_fill] = [6, 7, 8, 9].map(build_word);
-            let status = OfferStatus::ALL[shift as usize % 4];
-            let state = OfferState {
-                version,
-                terms_version,
-                quantity,
-                filled_quantity,
-                lot_size,
-                minimum_fill,
-                expires_at: time,
-                status,
-            };
-            let build_spend = |version_check| StateOperation::Spend {
-                version: validated_at,
-                version_check,
-                quantity: build_word(10),
-            };
-            let offers = [
-                build_spend(VersionCheck::Exact),
-                StateOperation::Cancel,
-                build_spend(VersionCheck::SameTerms),
-            ]
-            .map(|operation| CandidateOffer {
-                offer_id: OfferId(build_word(11)),
-                validated_at,
-                state,
-                operation,
-            });
-            let (mut buffer, kind) = (Vec::new(), CandidateKind::Loop { body: b"body" });
-            append_candidate(&mut buffer, request, kind.clone(), offers);
-            let mut bytes = &buffer[..];
-            assert_eq!(
-                CandidateHeader::take_from(&mut bytes),
-                CandidateHeader { request, offer_count: 3, kind }
-            );
-            assert_eq!(offers.map(|_| CandidateOffer::take_from(&mut bytes)), offers);
-            assert!(bytes.is_empty());
-        }
+#[inline(always)]
+fn take_offer(bytes: &mut &[u8], kind_tag: u8, validated_at: Revision) -> CandidateOffer {
+    let take_revision =
+        |bytes: &mut &[u8]| Revision(validated_at.0.wrapping_sub(take_varint_if(bytes, true)));
+    let (slot, flags) = take_slot_word(bytes);
+    let post_revision = if kind_tag == POST { Revision(0) } else { take_revision(bytes) };
+    let mut state = OfferState {
+        version: post_revision,
+        terms_version: post_revision,
+        quantity: take_varint_if(bytes, true),
+        ..OfferState::default()
+    };
+    if flags & IS_MODIFIED != 0 {
+        state.version = take_revision(bytes);
+        let edit_distance = take_varint_if(bytes, true).checked_sub(1);
+        state.terms_version =
+            edit_distance.map_or(post_revision, |distance| Revision(state.version.0 - distance));
+        state.filled_quantity = take_varint_if(bytes, true);
     }
+    if flags & HAS_CONSTRAINTS != 0 {
+        state.status = OfferStatus::ALL[take_varint(bytes) as usize];
+        (state.lot_size, state.minimum_fill, state.expires_at) = take_constraints(bytes);
+    }
+    let operation = match flags & OPERATION_MASK {
+        DEFAULT_OPERATION => get_default_operation(kind_tag),
+        OTHER_OPERATION => take_value(bytes),
+        spend => StateOperation::Spend {
+            version: state.version,
+            version_check: if spend == EXACT_SPEND { VersionCheck::Exact } else { VersionCheck::SameTerms },
+            quantity: take_varint_if(bytes, true),
+        },
+    };
+    let (offer_id, validated_at) = (OfferId::new(post_revision, slot), validated_at.max(state.version));
+    CandidateOffer { offer_id, validated_at, state, operation }
 }

@@ -5,6 +5,9 @@
 //! linearizable read of the commit revision.
 
 mod encoding;
+#[cfg(test)]
+mod tests;
+mod verdicts;
 
 use bytes::Bytes;
 use folkring_book::limits::MAX_LEG_COUNT;
@@ -12,12 +15,13 @@ use folkring_book::{OfferId, OfferState, Refusal, Rejection, Revision, StateOper
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::encoding::append_candidate;
+pub use self::encoding::{CandidateReader, CandidateWriter};
+pub use self::verdicts::{VerdictWriter, decode_verdicts};
 use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
 use crate::validation::BatchName;
 
-/// In a batch, each header is followed by `offer_count` encoded [`CandidateOffer`]s.
+/// A candidate without its `offer_count` [`CandidateOffer`]s.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CandidateHeader<'a> {
     /// The request id, and the revision at which a replica reported it absent.
@@ -27,20 +31,16 @@ pub struct CandidateHeader<'a> {
 }
 
 /// Byte fields are copied to the log's `Detail` without decoding.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum CandidateKind<'a> {
     /// Its offer's `offer_id` is unset: the certifier derives it from the revision and the id's slot.
     Post {
-        #[serde(serialize_with = "serialize_bytes")]
         identity: &'a [u8],
-        #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
     },
     /// A field that the edit does not replace is as validated, and a newer edit's value takes precedence.
     Edit {
-        #[serde(serialize_with = "serialize_bytes")]
         identity: &'a [u8],
-        #[serde(serialize_with = "serialize_bytes")]
         wants: &'a [u8],
         replaces_identity: bool,
         replaces_wants: bool,
@@ -53,7 +53,6 @@ pub enum CandidateKind<'a> {
     },
     CloseOffers,
     Loop {
-        #[serde(serialize_with = "serialize_bytes")]
         body: &'a [u8],
     },
     /// The proxy's rejection, which holds if the id is still absent. It is logged unless `is_permanent`.
@@ -100,9 +99,9 @@ pub struct EncodedTerms<'a> {
 /// What the proxy needs, beyond its validation, to build the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Patch<'a> {
-    /// For `CloseOffers`, and for a loop that committed against the validated versions.
+    /// For `CloseOffers`, and for a write that committed against the validated versions.
     None,
-    /// For a post, edit, fill or cancel: the resulting state, and the resulting identity and wants if
+    /// For any other edit, fill or cancel: the resulting state, and the resulting identity and wants if
     /// another edit committed after the validation.
     Offer {
         state: OfferState,
@@ -117,7 +116,7 @@ pub enum Patch<'a> {
 pub struct VerdictBatch {
     pub name: BatchName,
     pub term: u64,
-    /// One encoded [`Verdict`] per candidate.
+    /// One [`Verdict`] per candidate, from a [`VerdictWriter`].
     pub verdicts: Bytes,
     /// The log time of the entry that holds the batch's transactions.
     pub log_time: UnixMillis,

@@ -8,7 +8,7 @@ use folkring_book::{
 use super::request::{Observation, RequestState, Task};
 use crate::Settings;
 use crate::batch::{LoopBody, LoopLeg, Spend};
-use crate::certification::{CandidateKind, CandidateOffer, Patch, append_candidate};
+use crate::certification::{CandidateKind, CandidateOffer, CandidateWriter, Patch};
 use crate::codec::{append_value, decode_value};
 use crate::validation::Answer;
 
@@ -43,6 +43,23 @@ impl RequestState {
             }
             _ => (identity.clone(), wants),
         }
+    }
+
+    /// The offer of a post, edit, fill or cancel.
+    fn build_written_offer(&self, operation: &Operation) -> CandidateOffer {
+        let (offer_id, operation) = match *operation {
+            Operation::Post(ref terms) => {
+                let (state, operation) = (OfferState::from_terms(terms), StateOperation::Post);
+                return CandidateOffer { offer_id: OfferId(0), validated_at: Revision(0), state, operation };
+            }
+            Operation::Edit { offer_id, ref edit, .. } => (offer_id, StateOperation::Edit(edit.state)),
+            Operation::Fill { offer_id, quantity, .. } => (offer_id, StateOperation::OwnerFill { quantity }),
+            Operation::Cancel { offer_id, .. } => (offer_id, StateOperation::Cancel),
+            Operation::CancelAll { .. } | Operation::Propose(_) => {
+                unreachable!("{operation:?} has several offers")
+            }
+        };
+        self.observations[1].build_candidate_offer(offer_id, operation).expect("a candidate's offer exists")
     }
 
     fn build_loop_body(&self, request: &WriteRequest) -> LoopBody {
@@ -95,8 +112,13 @@ impl RequestState {
             | Operation::Fill { offer_id, .. }
             | Operation::Cancel { offer_id, .. } => *offer_id,
         };
-        let Patch::Offer { state, terms } = patch else {
-            unreachable!("the verdict of a trader's write has Patch::Offer");
+        let (state, terms) = match patch {
+            Patch::Offer { state, terms } => (state, terms),
+            _ => {
+                let CandidateOffer { state, operation, .. } = self.build_written_offer(&request.operation);
+                let next = state.apply_operation(&operation, revision, log_time);
+                (next.expect("the certifier applied the operation to the same state").unwrap_or(state), None)
+            }
         };
         let (identity, wants) = match terms {
             Some(terms) => (decode_value(terms.identity), decode_value(terms.wants)),
@@ -112,7 +134,7 @@ impl RequestState {
 /// Encodes candidates one after another.
 #[derive(Default)]
 pub(super) struct CandidateEncoder {
-    pub(super) candidates: Vec<u8>,
+    pub(super) candidates: CandidateWriter,
     /// Scratch space for the parts that the certifier does not decode.
     body: Vec<u8>,
 }
@@ -126,7 +148,7 @@ impl CandidateEncoder {
         is_permanent: bool,
     ) {
         let kind = CandidateKind::Reject { rejection: Box::new(rejection), is_permanent };
-        append_candidate(&mut self.candidates, request.get_candidate_id(settings), kind, None);
+        self.candidates.append_candidate(request.get_candidate_id(settings), kind, None);
     }
 
     pub(super) fn append_request(&mut self, settings: &Settings, request: &RequestState) {
@@ -138,7 +160,7 @@ impl CandidateEncoder {
                 let offers = offers.filter_map(|(&offer_id, observation)| {
                     observation.build_candidate_offer(offer_id, StateOperation::Expire)
                 });
-                return append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
+                return self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
             Task::LookUpResult(_) | Task::ReadRevision => unreachable!("a read has no candidate"),
         };
@@ -155,7 +177,7 @@ impl CandidateEncoder {
                         observation
                             .build_candidate_offer(leg.offer_id, leg.to_operation(proposal.version_check))
                     });
-                append_candidate(&mut self.candidates, id, CandidateKind::Loop { body: &self.body }, offers);
+                self.candidates.append_candidate(id, CandidateKind::Loop { body: &self.body }, offers);
             }
             Operation::CancelAll { .. } => {
                 let Observation { answer: Answer::OpenOffers(offers), revision, .. } =
@@ -170,22 +192,22 @@ impl CandidateEncoder {
                     state,
                     operation,
                 });
-                append_candidate(&mut self.candidates, id, CandidateKind::CloseOffers, offers);
+                self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
             operation => {
-                let (kind, offer) = build_offer_write(request, operation, &mut self.body);
-                append_candidate(&mut self.candidates, id, kind, offer);
+                let kind = build_offer_write_kind(request, operation, &mut self.body);
+                self.candidates.append_candidate(id, kind, [request.build_written_offer(operation)]);
             }
         }
     }
 }
 
-/// Builds the candidate of a post, edit, fill or cancel.
-fn build_offer_write<'a>(
+/// Builds the kind of a post, edit, fill or cancel.
+fn build_offer_write_kind<'a>(
     request: &RequestState,
     operation: &Operation,
     body: &'a mut Vec<u8>,
-) -> (CandidateKind<'a>, Option<CandidateOffer>) {
+) -> CandidateKind<'a> {
     let encode_terms = |body: &'a mut Vec<u8>| {
         let (identity, wants) = request.get_offer_terms(operation);
         append_value(body, &identity);
@@ -193,39 +215,26 @@ fn build_offer_write<'a>(
         append_value(body, wants);
         body.split_at(identity_length)
     };
-    let (kind, offer_id, operation) = match *operation {
-        Operation::Post(ref terms) => {
+    match operation {
+        Operation::Post(_) => {
             let (identity, wants) = encode_terms(body);
-            let (state, operation) = (OfferState::from_terms(terms), StateOperation::Post);
-            let offer = CandidateOffer { offer_id: OfferId(0), validated_at: Revision(0), state, operation };
-            return (CandidateKind::Post { identity, wants }, Some(offer));
+            CandidateKind::Post { identity, wants }
         }
-        Operation::Edit { offer_id, ref edit, .. } => {
+        Operation::Edit { edit, .. } => {
             let (identity, wants) = encode_terms(body);
-            (
-                CandidateKind::Edit {
-                    identity,
-                    wants,
-                    replaces_identity: edit.client_reference.is_some(),
-                    replaces_wants: edit.wants.is_some(),
-                },
-                offer_id,
-                StateOperation::Edit(edit.state),
-            )
+            let (replaces_identity, replaces_wants) = (edit.client_reference.is_some(), edit.wants.is_some());
+            CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants }
         }
-        Operation::Fill { offer_id, quantity, .. } => {
-            (CandidateKind::OwnerFill, offer_id, StateOperation::OwnerFill { quantity })
-        }
-        Operation::Cancel { offer_id, .. } => {
+        Operation::Fill { .. } => CandidateKind::OwnerFill,
+        Operation::Cancel { .. } => {
             let min_close_time = match request.observations[1].answer {
                 Answer::Offer { state, closed_at, .. } if state.status != OfferStatus::Open => closed_at,
                 _ => request.observations[1].log_time,
             };
-            (CandidateKind::Cancel { min_close_time }, offer_id, StateOperation::Cancel)
+            CandidateKind::Cancel { min_close_time }
         }
         Operation::CancelAll { .. } | Operation::Propose(_) => {
             unreachable!("{operation:?} has several offers")
         }
-    };
-    (kind, request.observations[1].build_candidate_offer(offer_id, operation))
+    }
 }

@@ -28,7 +28,7 @@ pub use self::request::{Response, Submission, Task};
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
-use crate::certification::{Verdict, VerdictBatch};
+use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::message::Origin;
 use crate::status::RoleStatus;
@@ -154,7 +154,7 @@ impl Proxy {
         );
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
         self.responder.update_durability(context, reply.durability);
-        let mut verdicts = decode_values(&reply.verdicts);
+        let mut verdicts = decode_verdicts(&reply.verdicts);
         for request in batch.writers {
             let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
             self.handle_verdict(context, request, verdict, reply.log_time);

@@ -67,7 +67,7 @@ impl Submitter {
             None => self.encoder.append_request(&context.settings, &request),
         }
         self.open_batch(context).writers.push(request);
-        if self.encoder.candidates.len() >= MAX_BATCH_BYTES {
+        if self.encoder.candidates.byte_count() >= MAX_BATCH_BYTES {
             self.send_batch(context);
         }
     }
@@ -76,8 +76,7 @@ impl Submitter {
     pub(super) fn send_batch(&mut self, context: &mut Context) {
         let Some(batch) = self.open_batch.take() else { return };
         let name = allocate_batch_name(context, &mut self.last_sequence);
-        let candidates = bytes::Bytes::copy_from_slice(&self.encoder.candidates);
-        self.encoder.candidates.clear();
+        let candidates = self.encoder.candidates.take_bytes();
         if let Some(leader) = self.leader.leader() {
             context.send_message(
                 leader,

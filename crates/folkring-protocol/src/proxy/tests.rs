@@ -2,10 +2,13 @@ use folkring_book::*;
 
 use super::request::Observation;
 use super::*;
-use crate::certification::Durability;
+use crate::batch::{Detail, TransactionWriter, take_transaction};
+use crate::certification::{Durability, VerdictWriter};
+use crate::gateway::PreparedWrite;
 use crate::gateway::tests::{build_context, prepare_proposal};
+use crate::sequencer::certifier::{Certifier, Conditions, Output};
 use crate::validation::Answer;
-use crate::{Role, Settings};
+use crate::{Role, Settings, ShardId};
 
 /// A loop that names version 5, with its id absent at `id_revision` and each offer at `version` on a replica
 /// at `offer_revision`.
@@ -28,6 +31,99 @@ fn build_request(id_revision: u64, version: u64, offer_revision: u64) -> Request
         read_revision: None,
         observations: [observe(Answer::IdAbsent, id_revision)].into_iter().chain(legs).collect(),
     })
+}
+
+/// Certifies `operation`, with each offer at version 5, and returns the log and the client's result.
+fn certify_operation(id: &str, operation: Operation) -> (PreparedWrite, TransactionWriter, Option<Effect>) {
+    let write = WriteRequest { subject: "subject".into(), request_id: id.into(), operation };
+    let (write, mut request) = (PreparedWrite::new(write, &mut Vec::new()).unwrap(), build_request(9, 5, 9));
+    request.task = Task::Write(write.clone());
+    if let (Some(member_id), Answer::Leg { state, terms }) =
+        (write.request.operation.member_id(), request.observations[1].answer.clone())
+    {
+        let identity = OfferIdentity { member_id, give_good: Good(1), client_reference: "old".into() };
+        request.observations[1].answer =
+            Answer::Offer { state, identity, wants: terms.want.into_iter().collect(), closed_at: 0 };
+    }
+    let mut encoder = candidate::CandidateEncoder::default();
+    encoder.append_request(&Settings::default(), &request);
+    let (mut log, mut verdicts) = (TransactionWriter::default(), VerdictWriter::default());
+    let (slot_owners, shard_refusals) = (&[ShardId(0); SLOT_COUNT], &[None]);
+    Certifier::new(64, Revision(9)).certify_batch(
+        &encoder.candidates.take_bytes(),
+        &Conditions { log_time: 0, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals },
+        &mut Output { transactions: &mut log, verdicts: &mut verdicts, shard_revisions: &mut [Revision(0)] },
+    );
+    let effect = decode_verdicts(&verdicts.into_bytes()).find_map(|verdict| match verdict {
+        Verdict::Committed { revision, patch } => {
+            Some(request.build_effect(&write.request, revision, 0, patch))
+        }
+        _ => None,
+    });
+    (write, log, effect)
+}
+
+/// Each operation, and whether the log omits its body hash.
+fn list_operations() -> Vec<(Operation, bool)> {
+    let member_id = MemberId(u64::MAX);
+    let offer_id = OfferId::new(Revision(1), member_id.slot());
+    let wants = Wants::from_buf([Want { good: Good(u32::MAX), limit_give: 3, limit_receive: 4 }]);
+    let terms = OfferTerms { member_id, quantity: 12, wants: wants.clone(), ..Default::default() };
+    let (lot_size, minimum_fill, expires_at, client_reference) = (2, 4, Some(99), "new".into());
+    let constrained = OfferTerms { lot_size, minimum_fill, expires_at, client_reference, ..terms.clone() };
+    let build_edit = |modify: fn(&mut Edit)| {
+        let mut edit = Edit { wants: Some(wants.clone()), ..Edit::default() };
+        modify(&mut edit);
+        Operation::Edit { member_id, offer_id, edit }
+    };
+    let build_loop = |modify: fn(&mut Proposal)| {
+        let mut operation = prepare_proposal("fleet", "id", 5, VersionCheck::Exact).request.operation;
+        if let Operation::Propose(proposal) = &mut operation {
+            modify(proposal);
+        }
+        operation
+    };
+    vec![
+        (Operation::Post(terms), true),
+        (Operation::Post(constrained), true),
+        (build_edit(|_| {}), true),
+        (build_edit(|edit| edit.client_reference = Some("old".into())), false),
+        (build_edit(|edit| edit.state.expected_version = Some(Revision(5))), false),
+        (build_edit(|edit| (edit.wants, edit.state.quantity) = (None, Some(9))), false),
+        (Operation::Fill { member_id, offer_id, quantity: 9 }, false),
+        (Operation::Cancel { member_id, offer_id }, false),
+        (build_loop(|proposal| proposal.legs[1].quantity = 9), true),
+        (build_loop(|proposal| proposal.legs[2].want_index = 1), false),
+        (build_loop(|proposal| proposal.version_check = VersionCheck::SameTerms), false),
+        // Its rejection is logged.
+        (build_loop(|proposal| proposal.legs[2].version = Revision(6)), false),
+    ]
+}
+
+#[test]
+fn log_restores_the_digest_and_the_effect_that_the_proxy_has() {
+    let ids = ["01a2f4bc-8a22-76de-9ad9-c5b31619aa71", "01a2f4bc-8a22-46de-9ad9-c5b31619aa71", "order-1"];
+    for (id, (operation, omits_hash)) in
+        ids.into_iter().flat_map(|id| std::iter::repeat(id).zip(list_operations()))
+    {
+        let (write, log, effect) = certify_operation(id, operation);
+        let transaction = take_transaction(&mut log.as_bytes());
+        assert_eq!(transaction.compute_request_key(), Some(write.digest.key), "{write:?}");
+        assert_eq!(transaction.compute_body_hash(), Some(write.digest.body_hash), "{write:?}");
+        assert_eq!(transaction.request.unwrap().body_hash.is_none(), omits_hash, "{write:?}");
+        let first_change = transaction.list_offer_changes().next();
+        match (effect, first_change) {
+            (Some(Effect::Receipt(receipt)), _) => assert_eq!(Some(receipt), transaction.build_receipt(0)),
+            (Some(Effect::Offer(offer)), Some(OfferChange::Whole(logged))) => assert_eq!(offer, logged),
+            (Some(Effect::Offer(Offer { offer_id, version, filled_quantity, status, .. })), logged) => {
+                assert_eq!(
+                    Some(OfferChange::Progress { offer_id, version, filled_quantity, status }),
+                    logged
+                );
+            }
+            _ => assert!(matches!(transaction.detail, Detail::Rejection(_))),
+        }
+    }
 }
 
 #[test]

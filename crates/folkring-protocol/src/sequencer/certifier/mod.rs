@@ -14,8 +14,11 @@ use folkring_book::{
 use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
 use crate::batch::{Change, Detail, LoggedRequest, LoggedTerms, TransactionWriter};
-use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms, Patch, Verdict};
-use crate::codec::{append_value, append_varints, decode_value};
+use crate::certification::{
+    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms, Patch, Verdict,
+    VerdictWriter,
+};
+use crate::codec::{append_value, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 48;
@@ -33,7 +36,7 @@ pub struct Conditions<'a> {
 /// What certification appends to.
 pub struct Output<'a> {
     pub transactions: &'a mut TransactionWriter,
-    pub verdicts: &'a mut Vec<u8>,
+    pub verdicts: &'a mut VerdictWriter,
     /// By shard: the last revision that touches it.
     pub shard_revisions: &'a mut [Revision],
 }
@@ -96,21 +99,23 @@ impl Certifier {
     /// Appends one verdict per candidate. Returns the number of candidates, and of `Revalidate` verdicts.
     pub fn certify_batch(
         &mut self,
-        mut candidates: &[u8],
+        candidates: &[u8],
         conditions: &Conditions,
         output: &mut Output,
     ) -> (u64, u64) {
         let (mut candidate_count, mut revalidation_count) = (0, 0);
-        let (mut headers, mut offers) = (Vec::new(), std::mem::take(&mut self.offer_buffer));
-        while !candidates.is_empty() {
+        let (mut headers, mut offers) =
+            (Vec::with_capacity(PREFETCH_CANDIDATE_COUNT), std::mem::take(&mut self.offer_buffer));
+        let mut reader = CandidateReader::new(candidates);
+        loop {
             offers.clear();
-            while !candidates.is_empty() && headers.len() < PREFETCH_CANDIDATE_COUNT {
-                let header = CandidateHeader::take_from(&mut candidates);
-                offers.extend(
-                    (0..header.offer_count)
-                        .map(|_| ResolvedOffer::new(CandidateOffer::take_from(&mut candidates))),
-                );
+            while headers.len() < PREFETCH_CANDIDATE_COUNT
+                && let Some(header) = reader.take_candidate(|offer| offers.push(ResolvedOffer::new(offer)))
+            {
                 headers.push(header);
+            }
+            if headers.is_empty() {
+                break;
             }
             self.request_ids.prefetch_sets(
                 headers.iter().filter_map(|header| Some(build_window_key(&header.request?.0))),
@@ -123,7 +128,7 @@ impl Certifier {
                     .expect("offer_count offers were decoded");
                 if let Some(verdict) = self.certify_candidate(header, offers, conditions, output) {
                     revalidation_count += u64::from(matches!(verdict, Verdict::Revalidate { .. }));
-                    append_value(output.verdicts, &verdict);
+                    output.verdicts.append_verdict(&verdict);
                 }
             }
             candidate_count += headers.len() as u64;
@@ -179,7 +184,8 @@ impl Certifier {
             decode_value(&terms_buffer)
         });
         self.log_transaction(header, offers, &build_detail(header, offers, terms)?, conditions, output)?;
-        append_committed_verdict(output.verdicts, self.revision, build_patch(header, offers, terms));
+        let patch = build_patch(header, offers, terms);
+        output.verdicts.append_verdict(&Verdict::Committed { revision: self.revision, patch });
         self.terms_buffer = terms_buffer;
         Ok(())
     }
@@ -371,27 +377,12 @@ fn build_patch<'a>(
     terms: Option<EncodedTerms<'a>>,
 ) -> Patch<'a> {
     match header.kind {
-        CandidateKind::Loop { .. } if offers.iter().any(|offer| offer.is_overwritten) => {
+        _ if !offers.iter().any(|offer| offer.is_overwritten) => Patch::None,
+        CandidateKind::CloseOffers => Patch::None,
+        CandidateKind::Loop { .. } => {
             Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
         }
-        CandidateKind::Loop { .. } | CandidateKind::CloseOffers => Patch::None,
         _ => Patch::Offer { state: offers[0].candidate.state, terms },
-    }
-}
-
-/// Encodes the common patches directly. The constants are the indexes of the variants.
-#[inline]
-fn append_committed_verdict(verdicts: &mut Vec<u8>, revision: Revision, patch: Patch) {
-    verdicts.push(0);
-    append_varints(verdicts, [revision.0]);
-    match patch {
-        Patch::None => verdicts.push(0),
-        Patch::Offer { state, terms: None } => {
-            verdicts.push(1);
-            state.append_to(verdicts);
-            verdicts.push(0);
-        }
-        patch => append_value(verdicts, &patch),
     }
 }
 

@@ -15,6 +15,7 @@ use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
 use crate::batch::TransactionWriter;
+use crate::certification::VerdictWriter;
 use crate::map::LogSource;
 use crate::pacing::TickBarrier;
 use crate::validation::BatchName;
@@ -123,7 +124,7 @@ impl Leader {
             slot_owners: &state.map.slot_owners,
             shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
         };
-        let mut verdicts = Vec::with_capacity(candidates.len() / 4);
+        let mut verdicts = VerdictWriter::default();
         let mut shard_revisions = vec![Revision(0); state.map.shards.len()];
         let mut output = Output {
             transactions: &mut self.transactions,
@@ -133,10 +134,13 @@ impl Leader {
         let (candidate_count, revalidation_count) =
             self.certifier.certify_batch(candidates, &conditions, &mut output);
         context.add_to_counter("sequencer_candidates", candidate_count);
+        let verdicts = verdicts.into_bytes();
+        context.add_to_counter("sequencer_candidate_bytes", candidates.len() as u64);
+        context.add_to_counter("sequencer_verdict_bytes", verdicts.len() as u64);
         context.add_to_counter("sequencer_revalidations", revalidation_count);
         self.verdicts.push_verdicts(PendingVerdicts {
             name,
-            verdicts: verdicts.into(),
+            verdicts,
             shard_revisions,
             entry_index: consensus.log().get_last_index() + 1,
             log_time: self.log_time,

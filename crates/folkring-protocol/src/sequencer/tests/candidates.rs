@@ -3,7 +3,7 @@
 use folkring_book::{OfferId, OfferState, RequestKey, Revision, Slot, StateOperation};
 
 use crate::batch::{LoggedRequest, RequestDigest};
-use crate::certification::{CandidateKind, CandidateOffer, append_candidate};
+use crate::certification::{CandidateKind, CandidateOffer, CandidateWriter};
 
 pub fn build_request(id: u64, slot: u16, validated_at: Revision) -> Option<(LoggedRequest, Revision)> {
     let key = RequestKey { high: id, low: id, slot: Slot(slot), time_s: None };
@@ -22,9 +22,9 @@ pub fn encode_candidate(
     kind: CandidateKind,
     offers: &[CandidateOffer],
 ) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    append_candidate(&mut bytes, request, kind, offers.iter().copied());
-    bytes
+    let mut writer = CandidateWriter::default();
+    writer.append_candidate(request, kind, offers.iter().copied());
+    writer.take_bytes().into()
 }
 
 pub fn encode_post(id: u64, slot: u16, validated_at: Revision) -> Vec<u8> {

@@ -6,8 +6,7 @@ use folkring_book::{
 use super::candidates::{build_offer, build_request, encode_cancel, encode_candidate, encode_post};
 use crate::ShardId;
 use crate::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
-use crate::certification::{CandidateKind, EncodedTerms, Patch, Verdict};
-use crate::codec::decode_value;
+use crate::certification::{CandidateKind, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
 /// The revision at which the term starts, and at which every candidate is validated.
@@ -38,14 +37,15 @@ impl Fixture {
             slot_owners: &[ShardId(0); SLOT_COUNT],
             shard_refusals: &[self.refusal],
         };
-        self.verdicts.clear();
+        let mut verdicts = VerdictWriter::default();
         let mut output = Output {
             transactions: &mut self.transactions,
-            verdicts: &mut self.verdicts,
+            verdicts: &mut verdicts,
             shard_revisions: &mut [Revision(0)],
         };
         self.certifier.certify_batch(candidate, &conditions, &mut output);
-        decode_value(&self.verdicts)
+        self.verdicts = verdicts.into_bytes().into();
+        decode_verdicts(&self.verdicts).next().unwrap()
     }
 
     #[track_caller]

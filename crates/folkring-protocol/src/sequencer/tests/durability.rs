@@ -2,15 +2,14 @@ use folkring_book::{Refusal, Revision};
 
 use super::candidates::encode_cancel;
 use super::group::{Group, build_settings};
-use crate::certification::{Verdict, VerdictBatch};
-use crate::codec::decode_value;
+use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::stream::{DurableReport, FetchReply, FetchRequest};
 use crate::{Message, NodeId, Settings, ShardId};
 
 const SLOT_OF_LAST_SHARD: u16 = 4_095;
 
 fn get_refusal(batch: Option<VerdictBatch>) -> Option<Refusal> {
-    match decode_value(&batch.unwrap().verdicts) {
+    match decode_verdicts(&batch.unwrap().verdicts).next().unwrap() {
         Verdict::Refused(refusal) => Some(refusal),
         Verdict::Committed { .. } => None,
         verdict => panic!("unexpected {verdict:?}"),
