@@ -31,17 +31,18 @@ pub fn resolve_node_address(
 
 /// The URL of every gateway.
 pub fn list_endpoints(config: &ClusterConfig, map: &ClusterMap) -> Vec<String> {
-    let format_endpoint = |gateway| {
-        let address = &map.machines[&map.nodes[&gateway].machine_id].address;
-        let (host, port) = (&address.host, address.client_port);
-        let scheme = if uses_client_tls(config, host) { "https" } else { "http" };
-        if host.contains(':') {
-            format!("{scheme}://[{host}]:{port}")
-        } else {
-            format!("{scheme}://{host}:{port}")
-        }
-    };
-    map.list_nodes(Role::Gateway).map(format_endpoint).collect()
+    map.list_nodes(Role::Gateway).map(|gateway| format_endpoint(config, map, gateway)).collect()
+}
+
+pub fn format_endpoint(config: &ClusterConfig, map: &ClusterMap, gateway: NodeId) -> String {
+    let address = &map.machines[&map.nodes[&gateway].machine_id].address;
+    let (host, port) = (&address.host, address.client_port);
+    let scheme = if uses_client_tls(config, host) { "https" } else { "http" };
+    if host.contains(':') {
+        format!("{scheme}://[{host}]:{port}")
+    } else {
+        format!("{scheme}://{host}:{port}")
+    }
 }
 
 pub fn uses_client_tls(config: &ClusterConfig, host: &str) -> bool {

@@ -1,13 +1,16 @@
-//! How busy the machine is, and how much time its hypervisor withholds, from `/proc/stat`.
+//! How busy the machine is, and how much time its hypervisor withholds, from `/proc`.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
 
 const AVERAGING_TIME_S: f64 = 10.0;
 /// Assumed uncontended ticks, so that a few stolen ticks do not make an idle machine look contended.
 const PRIOR_TICK_COUNT: f64 = 50.0;
 
 /// Cumulative clock ticks of all cores.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct CpuTimes {
     pub total: f64,
     pub idle: f64,
@@ -21,6 +24,46 @@ impl CpuTimes {
         let times: Vec<f64> = text.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
         let [_, _, _, idle, waiting, _, _, stolen] = times[..] else { return None };
         Some(Self { total: times.iter().sum(), idle: idle + waiting, stolen })
+    }
+}
+
+/// Cumulative counts of both directions.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct InterfaceTraffic {
+    pub byte_count: u64,
+    pub packet_count: u64,
+}
+
+/// The machine's counters since it started.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct HostUsage {
+    pub uptime_s: f64,
+    pub cpu: CpuTimes,
+    /// By the name of the network interface.
+    pub interfaces: BTreeMap<String, InterfaceTraffic>,
+}
+
+impl HostUsage {
+    /// Returns `None` without a `/proc` file system.
+    pub fn read() -> Option<Self> {
+        let parse_interface = |line: &str| {
+            let (name, counts) = line.rsplit_once(':')?;
+            // Eight columns describe the received traffic, and eight the sent traffic.
+            let counts: Vec<u64> = counts.split_whitespace().flat_map(str::parse).collect();
+            let sum_directions = |index: usize| Some(counts.get(index)? + counts.get(index + 8)?);
+            let traffic =
+                InterfaceTraffic { byte_count: sum_directions(0)?, packet_count: sum_directions(1)? };
+            Some((name.trim().to_owned(), traffic))
+        };
+        Some(Self {
+            uptime_s: std::fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?,
+            cpu: CpuTimes::read()?,
+            interfaces: std::fs::read_to_string("/proc/net/dev")
+                .ok()?
+                .lines()
+                .filter_map(parse_interface)
+                .collect(),
+        })
     }
 }
 

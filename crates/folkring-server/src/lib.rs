@@ -3,7 +3,7 @@
 //! The roles in `folkring-protocol` are state machines without I/O. This crate runs each of them as a
 //! process, and one supervisor per machine keeps those processes running.
 
-mod addresses;
+pub mod addresses;
 pub mod bundle;
 pub mod deployment;
 pub mod directory;

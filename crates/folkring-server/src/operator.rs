@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::resolve_node_address;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
 use crate::directory::ClusterDirectory;
+use crate::host_usage::HostUsage;
 use crate::tls::MachineCredentials;
 use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
 
@@ -28,7 +29,7 @@ const MAP_SAMPLE_SIZE: usize = 8;
 
 /// Everything that travels on a link. Append new variants at the end: the encoding is positional.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) enum Envelope {
+pub enum Envelope {
     Protocol(Message),
     GetMap {
         known_version: u64,
@@ -45,6 +46,7 @@ pub(crate) enum Envelope {
 pub struct NodeReport {
     pub incarnation: u64,
     pub status: NodeStatus,
+    pub host: Option<HostUsage>,
 }
 
 pub struct Operator {

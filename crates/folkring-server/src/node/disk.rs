@@ -18,12 +18,14 @@ pub struct DiskLanes {
     completions: UnboundedReceiver<DiskCompletion>,
 }
 
-impl DiskLanes {
-    pub fn new() -> Self {
+impl Default for DiskLanes {
+    fn default() -> Self {
         let (completion_sender, completions) = unbounded_channel();
         Self { job_senders: Default::default(), completion_sender, completions }
     }
+}
 
+impl DiskLanes {
     pub fn submit_job(&mut self, lane: DiskLane, job: DiskJob) -> io::Result<()> {
         let sender = match &mut self.job_senders[lane as usize] {
             Some(sender) => sender,

@@ -22,7 +22,7 @@ use super::timer::DeadlineTimer;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
 use crate::gateway::FrontEnd;
-use crate::host_usage::{ContentionMeter, CpuTimes};
+use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage};
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::operator::{Envelope, NodeReport};
 use crate::process_usage::read_process_usage;
@@ -62,7 +62,7 @@ impl EventLoop {
             transport,
             front_end,
             faults,
-            disk_lanes: DiskLanes::new(),
+            disk_lanes: DiskLanes::default(),
             timer: DeadlineTimer::new()?,
             started_at: Instant::now(),
             own_messages: Vec::new(),
@@ -198,7 +198,7 @@ impl EventLoop {
             Envelope::GetReport => {
                 self.update_counters();
                 let (incarnation, status) = (self.node.context.incarnation, self.node.get_status());
-                Envelope::Report(Box::new(NodeReport { incarnation, status }))
+                Envelope::Report(Box::new(NodeReport { incarnation, status, host: HostUsage::read() }))
             }
             Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
             Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) => return,

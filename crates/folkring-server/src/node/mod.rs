@@ -16,6 +16,7 @@ use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
+pub use self::disk::DiskLanes;
 use self::event_loop::EventLoop;
 use self::faults::FaultInjector;
 use crate::addresses::{bind_host_port, format_socket_name, uses_client_tls};

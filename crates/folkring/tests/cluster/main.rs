@@ -11,6 +11,7 @@ mod elasticity;
 mod faults;
 mod hosts;
 mod lifecycle;
+mod role_driver;
 mod stored_cluster;
 mod support;
 mod workload;

@@ -1,0 +1,178 @@
+//! Which machines of the production layout are targets, and which hosted nodes they depend on.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use folkring_protocol::map::{LogSource, MachineAddress, RelayTier};
+use folkring_protocol::topology::{DEDICATED_MACHINE_COUNT, TopologyOptions, plan_cluster};
+use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
+use folkring_server::bundle::{ClusterConfig, SavedMap};
+use folkring_server::deployment::{DEFAULT_BASE_PORT, parse_host_list};
+use folkring_server::directory::ClusterDirectory;
+use folkring_server::files::{read_json, write_json};
+
+const TARGETS_FILE_NAME: &str = "targets.json";
+const PORTS_PER_HOSTED_MACHINE: u16 = 8;
+/// The hosted sequencers must be a majority, to elect one of themselves.
+const MAX_FOLLOWER_TARGET_COUNT: usize = 2;
+pub(crate) const LEADER: &str = "leader";
+pub(crate) const FOLLOWER: &str = "follower";
+
+/// Writes the directory of a cluster with `machine_count` machines. Each of `targets` is `ROLE=HOST[:BASE_PORT]`.
+pub fn create_cluster_directory(
+    directory: &ClusterDirectory,
+    driver: &str,
+    targets: &[String],
+    machine_count: u16,
+    settings: &[String],
+) -> Result<()> {
+    let mut map = plan_hosted_cluster(&parse_address(driver)?, machine_count)?;
+    let mut role_names = BTreeMap::new();
+    for target in targets {
+        let (role_name, host) = target
+            .split_once('=')
+            .with_context(|| format!("target {target:?} does not have the form ROLE=HOST"))?;
+        let machine_id = select_machine(&map, role_name, &role_names)?;
+        map.machines.get_mut(&machine_id).expect("machine_id is in the map").address = parse_address(host)?;
+        role_names.insert(machine_id, role_name);
+    }
+    let follower_count = role_names.values().filter(|&&name| name == FOLLOWER).count();
+    ensure!(
+        follower_count <= MAX_FOLLOWER_TARGET_COUNT,
+        "{follower_count} follower targets exceed the limit of {MAX_FOLLOWER_TARGET_COUNT}"
+    );
+    let mut config = ClusterConfig { loopback_tls: true, ..ClusterConfig::default() };
+    config.assign_settings(settings)?;
+    let _lock = directory.acquire_lock()?;
+    directory.create_cluster(map, config)?;
+    write_json(&directory.path().join(TARGETS_FILE_NAME), &role_names)
+}
+
+fn parse_address(text: &str) -> Result<MachineAddress> {
+    parse_host_list(text, DEFAULT_BASE_PORT)?.pop().context("a host is empty")
+}
+
+fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16) -> Result<ClusterMap> {
+    let machine_counts =
+        DEDICATED_MACHINE_COUNT as u16..=(u16::MAX - driver.base_port) / PORTS_PER_HOSTED_MACHINE;
+    ensure!(
+        machine_counts.contains(&machine_count),
+        "machine_count {machine_count} is outside the range {machine_counts:?}, which the driver's base port limits"
+    );
+    let addresses = (0..machine_count).map(|index| MachineAddress {
+        client_port: driver.client_port + index * PORTS_PER_HOSTED_MACHINE,
+        base_port: driver.base_port + index * PORTS_PER_HOSTED_MACHINE,
+        ..driver.clone()
+    });
+    Ok(plan_cluster(addresses.collect(), &TopologyOptions::default())?)
+}
+
+/// Prefers a zone without a target, so that no target feeds another, and then the node with the most neighbours.
+fn select_machine(map: &ClusterMap, role_name: &str, used: &BTreeMap<MachineId, &str>) -> Result<MachineId> {
+    let count_neighbours = |node_id| {
+        let is_neighbour = |&&other: &&NodeId| {
+            get_parent(map, other) == Some(node_id)
+                || map.nodes[&other].request_targets.first() == Some(&node_id)
+        };
+        map.nodes.keys().filter(is_neighbour).count()
+    };
+    let count_zone_targets =
+        |node_id| used.keys().filter(|id| Some(map.machines[id].zone) == map.get_zone(node_id)).count();
+    let candidates = (map.nodes.iter().rev()).filter(|&(&node_id, spec)| {
+        format_role_name(map, node_id) == role_name && !used.contains_key(&spec.machine_id)
+    });
+    let (_, spec) = candidates
+        .max_by_key(|&(&node_id, _)| (Reverse(count_zone_targets(node_id)), count_neighbours(node_id)))
+        .with_context(|| {
+            let names: BTreeSet<_> =
+                map.nodes.keys().map(|&node_id| format_role_name(map, node_id)).collect();
+            format!("no unused machine has the role {role_name:?}; the roles of this layout are {names:?}")
+        })?;
+    Ok(spec.machine_id)
+}
+
+fn format_role_name(map: &ClusterMap, node_id: NodeId) -> String {
+    match map.nodes[&node_id].role {
+        Role::Sequencer if map.list_nodes(Role::Sequencer).next() == Some(node_id) => LEADER.into(),
+        Role::Sequencer => FOLLOWER.into(),
+        Role::Shard(_) | Role::Relay(RelayTier::Machine) => "storage".into(),
+        Role::Relay(tier) => format!("{tier:?}-relay").to_lowercase(),
+        role => role.as_str().into(),
+    }
+}
+
+fn get_parent(map: &ClusterMap, node_id: NodeId) -> Option<NodeId> {
+    let &LogSource::Relay(parent) = map.nodes[&node_id].log_sources.first()? else { return None };
+    Some(parent)
+}
+
+pub(crate) struct Layout {
+    pub directory: ClusterDirectory,
+    pub config: ClusterConfig,
+    pub map: Arc<ClusterMap>,
+    /// The role name of each target.
+    pub targets: BTreeMap<MachineId, String>,
+    /// The shards with a replica on a target. All their replicas store offers.
+    pub stored_shards: BTreeSet<ShardId>,
+    /// The nodes that need the log's transactions: targets, replicas of `stored_shards`, and their sources.
+    pub full_log_nodes: BTreeSet<NodeId>,
+}
+
+impl Layout {
+    pub fn read(directory: &ClusterDirectory) -> Result<Self> {
+        let targets: BTreeMap<MachineId, String> = read_json(&directory.path().join(TARGETS_FILE_NAME))?;
+        let map = SavedMap::read(&directory.get_bundle().path)?.map;
+        let is_target = |node_id: &NodeId| targets.contains_key(&map.nodes[node_id].machine_id);
+        let stored_shards: BTreeSet<_> =
+            map.list_shards().filter(|&shard_id| map.get_replicas(shard_id).iter().any(is_target)).collect();
+        let replicas = stored_shards.iter().flat_map(|&shard_id| *map.get_replicas(shard_id));
+        let mut unvisited: Vec<_> = map.nodes.keys().copied().filter(is_target).chain(replicas).collect();
+        let mut full_log_nodes = BTreeSet::new();
+        while let Some(node_id) = unvisited.pop() {
+            if full_log_nodes.insert(node_id) {
+                unvisited.extend(map.nodes[&node_id].log_sources.iter().filter_map(|source| match source {
+                    LogSource::Relay(relay) => Some(relay),
+                    _ => None,
+                }));
+            }
+        }
+        let config = directory.read_config()?;
+        Ok(Self { directory: directory.clone(), config, map, targets, stored_shards, full_log_nodes })
+    }
+
+    /// The machine of `node_id`, if it is a target.
+    pub fn find_target(&self, node_id: NodeId) -> Option<MachineId> {
+        Some(self.map.nodes.get(&node_id)?.machine_id)
+            .filter(|machine_id| self.targets.contains_key(machine_id))
+    }
+
+    /// The targets among `node_id` and the nodes that pass its requests on, up to the proxy.
+    fn list_path_targets(&self, node_id: NodeId) -> impl Iterator<Item = MachineId> {
+        std::iter::successors(Some(node_id), |node_id| {
+            self.map.nodes[node_id].request_targets.first().copied()
+        })
+        .filter_map(|node_id| self.find_target(node_id))
+    }
+
+    /// The targets through which the requests of `gateway` pass, not counting validation.
+    pub fn list_request_targets(&self, gateway: NodeId) -> Vec<MachineId> {
+        let sequencers = self.map.list_nodes(Role::Sequencer).filter_map(|node_id| self.find_target(node_id));
+        self.list_path_targets(gateway).chain(sequencers).collect()
+    }
+
+    /// The map of the hosted nodes. A route through a target has no alternate, so a slow target keeps its load.
+    pub fn build_hosted_map(&self) -> ClusterMap {
+        let mut map = (*self.map).clone();
+        for (&node_id, spec) in &mut map.nodes {
+            if get_parent(&self.map, node_id).is_some_and(|parent| self.find_target(parent).is_some()) {
+                spec.log_sources.truncate(1);
+            }
+            if self.list_path_targets(node_id).next().is_some() {
+                spec.request_targets.truncate(1);
+            }
+        }
+        map
+    }
+}

@@ -1,0 +1,75 @@
+//! The role driver, with real target processes on loopback addresses.
+
+use std::process::{Child, Stdio};
+
+use folkring_role_driver::{RunOptions, StepReport, create_cluster_directory, run_steps};
+use folkring_server::directory::ClusterDirectory;
+
+use crate::support::*;
+
+const MACHINE_COUNT: u16 = 20;
+
+struct Supervisor(Child);
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Loopback addresses from `first_host_index` on keep the ports apart from those of concurrent tests.
+fn drive_roles(first_host_index: usize, role_names: &[&str]) -> StepReport {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let format_host = |index| format!("127.{}.{low}.{}", high & !1 | 2, first_host_index + index);
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(temporary.path());
+    let targets: Vec<_> =
+        (1..).zip(role_names).map(|(index, name)| format!("{name}={}", format_host(index))).collect();
+    let settings = SETTINGS.map(String::from);
+    create_cluster_directory(&directory, &format_host(0), &targets, MACHINE_COUNT, &settings).unwrap();
+    let start_target = |index| {
+        let arguments = format!("machine --host {}", format_host(index));
+        run_command(&directory, &format!("{arguments} --initialize")).unwrap();
+        let mut command = build_command(&arguments);
+        Supervisor(command.arg("--directory").arg(directory.path()).stdout(Stdio::null()).spawn().unwrap())
+    };
+    let _supervisors: Vec<_> = (1..=targets.len()).map(start_target).collect();
+    let mut steps = Vec::new();
+    let options = RunOptions { scales: vec![0.005], warmup_s: 0, duration_s: 3 };
+    run_steps(&directory, &options, |step| steps.push(step)).unwrap();
+    assert_no_panic(directory.path());
+    steps.pop().unwrap()
+}
+
+#[test]
+fn every_kind_of_target_does_its_share_of_the_work() {
+    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"]);
+    let gateway = step.targets.iter().find(|target| target.role_name == "gateway").unwrap();
+    let filtered_per_s = gateway.requests.count_per_s / 2.0;
+    // Of 43 requests that pass the filter, 34 commit, or 25 if no loop is valid.
+    assert!(step.transactions_per_s > 0.68 * (step.requests.count_per_s - filtered_per_s), "{step}");
+    assert_eq!(step.targets.len(), 5);
+    for target in &step.targets {
+        let (name, usage) = (target.role_name.as_str(), target.usage.as_ref().unwrap());
+        assert!(usage.transactions_per_s > 0.0 && usage.resident_bytes > 0, "{step}");
+        assert_eq!(usage.open_offer_count > 0, name == "storage", "{step}");
+        assert_eq!(target.validation_parts.count_per_s > 0.0, name == "storage", "{step}");
+        assert!(target.requests.count_per_s > 0.0 || ["storage", "zone-relay"].contains(&name), "{step}");
+        assert!(target.log_lag.count_per_s > 0.0 || ["follower", "proxy"].contains(&name), "{step}");
+    }
+}
+
+#[test]
+fn leader_target_wins_the_election() {
+    let step = drive_roles(11, &["leader"]);
+    assert!(step.targets[0].usage.as_ref().unwrap().is_leader && step.transactions_per_s > 0.0, "{step}");
+}
+
+#[test]
+fn unknown_role_error_lists_the_roles_of_the_layout() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, targets) = (ClusterDirectory::new(temporary.path()), ["relay=127.0.0.2".to_owned()]);
+    let error = create_cluster_directory(&directory, "127.0.0.1", &targets, MACHINE_COUNT, &[]).unwrap_err();
+    assert!(error.to_string().contains("\"zone-relay\""), "{error}");
+}
