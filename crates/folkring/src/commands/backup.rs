@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use folkring_backup::{Archive, Catalog, FollowEvent, Source, follow_log, write_snapshot};
 use folkring_book::SLOT_COUNT;
+use rustix::fs::Mode;
 use serde_json::json;
 
 use crate::connection::run_with_client;
@@ -28,6 +29,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    // An archive holds every member's offers and fills, and the storage library has no option for a file's mode.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let location = &arguments.location;
     if arguments.list {
         return crate::block_on(async {

@@ -1,5 +1,6 @@
 //! Backup, log archiving and restore, through the command line.
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use folkring_server::directory::ClusterDirectory;
@@ -119,6 +120,9 @@ fn refuses_other_roles_and_damaged_archives() {
         "PERMISSION_DENIED",
     );
     run_command(cluster.directory(), &backup).unwrap();
+    for path in list_files(&archive) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{}", path.display());
+    }
 
     let (part, target) =
         (&list_files(&archive.join("snapshots"))[0], ClusterDirectory::new(temporary.path().join("new")));
