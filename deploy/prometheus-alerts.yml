@@ -30,8 +30,9 @@ groups:
         annotations: { summary: "The p99 latency of cleared loops is {{ $value | humanizeDuration }}." }
       - alert: FolkringWritesRefused
         expr: >
-          sum(rate(folkring_writes_total{outcome=~"REFUSED|UNKNOWN",reason!="FUTURE_VERSION"}[2m]))
-            / sum(rate(folkring_writes_total[2m])) > 0.01
+          (sum(rate(folkring_undecoded_refusals_total[2m]))
+            + (sum(rate(folkring_writes_total{outcome=~"REFUSED|UNKNOWN",reason!="FUTURE_VERSION"}[2m])) or vector(0)))
+            / (sum(rate(folkring_undecoded_refusals_total[2m])) + sum(rate(folkring_writes_total[2m]))) > 0.01
         for: 3m
         labels: { severity: warning }
         annotations: { summary: "{{ $value | humanizePercentage }} of writes are refused or time out." }
