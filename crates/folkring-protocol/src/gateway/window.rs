@@ -22,6 +22,8 @@ const FLOOR_PER_BASE_LATENCY: f64 = 1.25;
 /// In units of `target_latency`. A probe is too short to drain a longer queue.
 const MAX_BASE_LATENCY: f64 = PROBE_PERIOD_COUNT as f64 / TARGET_PER_BASE_LATENCY;
 const MAX_GROWTH_FACTOR: f64 = 1.5;
+/// Below the target, the window grows to this multiple of the weight in flight, so that a burst need not wait for it.
+const HEADROOM_FACTOR: f64 = 2.0;
 
 /// Sums over the commits of one period.
 #[derive(Default)]
@@ -138,9 +140,9 @@ impl Window {
             let floor = cycle.max_weight_per_s.max(previous.max_weight_per_s)
                 * FLOOR_PER_BASE_LATENCY
                 * base_latency_s;
-            size = (size.min(2.0 * in_flight_weight) * factor).max(floor).min(size);
+            size = (size.min(HEADROOM_FACTOR * in_flight_weight) * factor).max(floor).min(size);
             self.next_adjustment_at = context.now + Duration::from_secs_f64(target_s);
-        } else if period.has_backlog {
+        } else if period.has_backlog || size < HEADROOM_FACTOR * in_flight_weight {
             size = (size * factor).ceil();
         }
         self.size = (size as usize).max(settings.min_in_flight_requests).min(settings.max_in_flight_requests);
@@ -231,6 +233,16 @@ mod tests {
             ..NORMAL
         });
         assert!(seconds[11..].iter().all(|&(count, _)| count >= 31_000), "{seconds:?}");
+    }
+
+    #[test]
+    fn burst_within_the_capacity_does_not_wait_for_the_window() {
+        let seconds = simulate_cluster(|now_ms| Conditions {
+            arrivals_per_ms: if now_ms < 5_700 { 2 } else { 4 },
+            path_latency_ms: 90,
+            ..NORMAL
+        });
+        assert_eq!(seconds[5].0, GATEWAY_COUNT as u64 * (790 * 2 + 210 * 4));
     }
 
     #[test]
