@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use folkring_api::classify_result;
 use folkring_api::v1::Reason;
@@ -15,6 +15,7 @@ use folkring_protocol::gateway::{
     Gateway, GatewayOutput, PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
 };
 use folkring_protocol::{ClusterMap, Context, RoleMachine, Settings};
+use rustc_hash::FxHashSet;
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -24,15 +25,13 @@ use super::fleets::Fleet;
 use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::{Metrics, OperationKind, WriteRecorder};
 use super::overload::Overload;
+use super::result_pacer::ResultPacer;
 use super::result_queue::{ResultSender, TaggedResult};
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 512;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
-/// A packet to another machine is expensive, so the results of streams leave with the next commit, or at most this
-/// often.
-const NETWORK_RESULT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What the core knows about the cluster.
 #[derive(Clone, Default)]
@@ -93,7 +92,7 @@ pub struct FrontEnd {
     delayed_results: Vec<(u64, WriteResult)>,
     /// Consecutive results of one batch, which cross to its stream as one message.
     unsent_results: Option<(Arc<BatchOrigin>, Vec<TaggedResult>)>,
-    next_result_time: folkring_protocol::Instant,
+    result_pacer: ResultPacer,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     recorder: WriteRecorder,
@@ -114,7 +113,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         reads: Slab::new(),
         delayed_results: Vec::new(),
         unsent_results: None,
-        next_result_time: Default::default(),
+        result_pacer: ResultPacer::default(),
         log_events,
         view,
         recorder,
@@ -213,9 +212,7 @@ impl FrontEnd {
         context: &mut Context,
     ) {
         // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
-        if context.now < self.next_result_time {
-            context.request_poll(self.next_result_time);
-        }
+        self.result_pacer.request_poll(context);
         for channel_index in 0..self.channels.len() {
             let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
@@ -274,7 +271,7 @@ impl FrontEnd {
                     if !is_local && matches!(self.writes[ticket as usize].reply, Reply::Stream { .. }) =>
                 {
                     if matches!(result, WriteResult::Committed(_)) {
-                        self.next_result_time = context.now;
+                        self.result_pacer.record_commit();
                     }
                     self.delayed_results.push((ticket, result));
                 }
@@ -290,13 +287,23 @@ impl FrontEnd {
                 }
             }
         }
-        if !self.delayed_results.is_empty() && context.now >= self.next_result_time {
-            self.next_result_time = context.now + NETWORK_RESULT_INTERVAL;
+        if !self.delayed_results.is_empty() && context.now >= self.result_pacer.deadline() {
+            self.result_pacer.record_flush(context.now, self.count_waiting_streams());
             let mut results = std::mem::take(&mut self.delayed_results);
             results.drain(..).for_each(|(ticket, result)| self.complete_write(ticket, result, now));
             self.delayed_results = results;
         }
         self.send_results();
+    }
+
+    fn count_waiting_streams(&self) -> usize {
+        let stream_ids = self.delayed_results.iter().filter_map(|(ticket, _)| {
+            match &self.writes[*ticket as usize].reply {
+                Reply::Stream { origin, .. } => Some(origin.results.get_stream_id()),
+                Reply::Unary { .. } => None,
+            }
+        });
+        FxHashSet::from_iter(stream_ids).len()
     }
 
     fn send_results(&mut self) {

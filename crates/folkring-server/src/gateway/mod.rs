@@ -29,6 +29,7 @@ mod overload;
 mod page_token;
 mod parse_errors;
 mod reads;
+mod result_pacer;
 mod result_queue;
 mod snapshot;
 mod visibility;
