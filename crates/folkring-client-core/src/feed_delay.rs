@@ -23,6 +23,8 @@ pub struct FeedDelayMonitor {
     late_count: u64,
     was_slow: bool,
     is_lagging: bool,
+    /// An acknowledged revision that has not arrived, and since when it is known.
+    awaited: Option<(u64, u64)>,
     lagging_since_us: Option<u64>,
 }
 
@@ -33,6 +35,20 @@ impl FeedDelayMonitor {
         self.late_count += u64::from(delay_us > LATE_DELAY_US);
         self.is_lagging = delay_us > LAGGING_DELAY_US;
         self.lagging_since_us.take_if(|_| !self.is_lagging);
+    }
+
+    /// Records a lower bound of a frame's delay, for a caller that knows only its highest acknowledged revision.
+    pub fn record_frame(&mut self, last_revision: u64, acknowledged_revision: u64, now_us: u64) {
+        self.record_delay(self.awaited.map_or(0, |(_, since_us)| now_us - since_us));
+        self.skip_frame(last_revision);
+        if acknowledged_revision > last_revision {
+            self.awaited.get_or_insert((acknowledged_revision, now_us));
+        }
+    }
+
+    /// Like [`Self::record_frame`], for a frame whose time of arrival is unknown.
+    pub fn skip_frame(&mut self, last_revision: u64) {
+        self.awaited.take_if(|(revision, _)| *revision <= last_revision);
     }
 
     /// Returns `true` after two consecutive slow periods, or a lasting lag. The caller then subscribes on another gateway.
@@ -81,6 +97,18 @@ mod tests {
     #[test]
     fn leaves_a_lagging_feed_within_a_second() {
         assert_eq!(list_move_times_s(|_| 1_000_000), [0, 1, 2, 5, 11, 23, 47]);
+    }
+
+    #[test]
+    fn frames_show_whether_the_feed_is_behind_the_acknowledgements() {
+        let find_move_time_ms = |lag_ms| {
+            let mut monitor = FeedDelayMonitor::default();
+            (0..20_000).step_by(10).find(|&time_ms| {
+                monitor.record_frame(time_ms, time_ms + lag_ms, time_ms * 1000);
+                monitor.poll_move(time_ms * 1000)
+            })
+        };
+        assert_eq!([30, 100, 5_000].map(find_move_time_ms), [None, Some(6_390), Some(540)]);
     }
 
     #[test]

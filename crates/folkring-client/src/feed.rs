@@ -1,9 +1,13 @@
-//! A feed subscription that resumes on another gateway when its stream breaks, hangs or skips a revision.
+//! A feed subscription that resumes on another gateway when its stream breaks, hangs, skips a revision, or lags
+//! behind the client's own commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
+use folkring_client_core::feed_delay::FeedDelayMonitor;
+use futures::FutureExt;
 
 use crate::connection::await_response;
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
@@ -15,6 +19,7 @@ use crate::{Client, Error, Result};
 pub struct Feed {
     pool: Arc<GatewayPool>,
     cursor: FeedCursor,
+    delay_monitor: FeedDelayMonitor,
     gateway: Arc<Gateway>,
     stream: Option<tonic::Streaming<v1::FeedFrame>>,
 }
@@ -26,6 +31,7 @@ impl Client {
             pool: self.pool.clone(),
             cursor: FeedCursor::new(after_revision),
             gateway: self.pool.select_gateway(),
+            delay_monitor: FeedDelayMonitor::default(),
             stream: None,
         }
     }
@@ -66,11 +72,35 @@ impl Feed {
                 self.stream.insert(await_response(timeout, stub.stream_feed(request)).await?.into_inner())
             }
         };
-        let frame = await_response(timeout, stream.message())
-            .await?
-            .ok_or_else(|| Error::new(Reason::Unavailable, "the feed stream ended"))?;
+        let buffered = stream.message().now_or_never();
+        let was_buffered = buffered.is_some();
+        let message = match buffered {
+            Some(message) => message?,
+            None => await_response(timeout, stream.message()).await?,
+        };
+        let frame = message.ok_or_else(|| Error::new(Reason::Unavailable, "the feed stream ended"))?;
         (self.cursor.handle_frame(frame.after_revision, frame.last_revision, self.pool.get_time_us()))
             .map_err(|error| Error::new(Reason::Unavailable, error))?;
+        // The delay of a frame that was waiting here is the caller's own.
+        if was_buffered {
+            self.delay_monitor.skip_frame(frame.last_revision);
+        } else {
+            self.leave_slow_gateway(frame.last_revision);
+        }
         Ok(frame)
+    }
+
+    fn leave_slow_gateway(&mut self, last_revision: u64) {
+        let now_us = self.pool.get_time_us();
+        self.delay_monitor.record_frame(
+            last_revision,
+            self.pool.acknowledged_revision.load(Ordering::Relaxed),
+            now_us,
+        );
+        if self.delay_monitor.poll_move(now_us)
+            && let Some(gateway) = self.pool.select_replacement(&self.gateway)
+        {
+            (self.gateway, self.stream) = (gateway, None);
+        }
     }
 }

@@ -2,13 +2,14 @@
 //! few healthy ones. A gateway that fails moves to the end and gets no request until a probe succeeds.
 //! Writes also move to gateways that commit faster.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
-use folkring_client_core::selection::GatewaySelector;
+use folkring_client_core::selection::{GatewaySelector, SMALL_CLUSTER_GATEWAY_COUNT};
 use futures::future::{join_all, select_ok};
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
 use crate::connection::{await_response, parse_endpoint};
@@ -40,6 +41,8 @@ pub(crate) struct GatewayPool {
     max_gateway_count: usize,
     selection_count: AtomicUsize,
     pub created_at: Instant,
+    /// The highest revision that a write of this client has committed.
+    pub acknowledged_revision: AtomicU64,
 }
 
 fn lock_list(list: &Mutex<Vec<Arc<Gateway>>>) -> MutexGuard<'_, Vec<Arc<Gateway>>> {
@@ -59,6 +62,7 @@ impl GatewayPool {
             max_gateway_count: options.max_gateway_count.max(1),
             selection_count: AtomicUsize::new(0),
             created_at: Instant::now(),
+            acknowledged_revision: AtomicU64::new(0),
         });
         options.endpoints.iter().try_for_each(|endpoint| pool.add_gateway(endpoint, true))?;
         pool.discover_gateways().await?;
@@ -146,6 +150,14 @@ impl GatewayPool {
         index.map_or(&gateways[0], |index| active[index]).clone()
     }
 
+    /// Returns a random healthy gateway to replace a slow one, except in a small cluster.
+    pub fn select_replacement(&self, slow_gateway: &Gateway) -> Option<Arc<Gateway>> {
+        let gateways = lock_list(&self.gateways);
+        let others = (gateways.iter())
+            .filter(|other| other.index != slow_gateway.index && other.is_healthy.load(Ordering::Relaxed));
+        others.choose(&mut rand::rng()).filter(|_| gateways.len() > SMALL_CLUSTER_GATEWAY_COUNT).cloned()
+    }
+
     pub fn mark_unhealthy(&self, gateway: &Arc<Gateway>) {
         gateway.is_healthy.store(false, Ordering::Relaxed);
         let mut gateways = lock_list(&self.gateways);
@@ -198,7 +210,7 @@ async fn maintain_pool(pool: Weak<GatewayPool>) {
         let Some(pool) = pool.upgrade() else { return };
         let mut unhealthy = lock_list(&pool.gateways).clone();
         unhealthy.retain(|gateway| !gateway.is_healthy.load(Ordering::Relaxed));
-        rand::seq::SliceRandom::shuffle(unhealthy.as_mut_slice(), &mut rand::rng());
+        unhealthy.shuffle(&mut rand::rng());
         unhealthy.truncate(pool.max_gateway_count);
         join_all(unhealthy.into_iter().map(|gateway| pool.probe_gateway(gateway))).await;
         if discovered_at.elapsed() >= DISCOVERY_INTERVAL && pool.discover_gateways().await.is_ok() {

@@ -4,6 +4,7 @@
 //! write leaves at once and a busy client sends large batches.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use folkring_api::v1::{self, Outcome, Reason};
@@ -226,6 +227,9 @@ impl Writer {
         if let Some(write) = self.pending.remove(&sequence) {
             if result.outcome() == Outcome::Rejected && result.message.is_empty() {
                 result.message = describe_rejection(&result);
+            }
+            if result.outcome() == Outcome::Committed {
+                self.pool.acknowledged_revision.fetch_max(result.revision, Ordering::Relaxed);
             }
             if let (Outcome::Committed, 0, Some(gateway)) =
                 (result.outcome(), write.retry.failure_count(), &write.gateway)
