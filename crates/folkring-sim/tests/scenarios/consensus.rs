@@ -1,6 +1,7 @@
 //! Elections and linearizable reads under partitions, pauses and disk stalls.
 
 use folkring_book::OfferStatus;
+use folkring_protocol::Role;
 use folkring_protocol::{Message, gateway::ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 
@@ -79,6 +80,20 @@ fn leader_that_reaches_only_one_follower_hands_over_to_it() {
     fixture.cluster.isolate_machine(leader);
     fixture.cluster.network.blocked_links.retain(|&(from, to)| from != follower && to != follower);
     assert!(fixture.measure_write_latency() <= 4 * SECOND);
+    fixture.recover_and_verify();
+}
+
+/// Each batch is abandoned before its `stream_timeout`, and a proxy is never without one.
+#[test]
+fn busy_proxies_search_for_a_leader_that_they_cannot_reach() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    (config.settings.certify_timeout_ms, config.settings.stream_timeout_ms) = (200, 500);
+    let mut fixture = Fixture::new(config);
+    let (leader, proxies) = (fixture.list_sequencers()[0], fixture.cluster.list_nodes(Role::Proxy));
+    fixture.cluster.network.blocked_connections.extend(proxies.into_iter().map(|proxy| (proxy, leader)));
+    fixture.run_workload(600, 10 * MILLISECOND);
+    assert_ne!(fixture.list_sequencers()[0], leader);
+    assert!(fixture.measure_write_latency() <= SECOND);
     fixture.recover_and_verify();
 }
 

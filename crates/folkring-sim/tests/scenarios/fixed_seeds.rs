@@ -45,9 +45,3 @@ fn a_seed_replays_exactly() {
         );
     }
 }
-
-#[test]
-fn busy_proxies_search_for_a_leader_that_they_cannot_reach() {
-    let summary = folkring_sim::run_seeds(466..467, 1, &Default::default());
-    assert_eq!(summary.failures.first().map(|failure| &failure.message), None);
-}

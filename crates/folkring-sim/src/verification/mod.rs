@@ -1,23 +1,20 @@
 //! Checks of a finished run. The independent checker verifies the five promises; the rest of this module
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
+mod reads;
+
 use std::collections::BTreeMap;
 
-use folkring_book::{
-    Effect, MemberId, Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Revision, Slot,
-    WriteResult, columns::Encoder,
-};
+use folkring_book::{Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Slot, WriteResult};
 use folkring_checker::{check_events, event::Header};
 use folkring_protocol::{
     Message, NodeId,
     codec::encode_value,
-    gateway::{ReadRequest, ReadResponse},
-    query::{ScanItems, ScanTable, ShardQuery, ShardReply},
+    query::{ShardQuery, ShardReply},
 };
 
 use crate::{
     MILLISECOND, Microseconds, Simulation,
-    clients::CompletedRead,
     cluster::{Input, PROBE_NODE_ID},
     committed_log::CommittedLog,
     history::convert_transaction,
@@ -76,6 +73,17 @@ impl Simulation {
         let report = check_events(&Header::default(), &events);
         let first_kind = report.violations.first().map(|violation| violation.kind);
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");
+        self.verify_rejections();
+        self.clients.reads.iter().for_each(|read| self.verify_read(read));
+        self.verify_expiries();
+        let counters = self.cluster.collect_counters();
+        for name in ["shard_invariant_violations", "shard_hash_disputes"] {
+            assert!(!counters.contains_key(name), "replicas diverged: counter {name} is not zero");
+        }
+    }
+
+    fn verify_rejections(&self) {
+        let log = &self.cluster.log;
         // A rejection is final for its id and body, so its cause need only have held for their first attempt.
         let mut first_send_times = BTreeMap::new();
         for state in &self.clients.requests {
@@ -94,12 +102,6 @@ impl Simulation {
                     );
                 }
             }
-        }
-        self.clients.reads.iter().for_each(|read| self.verify_read(read));
-        self.verify_expiries();
-        let counters = self.cluster.collect_counters();
-        for name in ["shard_invariant_violations", "shard_hash_disputes"] {
-            assert!(!counters.contains_key(name), "replicas diverged: counter {name} is not zero");
         }
     }
 
@@ -130,113 +132,6 @@ impl Simulation {
                 }
             }
         }
-    }
-
-    fn verify_read(&self, CompletedRead { read_id, request, sent_at, result }: &CompletedRead) {
-        let log = &self.cluster.log;
-        let mut logged_receipts =
-            log.transactions.iter().filter_map(|transaction| transaction.receipt.as_ref());
-        match (request, result) {
-            (ReadRequest::Scan { scan, .. }, Ok(ReadResponse::Scan { revision, items, .. })) => {
-                verify_scan(log, *read_id, scan.table, *revision, items);
-            }
-            (
-                ReadRequest::Receipts { after_revision, .. },
-                Ok(ReadResponse::Receipts { receipts, last_revision }),
-            ) => {
-                let range = after_revision.next()..=*last_revision;
-                let expected: Vec<_> =
-                    logged_receipts.filter(|receipt| range.contains(&receipt.revision)).cloned().collect();
-                assert_eq!(*receipts, expected, "the receipts of read {read_id} differ from the log");
-            }
-            (ReadRequest::Proposal { subject, proposal_id }, Ok(ReadResponse::Proposal(result))) => {
-                match result.as_deref() {
-                    Some(WriteResult::Committed(commit)) => {
-                        let receipt = logged_receipts.find(|receipt| {
-                            (&receipt.solver, &receipt.proposal_id) == (subject, proposal_id)
-                        });
-                        assert_eq!(
-                            Some(&commit.effect),
-                            receipt.cloned().map(Effect::Receipt).as_ref(),
-                            "lookup {read_id} is wrong"
-                        );
-                    }
-                    Some(_) => {}
-                    None => {
-                        let states = self
-                            .clients
-                            .requests
-                            .iter()
-                            .filter(|state| state.request.request_id == *proposal_id);
-                        let was_acknowledged = states.flat_map(|state| &state.attempts).any(|attempt| {
-                        matches!(attempt.result, Some((WriteResult::Committed(_), received_at)) if received_at < *sent_at)
-                    });
-                        let was_logged = log.transactions.iter().any(|transaction| {
-                            transaction.observed_at < *sent_at
-                                && transaction
-                                    .receipt
-                                    .as_ref()
-                                    .is_some_and(|receipt| receipt.proposal_id == *proposal_id)
-                        });
-                        assert!(
-                            !was_acknowledged && !was_logged,
-                            "lookup {read_id} did not find a committed proposal"
-                        );
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-}
-
-fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Revision, items: &ScanItems) {
-    let is_selected = |member_id: MemberId| match table {
-        ScanTable::MemberOffers(selected) | ScanTable::MemberFills(selected) => selected == member_id,
-        _ => true,
-    };
-    let open_offers = log.list_offers_at(revision).filter(|offer| offer.status == OfferStatus::Open);
-    let mut expected_offers: Vec<_> =
-        open_offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
-    expected_offers.sort_by_key(|offer| offer.offer_id.slot());
-    match items {
-        ScanItems::Offers(offers) => {
-            assert_eq!(*offers, expected_offers, "the offers of read {read_id} differ from the log");
-        }
-        ScanItems::OfferColumns(chunks) => {
-            let mut remaining = expected_offers.iter();
-            for chunk in chunks {
-                let mut encoder = Encoder::default();
-                remaining
-                    .by_ref()
-                    .take(chunk.offer_count as usize)
-                    .for_each(|offer| encoder.push_offer(offer));
-                assert_eq!(
-                    chunk.columns,
-                    encoder.take_columns().0,
-                    "a chunk of read {read_id} differs from the log"
-                );
-            }
-            assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
-        }
-        ScanItems::Fills(fills) => {
-            let mut actual: Vec<_> = fills
-                .iter()
-                .map(|entry| (entry.fill.offer_id, entry.revision, entry.fill.give_quantity))
-                .collect();
-            actual.sort_unstable();
-            let changes = log.offers.values().flat_map(|versions| versions.iter().zip(&versions[1..]));
-            let expected: Vec<_> = changes
-                .filter(|(old, new)| {
-                    is_selected(new.member_id)
-                        && new.version <= revision
-                        && new.filled_quantity > old.filled_quantity
-                })
-                .map(|(old, new)| (new.offer_id, new.version, new.filled_quantity - old.filled_quantity))
-                .collect();
-            assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
-        }
-        ScanItems::Backup(_) => {}
     }
 }
 

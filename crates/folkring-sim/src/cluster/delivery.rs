@@ -1,0 +1,69 @@
+//! Carries each message through the [`super::Network`] to its recipient, and lets the checks observe it.
+
+use folkring_protocol::{
+    Message, NodeId,
+    codec::{decode_value, encode_value},
+};
+use rand::RngExt;
+
+use super::{Cluster, Envelope, Input, PROBE_NODE_ID, generate_long_delay};
+use crate::MILLISECOND;
+
+impl Cluster {
+    /// Removes the filter and delivers the messages that it held.
+    pub fn release_held_messages(&mut self) {
+        self.network.take_held_messages().into_iter().for_each(|envelope| self.deliver_message(envelope));
+    }
+
+    /// Delivers a message at once, regardless of network faults.
+    pub fn deliver_message(&mut self, Envelope { from, to, message }: Envelope) {
+        self.schedule_input(0, to, Input::Message(from, message));
+    }
+
+    pub(super) fn send_message(&mut self, mut envelope: Envelope) {
+        self.log.observe_message(self.now, &envelope.message);
+        if let Message::Durable(reports) = &envelope.message
+            && let [report] = &reports[..]
+            && report.replica == envelope.from
+        {
+            let host = self.get_host(envelope.from);
+            host.reported_revision = host.reported_revision.max(report.durable_revision);
+        }
+        if envelope.to == PROBE_NODE_ID {
+            return self.probe_replies.push(envelope.message);
+        }
+        let Some(recipient) = self.hosts.get(&envelope.to).map(|host| host.machine_id) else { return };
+        let sender = self.hosts[&envelope.from].machine_id;
+        if self.config.encodes_messages {
+            envelope.message = decode_value(&encode_value(&envelope.message));
+        }
+        if self.config.counts_traffic && sender != recipient {
+            self.network.record_traffic(self.now, sender, recipient, &envelope);
+        }
+        let (network, random) = (&mut self.network, &mut self.random);
+        let is_lost = network.blocked_links.contains(&(sender, recipient))
+            || network.blocked_connections.contains(&(envelope.from, envelope.to))
+            || random.random_bool(network.loss_probability);
+        if is_lost || !network.apply_filter(&envelope) {
+            return;
+        }
+        let maximum_latency = self.config.maximum_network_latency / if sender == recipient { 8 } else { 1 };
+        let machine_delay = network.machine_delays.get(&sender).filter(|_| sender != recipient).unwrap_or(&0);
+        let earliest_time =
+            self.now + machine_delay + random.random_range(maximum_latency / 4..=maximum_latency);
+        let delay = network.select_arrival_time(random, &envelope, earliest_time) - self.now;
+        let Envelope { from, to, message } = envelope;
+        if random.random_bool(network.duplication_probability) {
+            let duplicate_delay = delay + generate_long_delay(random);
+            self.schedule_input(duplicate_delay, to, Input::Message(from, message.clone()));
+        }
+        self.schedule_input(delay, to, Input::Message(from, message));
+    }
+
+    /// A closed or refused connection is reported only sometimes, because a dead machine sends nothing.
+    pub(super) fn report_link_down(&mut self, node_id: NodeId, peer: NodeId) {
+        if self.random.random_bool(self.config.link_down_probability) {
+            self.schedule_input(MILLISECOND, node_id, Input::LinkDown(peer));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Drives each node as the server's event loop does.
+
+use std::collections::VecDeque;
+
+use folkring_protocol::{
+    Action, DiskJob, DiskLane, Instant, NodeId,
+    gateway::{PageKey, ReadRequest},
+    query::ScanTable,
+    status::CONTENTION_GAUGE,
+};
+use rand::RngExt;
+
+use super::{Cluster, Envelope, Event, Host, Input, Process, ScheduledEvent};
+use crate::{Microseconds, trace};
+
+/// A node that requests this many consecutive immediate polls is in a busy loop.
+const MAXIMUM_IMMEDIATE_POLL_COUNT: u32 = 10_000;
+
+impl Cluster {
+    pub(crate) fn run_next_event(&mut self) {
+        let Some(ScheduledEvent { node_id, start_count, event }) = self.queue.take_next_event() else {
+            return;
+        };
+        let Some(host) = self.hosts.get_mut(&node_id) else { return };
+        if start_count.is_some_and(|count| count != host.start_count) {
+            return;
+        }
+        self.event_count += 1;
+        self.last_active_node = node_id;
+        let Some(process) = &mut host.process else {
+            match event {
+                Event::Start => self.start_process(node_id),
+                Event::Input(Input::Message(from, _)) => self.report_link_down(from, node_id),
+                _ => {}
+            }
+            return;
+        };
+        match event {
+            Event::Start => {}
+            Event::Poll if process.poll_time > self.now => {}
+            _ if host.is_paused => process.deferred_events.push(event),
+            Event::RunDiskJob(_) if host.is_disk_stalled => process.deferred_events.push(event),
+            Event::RunDiskJob(lane) => self.run_disk_job(node_id, lane),
+            Event::Input(input) => self.handle_input(node_id, input),
+            Event::Poll => self.poll_node(node_id),
+        }
+    }
+
+    fn get_process(&mut self, node_id: NodeId) -> &mut Process {
+        self.get_host(node_id).process.as_mut().expect("node_id is running")
+    }
+
+    fn update_clocks(&mut self, node_id: NodeId) -> &mut Process {
+        let offset_ms = self.clock_offsets_ms.get(&self.hosts[&node_id].machine_id).copied().unwrap_or(0);
+        let (now, wall_clock) = (self.now, self.get_true_time().saturating_add_signed(offset_ms));
+        let process = self.get_process(node_id);
+        process.node.set_time(Instant(now - process.started_at), wall_clock);
+        process
+    }
+
+    fn handle_input(&mut self, node_id: NodeId, input: Input) {
+        if let Input::Message(from, message) = &input {
+            trace!(self, "{from} -> {node_id}: {message:?}");
+        }
+        let process = self.update_clocks(node_id);
+        match input {
+            Input::Message(from, message) => {
+                process.peers.insert(from);
+                process.node.handle_message(from, message);
+            }
+            Input::LinkDown(peer) => process.node.handle_link_down(peer),
+            Input::DiskCompletion(lane, completion) => {
+                process.node.handle_disk_completion(completion);
+                if process.busy_lanes[&lane].is_empty() {
+                    process.busy_lanes.remove(&lane);
+                } else {
+                    self.schedule_disk_event(node_id, Event::RunDiskJob(lane));
+                }
+            }
+            Input::Write(ticket, write) => {
+                let (gateway, context) = process.node.as_gateway().expect("clients connect to gateways");
+                gateway.submit_write(context, ticket, write);
+            }
+            Input::Read(ticket, request) => {
+                let (gateway, context) = process.node.as_gateway().expect("clients connect to gateways");
+                match request {
+                    // The front end reads a snapshot stream through the shared pages.
+                    ReadRequest::Scan { scan, revision: Some(revision) }
+                        if scan.table == ScanTable::OfferColumns =>
+                    {
+                        gateway.submit_page_read(context, ticket, PageKey { revision, scan }, true);
+                    }
+                    request => gateway.submit_read(context, ticket, request),
+                }
+            }
+        }
+        // The delay lets several inputs precede one poll.
+        let delay = self.random.random_range(0..=self.config.maximum_poll_delay);
+        self.schedule_poll(delay, node_id);
+    }
+
+    pub(super) fn schedule_poll(&mut self, delay: Microseconds, node_id: NodeId) {
+        let poll_time = self.now.saturating_add(delay);
+        let process = self.get_process(node_id);
+        if poll_time < process.poll_time {
+            process.poll_time = poll_time;
+            self.schedule_event(delay, node_id, Event::Poll);
+        }
+    }
+
+    fn poll_node(&mut self, node_id: NodeId) {
+        let Host { role, machine_id, .. } = self.hosts[&node_id];
+        let contention_percent = self.contention_percents.get(&machine_id).copied();
+        let process = self.update_clocks(node_id);
+        if let Some(percent) = contention_percent {
+            process.node.context.set_gauge(CONTENTION_GAUGE, percent);
+        }
+        process.poll_time = Microseconds::MAX;
+        let delay = process.node.poll().0.saturating_sub(process.node.context.now.0);
+        process.immediate_poll_count = if delay == 0 { process.immediate_poll_count + 1 } else { 0 };
+        assert!(
+            process.immediate_poll_count < MAXIMUM_IMMEDIATE_POLL_COUNT,
+            "node {node_id} ({role:?}) is in a busy loop"
+        );
+        let actions: Vec<Action> = process.node.context.drain_actions().collect();
+        if let Some((gateway, _)) = process.node.as_gateway() {
+            let outputs: Vec<_> = gateway.drain_outputs().map(|output| (node_id, output)).collect();
+            self.gateway_outputs.extend(outputs);
+        }
+        self.schedule_poll(delay.max(1), node_id);
+        for action in actions {
+            match action {
+                Action::Send { to, message } => self.send_message(Envelope { from: node_id, to, message }),
+                Action::RunDiskJob { lane, job } => self.enqueue_disk_job(node_id, lane, job),
+                Action::SaveMap(map) => self.save_map(self.hosts[&node_id].machine_id, map),
+                Action::Stop { reason } => self.handle_stop(node_id, &reason),
+            }
+            if !self.is_running(node_id) {
+                break;
+            }
+        }
+    }
+
+    fn enqueue_disk_job(&mut self, node_id: NodeId, lane: DiskLane, job: DiskJob) {
+        if !self.get_process(node_id).busy_lanes.contains_key(&lane) {
+            self.schedule_disk_event(node_id, Event::RunDiskJob(lane));
+        }
+        self.get_process(node_id).busy_lanes.entry(lane).or_default().push_back(job);
+    }
+
+    fn schedule_disk_event(&mut self, node_id: NodeId, event: Event) {
+        let delay = self.random.random_range(1..=self.config.maximum_disk_latency / 2);
+        self.schedule_event(delay, node_id, event);
+    }
+
+    /// The completion is a later event, so a crash can come between a job's effect and its report.
+    fn run_disk_job(&mut self, node_id: NodeId, lane: DiskLane) {
+        let job = self.get_process(node_id).busy_lanes.get_mut(&lane).and_then(VecDeque::pop_front);
+        let completion = job.expect("the lane has a job")();
+        if self.hosts[&node_id].disk.has_crashed() {
+            return self.handle_stop(node_id, "crash during a disk job");
+        }
+        self.schedule_disk_event(node_id, Event::Input(Input::DiskCompletion(lane, completion)));
+    }
+}

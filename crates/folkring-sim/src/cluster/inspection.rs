@@ -1,0 +1,64 @@
+//! The statuses and counters of the simulated nodes.
+
+use std::collections::BTreeMap;
+
+use folkring_protocol::{NodeId, Role, status::RoleStatus};
+
+use super::Cluster;
+
+impl Cluster {
+    /// Returns `None` if the node is not running.
+    pub fn get_status(&self, node_id: NodeId) -> Option<RoleStatus> {
+        Some(self.hosts.get(&node_id)?.process.as_ref()?.node.get_status().role)
+    }
+
+    pub fn is_running(&self, node_id: NodeId) -> bool {
+        self.hosts.get(&node_id).is_some_and(|host| host.process.is_some())
+    }
+
+    pub fn find_leader(&self) -> Option<NodeId> {
+        let is_leader = |node_id: &NodeId| self.get_status(*node_id).is_some_and(|status| status.is_leader);
+        self.map.list_nodes(Role::Sequencer).find(is_leader)
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.map.nodes.keys().all(|&node_id| self.get_status(node_id).is_some_and(|status| status.is_healthy))
+    }
+
+    /// Returns one line for each node of the map, the unhealthy ones first.
+    pub fn describe_nodes(&self) -> String {
+        let mut nodes: Vec<_> =
+            self.map.nodes.iter().map(|(id, spec)| (id, spec, self.get_status(*id))).collect();
+        nodes.sort_by_key(|(.., status)| status.as_ref().is_some_and(|status| status.is_healthy));
+        let lines = nodes.iter().take(60).map(|(node_id, spec, status)| {
+            format!("node {node_id} ({:?}, machine {}): {status:?}\n", spec.role, spec.machine_id)
+        });
+        lines.collect()
+    }
+
+    /// Sums each counter over all processes, ended ones included.
+    pub fn collect_counters(&self) -> BTreeMap<&'static str, u64> {
+        let mut totals = self.ended_counters.clone();
+        for process in self.hosts.values().filter_map(|host| host.process.as_ref()) {
+            add_counters(&mut totals, process.node.context.counters());
+        }
+        totals
+    }
+
+    /// A counter of the node's running process, or 0 without one.
+    pub fn get_process_counter(&self, node_id: NodeId, name: &str) -> u64 {
+        let process = self.hosts.get(&node_id).and_then(|host| host.process.as_ref());
+        process.and_then(|process| process.node.context.counters().get(name).copied()).unwrap_or(0)
+    }
+
+    pub(crate) fn count_event(&mut self, name: &'static str) {
+        *self.ended_counters.entry(name).or_default() += 1;
+    }
+}
+
+pub fn add_counters(totals: &mut BTreeMap<&'static str, u64>, counters: &BTreeMap<&'static str, u64>) {
+    for (name, value) in counters {
+        let total = totals.entry(name).or_default();
+        *total = total.saturating_add(*value);
+    }
+}

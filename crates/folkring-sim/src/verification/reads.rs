@@ -1,0 +1,104 @@
+//! Compares the results of scans, receipt lists and proposal lookups with the committed log.
+
+use folkring_book::{Effect, MemberId, OfferStatus, RequestId, Revision, WriteResult, columns::Encoder};
+use folkring_protocol::{
+    gateway::{ReadRequest, ReadResponse},
+    query::{ScanItems, ScanTable},
+};
+
+use crate::{Microseconds, Simulation, clients::CompletedRead, committed_log::CommittedLog};
+
+impl Simulation {
+    pub(super) fn verify_read(&self, CompletedRead { read_id, request, sent_at, result }: &CompletedRead) {
+        let log = &self.cluster.log;
+        let mut logged_receipts =
+            log.transactions.iter().filter_map(|transaction| transaction.receipt.as_ref());
+        match (request, result) {
+            (ReadRequest::Scan { scan, .. }, Ok(ReadResponse::Scan { revision, items, .. })) => {
+                verify_scan(log, *read_id, scan.table, *revision, items);
+            }
+            (
+                ReadRequest::Receipts { after_revision, .. },
+                Ok(ReadResponse::Receipts { receipts, last_revision }),
+            ) => {
+                let range = after_revision.next()..=*last_revision;
+                let expected: Vec<_> =
+                    logged_receipts.filter(|receipt| range.contains(&receipt.revision)).cloned().collect();
+                assert_eq!(*receipts, expected, "the receipts of read {read_id} differ from the log");
+            }
+            (ReadRequest::Proposal { subject, proposal_id }, Ok(ReadResponse::Proposal(Some(result)))) => {
+                let WriteResult::Committed(commit) = &**result else { return };
+                let receipt = logged_receipts
+                    .find(|receipt| (&receipt.solver, &receipt.proposal_id) == (subject, proposal_id));
+                let expected = receipt.cloned().map(Effect::Receipt);
+                assert_eq!(Some(&commit.effect), expected.as_ref(), "lookup {read_id} differs from the log");
+            }
+            (ReadRequest::Proposal { proposal_id, .. }, Ok(ReadResponse::Proposal(None))) => {
+                let was_committed = self.was_committed_before(proposal_id, *sent_at);
+                assert!(!was_committed, "lookup {read_id} did not find a committed proposal");
+            }
+            _ => {}
+        }
+    }
+
+    fn was_committed_before(&self, proposal_id: &RequestId, time: Microseconds) -> bool {
+        let states = self.clients.requests.iter().filter(|state| state.request.request_id == *proposal_id);
+        let mut results = states.flat_map(|state| &state.attempts).flat_map(|attempt| &attempt.result);
+        let transactions = self.cluster.log.transactions.iter().filter(|logged| logged.observed_at < time);
+        results
+            .any(|(result, received_at)| matches!(result, WriteResult::Committed(_)) && *received_at < time)
+            || transactions
+                .flat_map(|logged| &logged.receipt)
+                .any(|receipt| receipt.proposal_id == *proposal_id)
+    }
+}
+
+fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Revision, items: &ScanItems) {
+    let is_selected = |member_id: MemberId| match table {
+        ScanTable::MemberOffers(selected) | ScanTable::MemberFills(selected) => selected == member_id,
+        _ => true,
+    };
+    let open_offers = log.list_offers_at(revision).filter(|offer| offer.status == OfferStatus::Open);
+    let mut expected_offers: Vec<_> =
+        open_offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
+    expected_offers.sort_by_key(|offer| offer.offer_id.slot());
+    match items {
+        ScanItems::Offers(offers) => {
+            assert_eq!(*offers, expected_offers, "the offers of read {read_id} differ from the log");
+        }
+        ScanItems::OfferColumns(chunks) => {
+            let mut remaining = expected_offers.iter();
+            for chunk in chunks {
+                let mut encoder = Encoder::default();
+                remaining
+                    .by_ref()
+                    .take(chunk.offer_count as usize)
+                    .for_each(|offer| encoder.push_offer(offer));
+                assert_eq!(
+                    chunk.columns,
+                    encoder.take_columns().0,
+                    "a chunk of read {read_id} differs from the log"
+                );
+            }
+            assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
+        }
+        ScanItems::Fills(fills) => {
+            let mut actual: Vec<_> = fills
+                .iter()
+                .map(|entry| (entry.fill.offer_id, entry.revision, entry.fill.give_quantity))
+                .collect();
+            actual.sort_unstable();
+            let changes = log.offers.values().flat_map(|versions| versions.iter().zip(&versions[1..]));
+            let expected: Vec<_> = changes
+                .filter(|(old, new)| {
+                    is_selected(new.member_id)
+                        && new.version <= revision
+                        && new.filled_quantity > old.filled_quantity
+                })
+                .map(|(old, new)| (new.offer_id, new.version, new.filled_quantity - old.filled_quantity))
+                .collect();
+            assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
+        }
+        ScanItems::Backup(_) => {}
+    }
+}
