@@ -171,7 +171,7 @@ fn convert_change(change: OfferChange) -> OfferState {
 
 /// Decodes the `columns` of a feed frame or snapshot chunk. Without a `decoder` the bytes are skipped.
 pub(crate) fn decode_columns(
-    decoder: &mut Option<Decoder>,
+    decoder: Option<&mut Decoder>,
     columns: &[u8],
     entry_count: u32,
 ) -> Result<Vec<OfferState>> {

@@ -19,8 +19,11 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// While this many writes wait for a stream's flow control, further ones are refused without being sent.
 const MAX_QUEUED_WRITES: usize = 65_536;
 
-/// The batches that a call has yet to send, and the number of writes in them.
-type Queue = (UnboundedSender<v1::WriteBatch>, Arc<AtomicUsize>);
+/// The batches that a call has yet to send.
+struct Queue {
+    sender: UnboundedSender<v1::WriteBatch>,
+    write_count: Arc<AtomicUsize>,
+}
 
 struct WriteStream {
     /// The open call's queue, or the reason why no call is open.
@@ -33,10 +36,10 @@ impl WriteStream {
     async fn run(self: Arc<Self>, mut stub: Stub) {
         loop {
             let (sender, batches) = mpsc::unbounded::<v1::WriteBatch>();
-            let queued_count = Arc::new(AtomicUsize::new(0));
-            let queue = (sender, Arc::clone(&queued_count));
+            let write_count = Arc::new(AtomicUsize::new(0));
+            let queue = Queue { sender, write_count: Arc::clone(&write_count) };
             let batches = batches.inspect(move |batch| {
-                queued_count.fetch_sub(batch.writes.len(), Ordering::Relaxed);
+                write_count.fetch_sub(batch.writes.len(), Ordering::Relaxed);
             });
             let call = async {
                 let mut results = stub.stream_writes(batches).await?.into_inner();
@@ -55,11 +58,11 @@ impl WriteStream {
     fn send_writes(&self, writes: Vec<v1::TaggedWrite>) {
         let (unsent_writes, reason) = match &*self.queue.lock() {
             Err(reason) => (writes, *reason),
-            Ok((_, queued_count)) if queued_count.load(Ordering::Relaxed) >= MAX_QUEUED_WRITES => {
+            Ok(Queue { write_count, .. }) if write_count.load(Ordering::Relaxed) >= MAX_QUEUED_WRITES => {
                 (writes, "SEND_QUEUE_FULL")
             }
-            Ok((sender, queued_count)) => {
-                queued_count.fetch_add(writes.len(), Ordering::Relaxed);
+            Ok(Queue { sender, write_count }) => {
+                write_count.fetch_add(writes.len(), Ordering::Relaxed);
                 let Err(error) = sender.unbounded_send(v1::WriteBatch { writes }) else { return };
                 (error.into_inner().writes, "NOT_CONNECTED")
             }

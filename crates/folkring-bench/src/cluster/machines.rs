@@ -1,4 +1,4 @@
-//! The machines of a cluster whose directory is at hand: resource use for any cluster, faults for a local one.
+//! The machines of a cluster whose directory is on this host: resource use for any cluster, faults for a local one.
 
 use std::collections::BTreeSet;
 
@@ -152,7 +152,11 @@ fn select_machines<'a>(
     let random_machine = &machines[random_value as usize % machines.len()];
     match target {
         FaultTarget::Random => vec![random_machine],
-        FaultTarget::BusiestCoordinator => find_busiest(LEADER_ROLE),
+        FaultTarget::BusiestCoordinator if samples.iter().any(|node| node.role == LEADER_ROLE) => {
+            find_busiest(LEADER_ROLE)
+        }
+        // The sample was taken during an election.
+        FaultTarget::BusiestCoordinator => find_busiest("sequencer"),
         // Shards have no leader.
         FaultTarget::BusiestShardLeader => find_busiest("shard"),
         FaultTarget::BusiestFeedServer => find_busiest("gateway"),

@@ -104,7 +104,10 @@ impl ClusterSystem {
         let call = async move {
             anyhow::Ok(stub?.stream_snapshot(request).await?.into_inner().map(move |chunk| {
                 let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
-                Ok(SnapshotChunk { revision, offers: decode_columns(&mut decoder, &columns, offer_count)? })
+                Ok(SnapshotChunk {
+                    revision,
+                    offers: decode_columns(decoder.as_mut(), &columns, offer_count)?,
+                })
             }))
         };
         call.try_flatten_stream().boxed()
@@ -154,7 +157,7 @@ impl System for ClusterSystem {
                 Ok(FeedFrame {
                     after_revision,
                     last_revision,
-                    offers: decode_columns(&mut decoder, &columns, change_count)?,
+                    offers: decode_columns(decoder.as_mut(), &columns, change_count)?,
                 })
             }))
         };

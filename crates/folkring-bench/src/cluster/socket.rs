@@ -3,6 +3,7 @@
 //! The HTTP/2 library writes each data frame of 256 bytes or more by itself, and a batch has a frame for each of
 //! its streams. Here it writes into a pipe, and a second task copies all that has accumulated to the socket.
 
+use folkring_server::transport::select_congestion_control;
 use hyper::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
@@ -16,9 +17,7 @@ pub(super) async fn connect_socket(uri: Uri) -> Result<TokioIo<DuplexStream>, Bo
     connector.enforce_http(false);
     connector.set_nodelay(true);
     let mut socket = connector.oneshot(uri).await?.into_inner();
-    // BBR paces a burst over milliseconds. Reno does not, and Linux lets every user select it.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"reno");
+    select_congestion_control(&socket);
     let (client_end, mut socket_end) = duplex(BUFFER_BYTES);
     // After a socket error the task drops its end, which closes the connection.
     tokio::spawn(async move {

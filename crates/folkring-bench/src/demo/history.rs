@@ -57,7 +57,7 @@ impl Recorder {
             let frame = self.feed.next_frame().await?;
             let received_at_us = self.get_time_us();
             let mut changes =
-                decode_columns(&mut Some(Default::default()), &frame.columns, frame.change_count)?
+                decode_columns(Some(&mut Default::default()), &frame.columns, frame.change_count)?
                     .into_iter()
                     .peekable();
             for revision in frame.after_revision + 1..=frame.last_revision {
@@ -82,7 +82,7 @@ impl Recorder {
         }
         let sent_at_us = self.get_time_us();
         let add_chunk = |read: &mut Read, chunk: v1::SnapshotChunk| {
-            let offers = decode_columns(&mut Some(Default::default()), &chunk.columns, chunk.offer_count);
+            let offers = decode_columns(Some(&mut Default::default()), &chunk.columns, chunk.offer_count);
             read.offers.extend(offers.map_err(|error| folkring_api::ConversionError(error.to_string()))?);
             read.revision = chunk.revision;
             Ok(())

@@ -31,8 +31,8 @@ pub use self::handshake::Identity;
 use self::handshake::{HandshakeEvent, Handshaker};
 use self::impairment::{Impairments, Transmission};
 use self::link::Link;
-pub use self::socket::{Address, Listener, bind_tcp};
-pub(crate) use self::socket::{register_descriptor, select_congestion_control};
+pub(crate) use self::socket::register_descriptor;
+pub use self::socket::{Address, Listener, bind_tcp, select_congestion_control};
 use crate::tls::MachineCredentials;
 
 /// Node ids from this one upward belong to command-line tools, which connect once and do not listen.

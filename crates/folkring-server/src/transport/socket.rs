@@ -120,7 +120,7 @@ async fn connect_tcp(host: &str, port: u16) -> io::Result<TcpStream> {
 
 /// BBR, the default of some hosts, spreads each batch over time; see `journal/batch-ticks.md`. Every Linux kernel
 /// has Reno. If an administrator has restricted it, the failure only costs latency.
-pub(crate) fn select_congestion_control(stream: &TcpStream) {
+pub fn select_congestion_control(stream: &TcpStream) {
     let _ = sockopt::set_tcp_congestion(stream, "reno");
 }
 
