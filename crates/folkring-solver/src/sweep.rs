@@ -109,8 +109,9 @@ impl Sweep {
         }
         while self.visited_count < self.seed_levels.len() {
             let start = (self.position + 1) % self.seed_levels.len();
-            let offset = self.seed_levels[start..].iter().position(|&level| level <= self.level);
-            self.position = offset.map_or(self.seed_levels.len() - 1, |offset| start + offset);
+            let end = self.seed_levels.len().min(start + self.seed_levels.len() - self.visited_count);
+            let offset = self.seed_levels[start..end].iter().position(|&level| level <= self.level);
+            self.position = offset.map_or(end - 1, |offset| start + offset);
             self.visited_count += self.position + 1 - start;
             if offset.is_some() {
                 return Some(self.position as OfferIndex);
@@ -133,5 +134,21 @@ impl Sweep {
         }
         self.visited_count = 0;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_yields_a_seed_once_although_its_search_has_not_ended() {
+        let mut sweep = Sweep::new(10, 4);
+        for seed_index in sweep.take_seeds(32).into_iter().filter(|&seed_index| seed_index != 7) {
+            sweep.record_result(seed_index, &SearchResult::NotFound);
+        }
+        sweep.repeat_pass();
+        assert!(sweep.prepare_pass());
+        assert_eq!(sweep.take_seeds(32), [7]);
     }
 }
