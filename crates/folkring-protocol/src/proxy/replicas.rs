@@ -34,6 +34,8 @@ impl ReplicaSelector {
     pub(super) fn rank_replicas(&self, context: &Context, shard_id: ShardId) -> [NodeId; REPLICA_COUNT] {
         let mut replicas = *context.map().get_replicas(shard_id);
         replicas.rotate_left(usize::from(context.map().get_zone(context.node_id).unwrap_or(0)));
+        // The proxies of a zone divide the load of a failed replica between the two others.
+        replicas[1..].rotate_left(context.node_id.0 as usize % 2);
         replicas.sort_by_key(|replica| self.suspects.get(replica));
         replicas
     }
