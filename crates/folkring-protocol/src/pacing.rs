@@ -17,9 +17,9 @@ use crate::{Context, Instant, NodeId, Pacer};
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// A tick up to this far behind the last released one is late. Any other difference is a clock change.
 const MAX_LATE_TICKS: u64 = 8;
-/// A barrier waits only for a source that has delivered this many consecutive ticks. Among many sources that send
-/// now and then, one would otherwise cause a timeout in nearly every tick.
-const MIN_CONSECUTIVE_TICKS: u64 = 4;
+/// A barrier waits the whole `gather_timeout` only for a source that has delivered this many consecutive ticks, and a
+/// quarter of it for another recent one. Among many sources that send now and then, one is missing in nearly every tick.
+const MIN_CONSECUTIVE_TICKS: u64 = 10;
 /// A tick's high bits count its extra intervals, because proxies do not see the log from which its length derives.
 const EXTRA_INTERVAL_SHIFT: u32 = 56;
 
@@ -159,11 +159,13 @@ impl TickBarrier {
         let Some(opened_at) = self.opened_at else {
             return context.is_due(self.advanced_at + self.compute_tick_duration(context) * 5 / 2);
         };
-        let is_awaited = |source: &TickSource| {
-            source.consecutive_count >= MIN_CONSECUTIVE_TICKS && source.last_tick.wrapping_add(1) == self.tick
+        let timeout = context.settings.gather_timeout();
+        let compute_timeout = |source: &TickSource| match self.tick.wrapping_sub(source.last_tick) {
+            1 if source.consecutive_count >= MIN_CONSECUTIVE_TICKS => timeout,
+            1..=MAX_LATE_TICKS => timeout / 4,
+            _ => Duration::ZERO,
         };
-        !self.sources.values().any(is_awaited)
-            || context.is_due(opened_at + context.settings.gather_timeout())
+        context.is_due(opened_at + self.sources.values().map(compute_timeout).max().unwrap_or_default())
     }
 
     /// A late source gets a release of its own, but not in every tick: that would double the messages.
@@ -224,13 +226,13 @@ mod tests {
     }
 
     #[test]
-    fn barrier_waits_for_a_silent_source_only_once() {
-        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 11, 16]);
+    fn barrier_waits_the_whole_timeout_for_a_silent_source_only_once() {
+        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 11, 17]);
     }
 
     #[test]
-    fn barrier_waits_only_for_a_source_with_four_consecutive_ticks() {
-        for (tick_count, expected_ms) in [(3, 24), (4, 35)] {
+    fn barrier_waits_briefly_for_an_irregular_source() {
+        for (tick_count, expected_ms) in [(9, 73), (10, 83)] {
             let mut arrivals: Vec<_> = (0..=tick_count).map(|index| (8 * index, 1, 100 + index)).collect();
             arrivals.extend((0..tick_count).map(|index| (8 * index, 3, 100 + index)));
             assert_eq!(list_release_times(&arrivals).last(), Some(&expected_ms));
