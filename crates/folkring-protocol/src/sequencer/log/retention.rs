@@ -47,12 +47,12 @@ pub(super) struct Retention {
     pacer: Pacer,
     next_checkpoint_at: Instant,
     /// While the disk is nearly full: the size of the log when that began. The log does not grow beyond it.
-    frozen_bytes: Option<u64>,
+    max_bytes_on_full_disk: Option<u64>,
 }
 
 impl EntryLog {
     pub fn is_disk_nearly_full(&self) -> bool {
-        self.retention.frozen_bytes.is_some()
+        self.retention.max_bytes_on_full_disk.is_some()
     }
 
     /// Whether the disk is nearly full and truncation cannot stop the growth of the log.
@@ -70,7 +70,8 @@ impl EntryLog {
                 self.select_repair_point(context).or_else(|| self.select_truncation_point(context))
         {
             self.start_checkpoint(context, point);
-        } else if is_due || (self.retention.frozen_bytes.is_none() && self.log.needs_maintenance()) {
+        } else if is_due || (self.retention.max_bytes_on_full_disk.is_none() && self.log.needs_maintenance())
+        {
             self.start_maintenance(context);
         }
     }
@@ -99,7 +100,7 @@ impl EntryLog {
 
     fn select_truncation_point(&self, context: &Context) -> Option<IndexPoint> {
         let settings = &context.settings;
-        let max_bytes = self.retention.frozen_bytes.unwrap_or(u64::MAX).min(settings.max_log_bytes);
+        let max_bytes = self.retention.max_bytes_on_full_disk.unwrap_or(u64::MAX).min(settings.max_log_bytes);
         let resume_indexes =
             self.applied.map.list_shards().map(|shard_id| self.applied.get_resume_indexes(shard_id));
         let resume_index = resume_indexes.map(|indexes| indexes.all_replicas).min()?;
@@ -152,8 +153,8 @@ impl EntryLog {
         match completion {
             RetentionCompletion::Maintained { free_bytes } => {
                 let is_nearly_full = free_bytes < context.settings.sequencer_reserved_bytes;
-                self.retention.frozen_bytes =
-                    is_nearly_full.then(|| self.retention.frozen_bytes.unwrap_or(log_bytes));
+                self.retention.max_bytes_on_full_disk =
+                    is_nearly_full.then(|| self.retention.max_bytes_on_full_disk.unwrap_or(log_bytes));
             }
             RetentionCompletion::Checkpointed(None) => {
                 context.count_event("sequencer_truncations_postponed");

@@ -1,3 +1,5 @@
+//! The verdict for each kind of conflict.
+
 use folkring_book::{
     OfferId, OfferStatus, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateEdit,
     StateOperation, VersionCheck,

@@ -1,3 +1,5 @@
+//! The acknowledgement rule, and the fencing of shards that cannot meet it.
+
 use folkring_book::{Refusal, Revision};
 
 use super::candidates::encode_cancel;

@@ -1,3 +1,5 @@
+//! Tests of the sequencers alone, on the in-memory network of `group`.
+
 mod candidates;
 mod certifier;
 mod durability;

@@ -1,3 +1,5 @@
+//! Voters that restart on an old, empty or corrupt disk.
+
 use folkring_book::Revision;
 use folkring_storage::{FileSystem, MemoryFileSystem};
 
