@@ -23,7 +23,7 @@ impl Service {
         })?;
         let data = match request {
             BackupRequest::Start => {
-                read_core!(let ReadResponse::Revision(revision) = self, ReadRequest::Revision);
+                let revision = self.read_revision().await?;
                 let shard_slots = self.core.view.borrow().map.list_representative_slots();
                 encode_value(&BackupStart { revision, shard_slots })
             }

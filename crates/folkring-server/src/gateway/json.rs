@@ -107,7 +107,8 @@ pub fn check_required_ids(operation: &Operation, body: &[u8]) -> ApiResult<()> {
         Operation::Post(post) if post.give_good == 0 && is_omitted(["give_good", "giveGood"]) => {
             Some("give_good".to_owned())
         }
-        Operation::Post(post) => (post.wants.iter().enumerate())
+        Operation::Post(v1::PostOfferRequest { wants, .. })
+        | Operation::Edit(v1::EditOfferRequest { wants, .. }) => (wants.iter().enumerate())
             .find(|(index, want)| want.good == 0 && document["wants"][index]["good"].is_null())
             .map(|(index, _)| format!("wants[{index}].good")),
         _ => None,

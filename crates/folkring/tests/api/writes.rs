@@ -193,5 +193,9 @@ fn rejects_omitted_ids_and_accepts_explicit_zero() {
     let offer = api.post_offer(json!({ "member_id": 0, "give_good": 0 }));
     let reply = api.change_offer(&offer, "cancel", json!({ "member_id": null }));
     reply.expect_error(400, "INVALID_ARGUMENT", "member_id is required");
+    let edit_want = |want| api.change_offer(&offer, "edit", json!({ "wants": [want] }));
+    let reply = edit_want(json!({ "limit_give": 1, "limit_receive": 1 }));
+    reply.expect_error(400, "INVALID_ARGUMENT", "wants[0].good is required");
+    edit_want(json!({ "good": 0, "limit_give": 1, "limit_receive": 1 })).expect_success();
     api.change_offer(&offer, "cancel", json!({})).expect_success();
 }
