@@ -7,7 +7,7 @@ of them. Each use was therefore read beside the source of the locked version, by
 ## object_store 0.14.3
 
 Most mismatches were here, in the only integration that had no automated test. It now runs against a scripted
-loopback server (`crates/folkring-backup/src/store/tests.rs`); Amazon S3 itself is still untested.
+loopback server and against MinIO (`crates/folkring-backup/src/store`); Amazon S3 itself is still untested.
 
 | Assumption | The source | Change |
 |---|---|---|
@@ -20,6 +20,18 @@ loopback server (`crates/folkring-backup/src/store/tests.rs`); Amazon S3 itself 
 One long timeout for all requests was rejected: a hung connection would then stall the log for longer than the cluster
 retains it. So there are two clients, chosen by the object's size. A hung upload of more than 1 MiB of log can still
 force a new snapshot, which leaves a range of revisions that cannot be restored.
+
+The commands were then run against MinIO 2025-01-20 from conda-forge, on loopback:
+
+| Case | Result |
+|---|---|
+| A slot of 74 MB, in five snapshot parts of up to 17 MB; a log object of 34 MB | Both restore to the cluster's state hash. No multipart upload is needed: S3 accepts 5 GB per request. |
+| A prefix with spaces, `%20`, `+`, `#` and non-ASCII text; a listing of 1,001 objects | Correct |
+| The server is killed for 8 s during `--follow` | It resumes without a gap |
+| Restore from a missing bucket | **"Contains no backup"**, because a missing bucket and a missing object both have status 404. It now shows `NoSuchBucket`. |
+| An `http://` endpoint without `AWS_ALLOW_HTTP`; an endpoint without a scheme | **"builder error"; "Invalid URI"**. Both now name the variable. |
+
+TLS to an object store was not tested.
 
 ## raft-rs 0.7.0
 
@@ -64,3 +76,7 @@ The TLS configurations were read against rustls's interface only. Links flush af
 
 `cargo audit` with the RustSec database of 2027-01-01 reported two unmaintained crates that `deny.toml` lacked.
 `humantime` is replaced by `jiff`, which was already a dependency. `chrono` comes with object_store and is recorded.
+
+`cargo deny check advisories` with that database (commit `4aa6f0f` of 2027-01-01, 1,709 advisories), run on 2027-01-08
+on all three lock files and with unsound indirect dependencies included, reports exactly the three in `deny.toml`. CI
+does not run it, because it needs the network and its result changes without a commit.

@@ -39,3 +39,34 @@ reported only lists of constants. Reading found two copies each of the decoder o
 variant indexes of a transaction, the choice of one slot per shard and the choice of congestion control; each has one
 now. It also found a gap between two changes: a gateway that may lack a token revocation refuses reads, but the new
 page cache gave snapshots at a named revision a path around that check.
+
+## The load generator, checker, solver and models
+
+These four crates, 17,000 lines, were then read whole, and after them the shard, the sequencer's log and the gateway's
+front end without their test files. No function exceeded 70 lines and no test lacked an assertion. What hindered
+reading was files with two jobs, tuples such as `(Edge, Edge)` in place of structs, and vague names: `Evidence`,
+`Greeting`, `Entry`, and two unrelated `Partition`s. Those were split and renamed.
+
+Two deterministic programs show that this changed no behaviour. `folkring bench --reference --scale 0.01 --json` prints
+the same bytes before and after for `folkring.toml`, `overload.toml` and `hot-herd.toml`. The solver's feed benchmark,
+with one search per round, finds the same 18,681 loops.
+
+**Most defects were between two parts that were each correct:**
+
+| Defect | Cause |
+|---|---|
+| An HTTP edit whose want omitted `good` made the offer accept good 0 | The check for omitted ids covered the wants of posts only |
+| A failed write of the benchmark's history could go unreported | The file's thread reports an error once, at the next flush. The checker's writer kept the errors of writes, but discarded that of a dropped clone's flush. |
+| A backup into an existing directory was readable by every user | Only a new root directory got mode 0700, and the storage library creates files by the umask |
+| The alert for refused writes could stay silent under overload | Refusals before decoding later got a counter of their own. With half of all writes refused that way, `promtool test rules` showed no alert. |
+| Generators with different `--same-terms`, `--max-replica-offers` or `--measure-at-unix-s` were merged into one report | The handshake compared only some of the options |
+
+**Left as it is:**
+
+- The checker and the serial reference each implement the clearing rules again. That independence is their purpose.
+- The generator's Bloom filter, timer queue and sharded map are hand-written for their cache behaviour and the
+  absence of pauses; their headers say how.
+- Machines compare feed digests only for equal ranges of revisions. They stop at different revisions, so the last
+  chunk, up to 16,384 revisions, is checked on each machine but not compared between them.
+- If the only generator's first snapshot fails halfway while another client writes, its replica can keep an offer that
+  closed before the retry. That lowers the measured efficiency and hides no violation.
