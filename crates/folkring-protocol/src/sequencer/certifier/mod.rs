@@ -4,24 +4,22 @@
 //! replaces it; the operation is then applied by the book's rules. So a cancel or a `SAME_TERMS` leg succeeds
 //! on a hot offer without another validation. Bodies are copied to the log and never decoded.
 
+mod outcome;
 mod window;
 
-use folkring_book::{
-    OfferId, OfferState, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateOperation,
-    UnixMillis,
-};
+use folkring_book::{OfferId, OfferState, Refusal, Revision, SLOT_COUNT, Slot, StateOperation, UnixMillis};
 
+use self::outcome::{Failure, ResolvedOffer, build_detail, build_patch, build_rejection};
 use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
-use crate::batch::{Change, Detail, LoggedRequest, LoggedTerms, TransactionWriter};
+use crate::batch::{Detail, LoggedRequest, TransactionWriter};
 use crate::certification::{
-    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms, Patch, Verdict,
-    VerdictWriter,
+    CandidateHeader, CandidateKind, CandidateReader, EncodedTerms, Verdict, VerdictWriter,
 };
 use crate::codec::{append_value, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
-const PREFETCH_CANDIDATE_COUNT: usize = 48;
+const PREFETCH_CANDIDATE_COUNT: usize = 24;
 
 /// The conditions under which one batch is certified.
 pub struct Conditions<'a> {
@@ -39,25 +37,6 @@ pub struct Output<'a> {
     pub verdicts: &'a mut VerdictWriter,
     /// By shard: the last revision that touches it.
     pub shard_revisions: &'a mut [Revision],
-}
-
-/// Why a candidate's operations are not applied.
-enum Failure {
-    Revalidate(Revision),
-    Refuse(Refusal),
-    Reject { rejection: Rejection, is_permanent: bool },
-}
-
-struct ResolvedOffer {
-    /// Its `state` becomes the result of the operation.
-    candidate: CandidateOffer,
-    /// The version to which the operation was applied.
-    previous_version: Revision,
-    /// Another transaction wrote the offer after its validation.
-    is_overwritten: bool,
-    /// Of the last edit after the validation.
-    newer_terms_version: Option<Revision>,
-    is_changed: bool,
 }
 
 /// The state of one leader in one term.
@@ -110,17 +89,13 @@ impl Certifier {
         loop {
             offers.clear();
             while headers.len() < PREFETCH_CANDIDATE_COUNT
-                && let Some(header) = reader.take_candidate(|offer| offers.push(ResolvedOffer::new(offer)))
+                && let Some(header) = self.take_candidate(&mut reader, &mut offers)
             {
                 headers.push(header);
             }
             if headers.is_empty() {
                 break;
             }
-            self.request_ids.prefetch_sets(
-                headers.iter().filter_map(|header| Some(build_window_key(&header.request?.0))),
-            );
-            self.offers.prefetch_sets(offers.iter().map(|offer| offer.candidate.offer_id.0));
             let mut remaining_offers = &mut offers[..];
             for header in &headers {
                 let offers = remaining_offers
@@ -136,6 +111,23 @@ impl Certifier {
         }
         self.offer_buffer = offers;
         (candidate_count, revalidation_count)
+    }
+
+    /// Decodes a candidate, and starts to load the sets of its keys into the cache.
+    #[inline(always)]
+    fn take_candidate<'a>(
+        &self,
+        reader: &mut CandidateReader<'a>,
+        offers: &mut Vec<ResolvedOffer>,
+    ) -> Option<CandidateHeader<'a>> {
+        let header = reader.take_candidate(|offer| {
+            self.offers.prefetch_set(offer.offer_id.0);
+            offers.push(ResolvedOffer::new(offer));
+        })?;
+        if let Some((request, _)) = &header.request {
+            self.request_ids.prefetch_set(build_window_key(request));
+        }
+        Some(header)
     }
 
     /// Commits the candidate and appends its verdict, or returns any other verdict.
@@ -301,7 +293,8 @@ impl Certifier {
         if let Some(request) = request {
             self.request_ids.record_write(build_window_key(request), revision, ());
         }
-        for offer in changed_offers.clone() {
+        // No candidate has a validation of an offer from before its post, so the window needs no post.
+        for offer in changed_offers.clone().filter(|_| !matches!(header.kind, CandidateKind::Post { .. })) {
             self.offers.record_write(offer.candidate.offer_id.0, revision, offer.candidate.state);
         }
         if let (CandidateKind::Edit { .. }, Detail::Terms(terms)) = (&header.kind, detail) {
@@ -319,75 +312,6 @@ impl Certifier {
     }
 }
 
-impl ResolvedOffer {
-    fn new(candidate: CandidateOffer) -> Self {
-        Self {
-            previous_version: candidate.state.version,
-            candidate,
-            is_overwritten: false,
-            newer_terms_version: None,
-            is_changed: false,
-        }
-    }
-
-    fn to_change(&self) -> Change {
-        let OfferState { quantity, filled_quantity, status, .. } = self.candidate.state;
-        Change {
-            offer_id: self.candidate.offer_id,
-            previous_version: self.previous_version,
-            quantity,
-            filled_quantity,
-            fill_quantity: match self.candidate.operation {
-                StateOperation::OwnerFill { quantity } | StateOperation::Spend { quantity, .. } => quantity,
-                _ => 0,
-            },
-            status,
-        }
-    }
-}
-
 fn build_window_key(request: &LoggedRequest) -> u64 {
     u64::from(request.slot.0) << 32 | u64::from(request.fingerprint)
-}
-
-fn build_detail<'a>(
-    header: &CandidateHeader<'a>,
-    offers: &[ResolvedOffer],
-    terms: Option<EncodedTerms<'a>>,
-) -> Result<Detail<'a>, Failure> {
-    Ok(match header.kind {
-        CandidateKind::Post { identity, wants } | CandidateKind::Edit { identity, wants, .. } => {
-            let OfferState { lot_size, minimum_fill, expires_at, .. } = offers[0].candidate.state;
-            let EncodedTerms { identity, wants } = terms.unwrap_or(EncodedTerms { identity, wants });
-            Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
-        }
-        CandidateKind::OwnerFill => Detail::OwnerFill,
-        CandidateKind::Cancel { .. } => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
-        CandidateKind::CloseOffers => Detail::CloseOffers,
-        CandidateKind::Loop { body } => Detail::Loop { body },
-        CandidateKind::Reject { ref rejection, is_permanent } => {
-            return Err(Failure::Reject { rejection: (**rejection).clone(), is_permanent });
-        }
-    })
-}
-
-fn build_patch<'a>(
-    header: &CandidateHeader,
-    offers: &[ResolvedOffer],
-    terms: Option<EncodedTerms<'a>>,
-) -> Patch<'a> {
-    match header.kind {
-        _ if !offers.iter().any(|offer| offer.is_overwritten) => Patch::None,
-        CandidateKind::CloseOffers => Patch::None,
-        CandidateKind::Loop { .. } => {
-            Patch::Versions(offers.iter().map(|offer| offer.previous_version).collect())
-        }
-        _ => Patch::Offer { state: offers[0].candidate.state, terms },
-    }
-}
-
-fn build_rejection(candidate: &CandidateOffer, cause: RejectionCause, leg_index: Option<usize>) -> Failure {
-    let is_permanent = candidate.state.is_rejection_permanent(&candidate.operation, &cause);
-    let rejection = Rejection::new(cause).with_offer(candidate.offer_id).with_state(&candidate.state);
-    Failure::Reject { rejection: leg_index.into_iter().fold(rejection, Rejection::with_leg), is_permanent }
 }

@@ -5,6 +5,7 @@
 //! Values live in a ring buffer, so that recording one touches only memory that is already cached.
 
 use folkring_book::Revision;
+use folkring_book::store::prefetch_address;
 
 use crate::certification::EncodedTerms;
 use crate::codec::{append_value, decode_value};
@@ -48,9 +49,9 @@ impl<V> Window<V> {
         ((u128::from(hash) * self.sets.len() as u128) >> 64) as usize
     }
 
-    /// Loads the sets of `keys` into the cache. The loads are independent, so their misses overlap.
-    pub fn prefetch_sets(&self, keys: impl Iterator<Item = u64>) {
-        std::hint::black_box(keys.fold(0, |sum, key| sum ^ self.sets[self.get_set_index(key)].keys[0]));
+    #[inline]
+    pub fn prefetch_set(&self, key: u64) {
+        prefetch_address(&self.sets[self.get_set_index(key)]);
     }
 
     /// Finds the last write of `key` if it is newer than `revision`.

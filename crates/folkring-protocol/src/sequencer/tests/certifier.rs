@@ -157,16 +157,33 @@ fn evicted_write_is_never_missed() {
     let mut fixture = Fixture::new(8);
     fixture.commit_candidate(&encode_cancel(1, 1, START));
     for id in 2..50 {
-        fixture.commit_candidate(&encode_post(id, 0, fixture.certifier.revision()));
+        fixture.commit_candidate(&encode_cancel(id, id, fixture.certifier.revision()));
     }
-    let request = build_request(50, 0, fixture.certifier.revision());
-    let offer = build_offer(1, START, StateOperation::OwnerFill { quantity: 1 });
-    for candidate in [encode_candidate(request, CandidateKind::OwnerFill, &[offer]), encode_post(1, 0, START)]
+    // A candidate without a request shows that the window of offers causes the verdict.
+    let offer = build_offer(1, START, StateOperation::Cancel);
+    for candidate in [encode_candidate(None, CandidateKind::CloseOffers, &[offer]), encode_post(1, 0, START)]
     {
         assert!(
             matches!(fixture.certify_candidate(&candidate), Verdict::Revalidate { min_revision } if min_revision > START)
         );
     }
+}
+
+#[test]
+fn posts_evict_no_write_of_another_offer() {
+    let mut fixture = Fixture::new(8);
+    for id in 1..50 {
+        fixture.commit_candidate(&encode_post(id, 0, fixture.certifier.revision()));
+    }
+    assert_eq!(
+        fixture.commit_candidate(&encode_candidate(
+            None,
+            CandidateKind::CloseOffers,
+            &[build_offer(1, START, StateOperation::Cancel)]
+        )),
+        Patch::None
+    );
+    assert_eq!(fixture.list_transactions().len(), 50);
 }
 
 #[test]
