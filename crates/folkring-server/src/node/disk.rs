@@ -9,6 +9,8 @@ use std::task::{Context, Poll};
 use folkring_protocol::{DiskCompletion, DiskJob, DiskLane};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use super::affinity::{NodeAffinity, ThreadAffinity};
+
 /// Half the share of an ordinary thread. Flushes need about that to keep up with a replica on a saturated core.
 const BACKGROUND_NICENESS: i32 = 3;
 
@@ -16,23 +18,30 @@ pub struct DiskLanes {
     job_senders: [Option<Sender<DiskJob>>; 3],
     completion_sender: UnboundedSender<DiskCompletion>,
     completions: UnboundedReceiver<DiskCompletion>,
+    affinity: ThreadAffinity,
 }
 
 impl Default for DiskLanes {
     fn default() -> Self {
-        let (completion_sender, completions) = unbounded_channel();
-        Self { job_senders: Default::default(), completion_sender, completions }
+        Self::new(NodeAffinity::new().create_thread_affinity())
     }
 }
 
 impl DiskLanes {
+    pub(super) fn new(affinity: ThreadAffinity) -> Self {
+        let (completion_sender, completions) = unbounded_channel();
+        Self { job_senders: Default::default(), completion_sender, completions, affinity }
+    }
+
     pub fn submit_job(&mut self, lane: DiskLane, job: DiskJob) -> io::Result<()> {
         let sender = match &mut self.job_senders[lane as usize] {
             Some(sender) => sender,
             vacant => {
                 let ((sender, jobs), completions) = (channel(), self.completion_sender.clone());
-                let name = format!("disk-{lane:?}").to_lowercase();
-                std::thread::Builder::new().name(name).spawn(move || run_lane(lane, jobs, completions))?;
+                let (name, affinity) = (format!("disk-{lane:?}").to_lowercase(), self.affinity.clone());
+                std::thread::Builder::new()
+                    .name(name)
+                    .spawn(move || run_lane(lane, jobs, completions, affinity))?;
                 vacant.insert(sender)
             }
         };
@@ -44,10 +53,21 @@ impl DiskLanes {
     }
 }
 
-fn run_lane(lane: DiskLane, jobs: Receiver<DiskJob>, completions: UnboundedSender<DiskCompletion>) {
+fn run_lane(
+    lane: DiskLane,
+    jobs: Receiver<DiskJob>,
+    completions: UnboundedSender<DiskCompletion>,
+    mut affinity: ThreadAffinity,
+) {
+    affinity.unpin_thread();
     if lane == DiskLane::Background {
         // On Linux this affects only the calling thread.
         let _ = rustix::process::nice(BACKGROUND_NICENESS);
     }
-    let _ = jobs.into_iter().try_for_each(|job| completions.send(job()));
+    let _ = jobs.into_iter().try_for_each(|job| {
+        if lane == DiskLane::Log {
+            affinity.follow_node();
+        }
+        completions.send(job())
+    });
 }

@@ -16,6 +16,7 @@ use rustix::process::{Signal, getppid, kill_process};
 use tokio::task::coop::unconstrained;
 use uuid::Uuid;
 
+use super::affinity::NodeAffinity;
 use super::disk::DiskLanes;
 use super::faults::FaultInjector;
 use super::timer::DeadlineTimer;
@@ -36,6 +37,7 @@ pub struct EventLoop {
     front_end: Option<FrontEnd>,
     faults: FaultInjector,
     disk_lanes: DiskLanes,
+    affinity: NodeAffinity,
     timer: DeadlineTimer,
     /// The origin of the node's monotonic clock.
     started_at: Instant,
@@ -55,6 +57,7 @@ impl EventLoop {
         front_end: Option<FrontEnd>,
         faults: FaultInjector,
     ) -> Result<Self> {
+        let affinity = NodeAffinity::new();
         Ok(Self {
             node,
             machine,
@@ -62,7 +65,8 @@ impl EventLoop {
             transport,
             front_end,
             faults,
-            disk_lanes: DiskLanes::default(),
+            disk_lanes: DiskLanes::new(affinity.create_thread_affinity()),
+            affinity,
             timer: DeadlineTimer::new()?,
             started_at: Instant::now(),
             own_messages: Vec::new(),
@@ -170,10 +174,11 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Publishes what only the process knows, for health reports and metrics.
+    /// Publishes what only the process knows, for health reports and metrics, and reviews its core.
     fn update_counters(&mut self) {
         let (context, traffic) = (&mut self.node.context, self.transport.traffic());
         self.next_counter_update_at = Instant::now() + context.settings.health_interval();
+        self.affinity.update_core(context.map(), context.node_id);
         context.set_gauge("uptime_us", context.now.0);
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);

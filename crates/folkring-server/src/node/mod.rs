@@ -1,5 +1,6 @@
 //! The node process: one role of `folkring-protocol` with real sockets, clocks and files.
 
+mod affinity;
 mod disk;
 mod event_loop;
 mod faults;
