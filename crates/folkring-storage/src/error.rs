@@ -21,7 +21,7 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    pub(crate) fn new_corrupt(file_name: &str, offset: u64, reason: &'static str) -> Self {
+    pub fn new_corrupt(file_name: &str, offset: u64, reason: &'static str) -> Self {
         Self::Corrupt { file_name: file_name.to_owned(), offset, reason }
     }
 

@@ -1,3 +1,5 @@
+//! The offer store against a model that keeps every version.
+
 use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng};

@@ -33,10 +33,6 @@ pub struct CheckpointSummary {
     pub log_position: LogPosition,
 }
 
-pub fn report_corruption(file_name: &str, reason: &'static str) -> StorageError {
-    StorageError::Corrupt { file_name: file_name.to_owned(), offset: 0, reason }
-}
-
 /// Decodes `StoredOffer`s, and keeps their terms encoded.
 fn decode_offers(mut data: &[u8]) -> impl Iterator<Item = OfferRecord> {
     let mut buffer = Vec::new();
@@ -56,18 +52,21 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
     let mut offers = OfferStore::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
-            Some((&OFFERS_RECORD, data)) => decode_offers(data)
-                .try_for_each(|offer| offers.insert_offer(offer))
-                .map_err(|_| report_corruption(CHECKPOINT_NAME, "an offer is invalid or out of order"))?,
+            Some((&OFFERS_RECORD, data)) => {
+                decode_offers(data).try_for_each(|offer| offers.insert_offer(offer)).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "an offer is invalid or out of order")
+                })?
+            }
             Some((&SUMMARY_RECORD, data)) => {
-                let summary = postcard::from_bytes(data)
-                    .map_err(|_| report_corruption(CHECKPOINT_NAME, "the summary does not decode"))?;
+                let summary = postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
+                })?;
                 return Ok(Some((summary, offers)));
             }
             _ => break,
         }
     }
-    Err(report_corruption(CHECKPOINT_NAME, "the summary is missing"))
+    Err(StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary is missing"))
 }
 
 /// The part of writing a checkpoint that reads the state.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_storage::{FileSystem, HistoryJob, Log, LogPosition, Result};
+use folkring_storage::{FileSystem, HistoryJob, HistoryManifest, Log, LogPosition, Result};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::history::RetentionPolicy;
@@ -67,6 +67,8 @@ pub struct Maintenance {
     history_tasks: Vec<PacedTask>,
     /// Removed one per tick, because freeing a file can occupy the disk with discard requests.
     obsolete_names: Vec<String>,
+    /// Of the last checkpoint, whether it is durable, pending or failed.
+    newest_manifest: HistoryManifest,
     sweep: Sweep,
     durable_log_position: LogPosition,
     checkpoint_bytes: u64,
@@ -94,6 +96,7 @@ impl Maintenance {
             checkpoint: None,
             history_tasks: Vec::new(),
             obsolete_names: Vec::new(),
+            newest_manifest: durable.manifest.clone(),
             sweep: Sweep::default(),
             durable_log_position: durable.log_position,
             checkpoint_bytes: 0,
@@ -264,6 +267,7 @@ impl Maintenance {
     fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
         state.has_dropped_slots = false;
         let scan = CheckpointScan::new(state, self.log.get_end_position());
+        self.newest_manifest = scan.summary.manifest.clone();
         let has_manifest = !self.begin_flush(context, state);
         let file = Some(Box::new(CheckpointFile::new(&self.file_system)));
         self.checkpoint = Some(PendingCheckpoint {
@@ -395,7 +399,9 @@ impl Maintenance {
             checkpoint.scan.summary.manifest = state.history.get_manifest();
             checkpoint.has_manifest = true;
             checkpoint.is_obsolete |= !is_complete;
+            self.newest_manifest = checkpoint.scan.summary.manifest.clone();
         }
+        self.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
     }
 
     fn complete_checkpoint(

@@ -91,7 +91,8 @@ impl Shard {
                 let shard_ids = other_shard.into_iter().chain([self.replica.state.shard_id]);
                 shard_ids.flat_map(|shard_id| list_peers(context, shard_id)).collect()
             });
-            return self.peer_search = search;
+            self.peer_search = search;
+            return;
         };
         rebuild.poll(context, &self.directory);
         match rebuild.stage {
@@ -108,7 +109,10 @@ impl Shard {
                 self.has_caught_up = false;
                 self.subscriber.mark_behind();
             }
-            _ => return self.rebuild = Some(rebuild),
+            _ => {
+                self.rebuild = Some(rebuild);
+                return;
+            }
         }
         context.request_poll(context.now);
     }

@@ -9,7 +9,7 @@ use folkring_storage::{HistoryView, Indexing, Lookup, Result};
 
 use super::history::{
     build_closed_offer_key, build_fill_key, build_receipt_range, decode_closed_offer, decode_fill,
-    decode_receipt, parse_receipt_key, read_closed_offer,
+    decode_receipt, parse_key, parse_receipt_key, read_closed_offer,
 };
 use super::state::ShardState;
 use crate::DiskLane;
@@ -17,8 +17,8 @@ use crate::Settings;
 use crate::map::SlotSet;
 use crate::query::{ColumnChunk, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
 
-/// Each slot of a fills scan costs a seek in every run.
-const MAX_FILL_SCAN_SLOT_COUNT: u16 = 32;
+/// Each slot of a fills scan costs a seek in every run. One query makes about this many.
+const MAX_FILL_SCAN_SEEK_COUNT: usize = 1024;
 
 pub enum QueryPlan {
     Reply(ShardReply),
@@ -189,28 +189,27 @@ fn read_fills(history: &HistoryView, revision: Revision, scan: Scan) -> Result<S
         ScanTable::MemberFills(member_id) => (member_id, member_id),
         _ => (MemberId(0), MemberId(u64::MAX)),
     };
-    let end_slot = scan.end_slot.min(Slot(scan.cursor.slot.0 + MAX_FILL_SCAN_SLOT_COUNT));
-    let (mut fills, mut cursor) = (Vec::new(), scan.cursor);
-    let mut visited_count = 0;
-    while cursor.slot < end_slot {
-        let (member_id, first_revision) = cursor.key.max((first_member.0, 0));
-        let first_key = build_fill_key(cursor.slot, MemberId(member_id), Revision(first_revision));
-        let next_key =
-            history.scan_range(first_key..=build_fill_key(cursor.slot, last_member, revision), |entry| {
-                if visited_count == scan.limit {
-                    return ControlFlow::Break((entry.key.high, entry.key.low));
-                }
-                visited_count += 1;
-                fills.extend(Some(decode_fill(entry.value)).filter(|fill| fill.revision <= revision));
-                ControlFlow::Continue(())
-            })?;
-        if let Some(key) = next_key {
-            cursor.key = key;
-            break;
+    let slot_count = MAX_FILL_SCAN_SEEK_COUNT.div_ceil(history.get_run_count() + 1);
+    let end_slot = scan.end_slot.min(Slot(scan.cursor.slot.0 + slot_count as u16));
+    let build_range = |slot: Slot| {
+        let cursor_key = if slot == scan.cursor.slot { scan.cursor.key } else { (0, 0) };
+        let (member_id, first_revision) = cursor_key.max((first_member.0, 0));
+        build_fill_key(slot, MemberId(member_id), Revision(first_revision))
+            ..=build_fill_key(slot, last_member, revision)
+    };
+    let ranges: Vec<_> = (scan.cursor.slot.0..end_slot.0).map(Slot).map(build_range).collect();
+    let (mut fills, mut visited_count) = (Vec::new(), 0);
+    let next_cursor = history.scan_ranges(&ranges, |entry| {
+        if visited_count == scan.limit {
+            let (slot, _) = parse_key(entry.key);
+            return ControlFlow::Break(ScanCursor { slot, key: (entry.key.high, entry.key.low) });
         }
-        cursor = get_slot_start(Slot(cursor.slot.0 + 1));
-    }
-    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor: cursor })
+        visited_count += 1;
+        fills.extend(Some(decode_fill(entry.value)).filter(|fill| fill.revision <= revision));
+        ControlFlow::Continue(())
+    })?;
+    let next_cursor = next_cursor.unwrap_or(get_slot_start(end_slot));
+    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor })
 }
 
 fn read_receipts(

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use folkring_book::store::OfferStore;
-use folkring_storage::{FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result};
+use folkring_storage::{FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result, StorageError};
 
-use super::checkpoint::{CheckpointSummary, read_checkpoint, report_corruption};
+use super::checkpoint::{CheckpointSummary, read_checkpoint};
 use super::directory::Directory;
 use super::integrity::read_quarantine_reason;
 use super::log_writer::LogWriter;
@@ -79,9 +79,13 @@ pub fn open_replica(
     let mut read_batch_after = |position: Position| -> Result<Option<CommittedBatch>> {
         for record in records.by_ref() {
             let batch: CommittedBatch = postcard::from_bytes(&record?.payload)
-                .map_err(|_| report_corruption(LOG_NAME, "a record does not decode"))?;
+                .map_err(|_| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))?;
             if batch.previous.index > position.index {
-                return Err(report_corruption(LOG_NAME, "a record does not follow the recovered state"));
+                return Err(StorageError::new_corrupt(
+                    LOG_NAME,
+                    0,
+                    "a record does not follow the recovered state",
+                ));
             } else if batch.position.index > position.index {
                 return Ok(Some(batch));
             }
@@ -100,7 +104,7 @@ pub fn open_replica(
     while let Some(batch) = next_batch {
         state.apply_batch(&batch).map_err(|error| {
             tracing::error!(%error, "replay violated an invariant");
-            report_corruption(LOG_NAME, "a transaction does not fit the recovered state")
+            StorageError::new_corrupt(LOG_NAME, 0, "a transaction does not fit the recovered state")
         })?;
         retention.collect_during_replay(settings, &mut state);
         if can_flush && state.history.needs_flush() {

@@ -40,8 +40,7 @@ impl SlotOwnership {
     pub fn apply_map(&mut self, map: &ClusterMap, shard_id: ShardId) -> Vec<Slot> {
         let all_slots = (0..SLOT_COUNT as u16).map(Slot);
         self.owned = all_slots.filter(|&slot| map.get_slot_owner(slot) == shard_id).collect();
-        let incoming = map.slot_moves.iter().filter(|(_, destination)| **destination == shard_id);
-        let required: SlotSet = self.owned.iter().chain(incoming.map(|(&slot, _)| slot)).collect();
+        let required = map.collect_stored_slots(shard_id);
         let dropped: Vec<_> = self.required.iter().filter(|&slot| !required.contains(slot)).collect();
         for slot in &dropped {
             self.held.remove(*slot);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{
     HistoryOptions,
-    entry::{HistoryEntry, HistoryKey},
+    entry::HistoryEntry,
     merge::MergeCursor,
     run::{Run, RunDescriptor, RunWriter, format_run_name},
     view::HistoryView,
@@ -66,7 +66,7 @@ impl HistoryJob {
     ) -> Result<JobState> {
         let mut running = match state {
             JobState::Created => Box::new((
-                MergeCursor::new(&self.input, HistoryKey::MIN..=HistoryKey::MAX)?.without_cache(),
+                MergeCursor::for_all_entries(&self.input)?,
                 RunWriter::create(&*self.file_system, &self.descriptor, self.options.block_bytes)?,
             )),
             JobState::Running(running) => running,

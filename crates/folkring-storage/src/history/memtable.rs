@@ -8,6 +8,7 @@ use super::entry::{EntryHeader, HistoryEntry, HistoryKey, Indexing};
 
 /// A view shares chunks, and the next insert copies the last one, so chunks are small.
 const CHUNK_ENTRY_COUNT: usize = 512;
+const MAXIMUM_PREFETCH_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chunk {
@@ -27,17 +28,51 @@ pub(super) fn get_entry(chunks: &[Arc<Chunk>], entry_index: u32) -> HistoryEntry
     chunk.headers[entry_index as usize % CHUNK_ENTRY_COUNT].to_entry(&chunk.values)
 }
 
-/// Returns the index of the newest entry of each key in `range`, in key order.
-pub(super) fn sort_entries(chunks: &[Arc<Chunk>], range: &RangeInclusive<HistoryKey>) -> Vec<u32> {
+/// Key order visits a memtable at random. The loads of each pass are independent, so their cache misses overlap.
+pub(super) fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
+    let entries = entry_indexes.iter().map(|&index| {
+        let chunk = &chunks[index as usize / CHUNK_ENTRY_COUNT];
+        (chunk, &chunk.headers[index as usize % CHUNK_ENTRY_COUNT])
+    });
+    for (_, header) in entries.clone() {
+        prefetch_bytes(std::ptr::from_ref(header).cast(), size_of::<EntryHeader>());
+    }
+    for (chunk, EntryHeader { value_range, .. }) in entries {
+        prefetch_bytes(chunk.values.as_ptr().wrapping_add(value_range.start as usize), value_range.len());
+    }
+}
+
+/// Prefetches the cache lines of up to [`MAXIMUM_PREFETCH_BYTES`] from `start`, which may be any address.
+#[inline]
+fn prefetch_bytes(start: *const u8, length: usize) {
+    let last_offset = length.clamp(1, MAXIMUM_PREFETCH_BYTES) - 1;
+    for offset in [0, last_offset / 2, last_offset] {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(
+                start.wrapping_add(offset).cast(),
+                std::arch::x86_64::_MM_HINT_T0,
+            );
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = (start, offset);
+    }
+}
+
+/// Returns the index of the newest entry of each key in `ranges`, in key order. `ranges` must ascend.
+pub(super) fn sort_entries(chunks: &[Arc<Chunk>], ranges: &[RangeInclusive<HistoryKey>]) -> Vec<u32> {
+    let Some((first_range, last_range)) = ranges.first().zip(ranges.last()) else { return Vec::new() };
     // Integers sort without branches. They hold all of the key but `low`, which is compared only for ties.
     let mut sort_keys: Vec<u128> = Vec::new();
-    let prefixes = compute_prefix(range.start())..compute_prefix(range.end()) + 1;
+    let prefixes = compute_prefix(first_range.start())..compute_prefix(last_range.end()) + 1;
     for (chunk_index, chunk) in chunks.iter().enumerate() {
         for (header_index, &prefix) in chunk.prefixes.iter().enumerate() {
             // One comparison, which rarely holds. Each bound alone would be an unpredictable branch.
             if prefix.wrapping_sub(prefixes.start) < prefixes.len() as u32
                 && let key = &chunk.headers[header_index].key
-                && range.contains(key)
+                && let Some(range) = ranges.get(ranges.partition_point(|range| range.end() < key))
+                && range.start() <= key
             {
                 let prefix = u128::from(prefix) << 64 | u128::from(key.high);
                 sort_keys.push(prefix << 32 | (chunk_index * CHUNK_ENTRY_COUNT + header_index) as u128);

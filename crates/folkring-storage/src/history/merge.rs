@@ -11,25 +11,18 @@ use bytes::Bytes;
 
 use super::{
     entry::{EntryHeader, HistoryEntry, HistoryKey},
-    memtable::{Chunk, get_entry, sort_entries},
+    memtable::{Chunk, get_entry, prefetch_entries, sort_entries},
+    run::RunFile,
     view::HistoryView,
 };
 use crate::{Result, record::RecordReader};
 
-const PREFETCH_ENTRY_COUNT: usize = 32;
-
-/// Key order visits a memtable at random. The independent loads of this loop overlap their cache misses.
-fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
-    let values = entry_indexes.iter().take(PREFETCH_ENTRY_COUNT).map(|index| get_entry(chunks, *index).value);
-    std::hint::black_box(
-        values.fold(0, |sum, value| sum ^ value.first().unwrap_or(&0) ^ value.last().unwrap_or(&0)),
-    );
-}
+const PREFETCH_ENTRY_COUNT: usize = 64;
 
 #[derive(Debug)]
 enum Source {
     Run { reader: RecordReader, block: Bytes, header: EntryHeader },
-    Memory { chunks: Vec<Arc<Chunk>>, remaining_indexes: std::vec::IntoIter<u32>, entry_index: u32 },
+    Memory { chunks: Arc<[Arc<Chunk>]>, remaining_indexes: std::vec::IntoIter<u32>, entry_index: u32 },
 }
 
 impl Source {
@@ -49,7 +42,8 @@ impl Source {
             }
             Self::Memory { chunks, remaining_indexes, entry_index } => {
                 if remaining_indexes.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
-                    prefetch_entries(chunks, remaining_indexes.as_slice());
+                    let count = remaining_indexes.len().min(PREFETCH_ENTRY_COUNT);
+                    prefetch_entries(chunks, &remaining_indexes.as_slice()[..count]);
                 }
                 Ok(remaining_indexes.next().map(|index| {
                     *entry_index = index;
@@ -78,12 +72,17 @@ pub(super) struct MergeCursor {
 }
 
 impl MergeCursor {
-    pub fn new(view: &HistoryView, range: RangeInclusive<HistoryKey>) -> Result<Self> {
-        let remaining_indexes = sort_entries(&view.chunks, &range).into_iter();
-        let (first_key, last_key) = range.into_inner();
+    /// `entry_indexes` are the entries of `chunks` in `range`, in key order.
+    pub fn new(
+        runs: &[Arc<RunFile>],
+        chunks: Arc<[Arc<Chunk>]>,
+        entry_indexes: Vec<u32>,
+        range: &RangeInclusive<HistoryKey>,
+    ) -> Result<Self> {
+        let (first_key, last_key) = (*range.start(), *range.end());
         let mut sources =
-            vec![Source::Memory { chunks: view.chunks.clone(), remaining_indexes, entry_index: 0 }];
-        sources.extend(view.runs.iter().rev().map(|run| Source::Run {
+            vec![Source::Memory { chunks, remaining_indexes: entry_indexes.into_iter(), entry_index: 0 }];
+        sources.extend(runs.iter().rev().map(|run| Source::Run {
             reader: run.read_blocks(first_key, last_key),
             block: Bytes::new(),
             header: EntryHeader::default(),
@@ -100,14 +99,17 @@ impl MergeCursor {
         Ok(Self { sources, queue, previous_key: None, last_key })
     }
 
-    /// For a cursor that reads whole runs once.
-    pub fn without_cache(mut self) -> Self {
-        for source in &mut self.sources {
+    /// Reads all of `view` once, without filling the page cache.
+    pub fn for_all_entries(view: &HistoryView) -> Result<Self> {
+        let ranges = [HistoryKey::MIN..=HistoryKey::MAX];
+        let entry_indexes = sort_entries(&view.chunks, &ranges);
+        let mut cursor = Self::new(&view.runs, view.chunks.as_slice().into(), entry_indexes, &ranges[0])?;
+        for source in &mut cursor.sources {
             if let Source::Run { reader, .. } = source {
                 reader.bypass_cache();
             }
         }
-        self
+        Ok(cursor)
     }
 
     #[inline]

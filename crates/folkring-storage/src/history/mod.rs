@@ -336,6 +336,12 @@ impl HistoryStore {
         self.obsolete_run_numbers.extract_if(.., is_unreferenced).map(format_run_name).collect()
     }
 
+    /// Returns the names of compacted runs that were created after `newest_manifest`, so that no restart opens them.
+    pub fn take_unlisted_files(&mut self, newest_manifest: &HistoryManifest) -> Vec<String> {
+        let is_unlisted = |number: &mut u64| *number >= newest_manifest.next_run_number;
+        self.obsolete_run_numbers.extract_if(.., is_unlisted).map(format_run_name).collect()
+    }
+
     /// Returns the total length of the current runs.
     pub fn get_disk_bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.descriptor.file_length).sum()

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     entry::{HistoryEntry, HistoryKey},
-    memtable::Chunk,
+    memtable::{Chunk, get_entry, sort_entries},
     merge::MergeCursor,
     run::RunFile,
 };
@@ -33,16 +33,38 @@ impl HistoryView {
         [memory].into_iter().chain(runs).find_map(read_part).transpose()
     }
 
+    pub fn get_run_count(&self) -> usize {
+        self.runs.len()
+    }
+
     /// Passes the entries in `range` to `visit_entry` in key order, and returns its break value.
     pub fn scan_range<T>(
         &self,
         range: RangeInclusive<HistoryKey>,
+        visit_entry: impl FnMut(HistoryEntry<'_>) -> ControlFlow<T>,
+    ) -> Result<Option<T>> {
+        self.scan_ranges(&[range], visit_entry)
+    }
+
+    /// Like [`Self::scan_range`] for disjoint `ranges` in ascending order, but searches the memtables only once.
+    pub fn scan_ranges<T>(
+        &self,
+        ranges: &[RangeInclusive<HistoryKey>],
         mut visit_entry: impl FnMut(HistoryEntry<'_>) -> ControlFlow<T>,
     ) -> Result<Option<T>> {
-        let mut cursor = MergeCursor::new(self, range)?;
-        while let Some(entry) = cursor.read_entry()? {
-            if let ControlFlow::Break(value) = visit_entry(entry) {
-                return Ok(Some(value));
+        let chunks: Arc<[Arc<Chunk>]> = self.chunks.as_slice().into();
+        let sorted_indexes = sort_entries(&chunks, ranges);
+        let mut remaining_indexes = &sorted_indexes[..];
+        for range in ranges {
+            let count =
+                remaining_indexes.partition_point(|&index| get_entry(&chunks, index).key <= *range.end());
+            let entry_indexes = remaining_indexes[..count].to_vec();
+            remaining_indexes = &remaining_indexes[count..];
+            let mut cursor = MergeCursor::new(&self.runs, chunks.clone(), entry_indexes, range)?;
+            while let Some(entry) = cursor.read_entry()? {
+                if let ControlFlow::Break(value) = visit_entry(entry) {
+                    return Ok(Some(value));
+                }
             }
         }
         Ok(None)

@@ -1,3 +1,5 @@
+//! Checkpoint files under crashes and corruption.
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -1,3 +1,5 @@
+//! The behavior that the file system implementations share.
+
 use std::{io::ErrorKind, sync::Arc};
 
 use folkring_storage::{

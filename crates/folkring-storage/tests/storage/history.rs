@@ -1,3 +1,5 @@
+//! The history store against an ordered map, with failed syncs, power loss and corruption.
+
 use std::{
     collections::BTreeMap,
     ops::{ControlFlow, RangeInclusive},
@@ -70,6 +72,30 @@ fn flush_store(store: &mut HistoryStore, now_ms: u64) -> Result<()> {
 }
 
 #[test]
+fn scan_of_several_ranges_equals_their_separate_scans() {
+    let (_, file_system, mut random) = create_disk(0);
+    let (mut store, mut model) =
+        (open_store(&file_system, &HistoryManifest::default()).unwrap(), Model::new());
+    for index in 0..200 {
+        insert_entries(&mut store, &mut model, &mut random, 10);
+        if index % 30 == 29 {
+            flush_store(&mut store, 10).unwrap();
+        }
+        let bounds: std::collections::BTreeSet<_> =
+            (0..index % 13).map(|_| generate_key(&mut random)).collect();
+        let ranges: Vec<_> = Vec::from_iter(bounds).chunks_exact(2).map(|pair| pair[0]..=pair[1]).collect();
+        let mut entries = Entries::new();
+        let result = store.create_view().scan_ranges(&ranges, |entry| {
+            entries.push((entry.key, entry.value.to_vec()));
+            ControlFlow::<()>::Continue(())
+        });
+        assert_eq!(result.unwrap(), None);
+        let expected: Entries = ranges.into_iter().flat_map(|range| select_entries(&model, range)).collect();
+        assert_eq!(entries, expected, "scan {index}");
+    }
+}
+
+#[test]
 fn matches_a_map_through_concurrent_jobs_failures_and_restarts() {
     let mut removed_file_count = 0;
     for seed in 0..15 {
@@ -101,7 +127,12 @@ fn matches_a_map_through_concurrent_jobs_failures_and_restarts() {
                     _ => store.finish_job(job),
                 }
             }
-            for name in store.take_obsolete_files(&durable.0) {
+            let take_files = if seed % 2 == 0 {
+                HistoryStore::take_obsolete_files
+            } else {
+                HistoryStore::take_unlisted_files
+            };
+            for name in take_files(&mut store, &durable.0) {
                 disk.remove_file(&name).unwrap();
                 removed_file_count += 1;
             }

@@ -1,3 +1,5 @@
+//! The write-ahead log under crashes, corruption and truncation.
+
 use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Log, LogOptions, LogPosition, LogRecord, Result, StorageError};
