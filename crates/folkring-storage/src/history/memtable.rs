@@ -6,8 +6,10 @@ use hashbrown::HashTable;
 
 use super::entry::{EntryHeader, HistoryEntry, HistoryKey, Indexing};
 
-/// A view shares chunks, and the next insert copies the last one, so chunks are small.
+/// A view shares the full chunks and copies the last one, so chunks are small.
 const CHUNK_ENTRY_COUNT: usize = 512;
+/// This many entries are indexed together, so that their cache misses overlap.
+const INDEX_GROUP_SIZE: usize = 32;
 const MAXIMUM_PREFETCH_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default)]
@@ -107,12 +109,50 @@ fn widen_hash(short_hash: u32) -> u64 {
     u64::from(short_hash) << 32 | u64::from(short_hash)
 }
 
+/// The last chunk is not shared, because an atomic operation in each insert would wait for all earlier stores.
+#[derive(Debug, Default)]
+struct ChunkList {
+    full: Vec<Arc<Chunk>>,
+    last: Chunk,
+}
+
+impl ChunkList {
+    /// Returns the entry's index.
+    fn push_entry(&mut self, HistoryEntry { key, indexing, value }: HistoryEntry<'_>) -> u32 {
+        if self.last.headers.len() == CHUNK_ENTRY_COUNT {
+            let next = Chunk {
+                headers: Vec::with_capacity(CHUNK_ENTRY_COUNT),
+                prefixes: Vec::with_capacity(CHUNK_ENTRY_COUNT),
+                values: Vec::with_capacity(self.last.values.len() * 9 / 8),
+            };
+            self.full.push(Arc::new(std::mem::replace(&mut self.last, next)));
+        }
+        let Chunk { headers, prefixes, values } = &mut self.last;
+        let (entry_index, start) = (self.full.len() * CHUNK_ENTRY_COUNT + headers.len(), values.len() as u32);
+        values.extend_from_slice(value);
+        let end = u32::try_from(values.len()).expect("the values of one chunk are below 4 GiB");
+        headers.push(EntryHeader { key, indexing, value_range: start..end });
+        prefixes.push(compute_prefix(&key));
+        // A replica inserts too few entries per wakeup for the processor to detect these sequential writes.
+        for end in [values.as_ptr_range().end, headers.as_ptr_range().end.cast()] {
+            prefetch_bytes(end.wrapping_add(2 * MAXIMUM_PREFETCH_BYTES), MAXIMUM_PREFETCH_BYTES);
+        }
+        entry_index as u32
+    }
+
+    fn get_entry(&self, entry_index: u32) -> HistoryEntry<'_> {
+        let chunk = self.full.get(entry_index as usize / CHUNK_ENTRY_COUNT).map_or(&self.last, Arc::as_ref);
+        chunk.headers[entry_index as usize % CHUNK_ENTRY_COUNT].to_entry(&chunk.values)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Memtable {
-    pub chunks: Vec<Arc<Chunk>>,
+    chunks: ChunkList,
     pub byte_count: usize,
-    entry_count: u32,
     index: HashTable<IndexEntry>,
+    /// Oldest first, and newer than all of `index`.
+    unindexed: Vec<IndexEntry>,
 }
 
 impl Memtable {
@@ -121,43 +161,40 @@ impl Memtable {
         Self { index: HashTable::with_capacity(self.index.len()), ..Self::default() }
     }
 
-    pub fn insert(&mut self, HistoryEntry { key, indexing, value }: HistoryEntry<'_>) {
-        let entry_index = self.entry_count;
-        if (entry_index as usize).is_multiple_of(CHUNK_ENTRY_COUNT) {
-            let chunk = self.chunks.last().map(|full_chunk| Chunk {
-                headers: Vec::with_capacity(CHUNK_ENTRY_COUNT),
-                prefixes: Vec::with_capacity(CHUNK_ENTRY_COUNT),
-                values: Vec::with_capacity(full_chunk.values.len() * 9 / 8),
-            });
-            self.chunks.push(Arc::new(chunk.unwrap_or_default()));
+    pub fn share_chunks(&self) -> impl Iterator<Item = Arc<Chunk>> {
+        self.chunks.full.iter().cloned().chain([Arc::new(self.chunks.last.clone())])
+    }
+
+    pub fn insert(&mut self, entry: HistoryEntry<'_>) {
+        let entry_index = self.chunks.push_entry(entry);
+        self.byte_count += size_of::<EntryHeader>() + entry.value.len();
+        if entry.indexing != Indexing::Scan {
+            self.unindexed.push(IndexEntry { short_hash: entry.key.compute_hash() as u32, entry_index });
+            if self.unindexed.len() == INDEX_GROUP_SIZE {
+                self.index_entries();
+            }
         }
-        let chunk = Arc::make_mut(&mut self.chunks[entry_index as usize / CHUNK_ENTRY_COUNT]);
-        let start = chunk.values.len() as u32;
-        chunk.values.extend_from_slice(value);
-        let end = u32::try_from(chunk.values.len()).expect("the values of one chunk are below 4 GiB");
-        chunk.headers.push(EntryHeader { key, indexing, value_range: start..end });
-        chunk.prefixes.push(compute_prefix(&key));
-        self.entry_count += 1;
-        self.byte_count += size_of::<EntryHeader>() + value.len();
-        if indexing != Indexing::Scan {
-            let short_hash = key.compute_hash() as u32;
-            let has_key = |other: &IndexEntry| other.has_key(&self.chunks, key, short_hash);
+    }
+
+    fn index_entries(&mut self) {
+        let get_key = |entry: &IndexEntry| self.chunks.get_entry(entry.entry_index).key;
+        for entry in self.unindexed.drain(..) {
+            let has_key = |other: &IndexEntry| {
+                other.short_hash == entry.short_hash && get_key(other) == get_key(&entry)
+            };
             self.index
-                .entry(widen_hash(short_hash), has_key, |other| widen_hash(other.short_hash))
-                .insert(IndexEntry { short_hash, entry_index });
+                .entry(widen_hash(entry.short_hash), has_key, |other| widen_hash(other.short_hash))
+                .insert(entry);
         }
     }
 
     pub fn find_value(&self, key: HistoryKey, hash: u64) -> Option<&[u8]> {
         let short_hash = hash as u32;
-        let found =
-            self.index.find(widen_hash(short_hash), |other| other.has_key(&self.chunks, key, short_hash))?;
-        Some(get_entry(&self.chunks, found.entry_index).value)
-    }
-}
-
-impl IndexEntry {
-    fn has_key(&self, chunks: &[Arc<Chunk>], key: HistoryKey, short_hash: u32) -> bool {
-        self.short_hash == short_hash && get_entry(chunks, self.entry_index).key == key
+        let has_key = |entry: &IndexEntry| {
+            entry.short_hash == short_hash && self.chunks.get_entry(entry.entry_index).key == key
+        };
+        let found = (self.unindexed.iter().rfind(|entry| has_key(entry)))
+            .or_else(|| self.index.find(widen_hash(short_hash), has_key))?;
+        Some(self.chunks.get_entry(found.entry_index).value)
     }
 }

@@ -365,6 +365,6 @@ impl HistoryStore {
 fn build_view<'a>(runs: &[Run], memtables: impl Iterator<Item = &'a Memtable>) -> HistoryView {
     HistoryView {
         runs: runs.iter().map(|run| run.file.clone()).collect(),
-        chunks: memtables.flat_map(|memtable| &memtable.chunks).cloned().collect(),
+        chunks: memtables.flat_map(Memtable::share_chunks).collect(),
     }
 }
