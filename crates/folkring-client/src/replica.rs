@@ -276,6 +276,8 @@ mod tests {
             |book: &BookReplica| [5, 6, 7].map(|good| book.list_offers_wanting(Good(good)).count());
         book.apply_frame(&[build_change(1, 1, &[5, 6, 6]), build_change(2, 2, &[5])], Revision(2));
         assert_eq!(count_wanting(&book), [2, 1, 0]);
+        assert_eq!([0, 1].map(|good| book.list_offers_exchanging(Good(good), Good(6)).count()), [1, 0]);
+        assert_eq!(Vec::from_iter(book.list_given_goods()), [Good(0)]);
         book.apply_frame(&[build_change(1, 3, &[7]), build_progress(4, OfferStatus::Open)], Revision(4));
         assert_eq!(count_wanting(&book), [1, 0, 1]);
         assert_eq!(book.find_index(OfferId(1)), Some(0));

@@ -77,7 +77,8 @@ impl Service {
                             break;
                         }
                         for (tag, result) in results.iter().flatten() {
-                            writer.push_element(&v1::TaggedResult { tag: *tag, result: Some(encode_compact_result(result)) });
+                            let result = Some(encode_compact_result(result));
+                            writer.push_element(&v1::TaggedResult { tag: *tag, result });
                         }
                         results.clear();
                     }
@@ -117,6 +118,22 @@ impl Service {
             || group.class == WriteClass::Proposal && !view.is_ready && self.core.overload.is_active()
     }
 
+    fn refuse_group(&self, caller: &Caller, group: &WriteGroup, writer: &mut RepeatedFieldWriter) {
+        self.core.overload.record_refusal();
+        let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
+        let mut refusal = v1::TaggedResult { tag: 0, result };
+        for (tag, _) in group.list_writes() {
+            refusal.tag = tag;
+            writer.push_element(&refusal);
+        }
+        self.metrics.undecoded_refusal_count.inc_by(group.list_writes().len() as u64);
+        if group.class == WriteClass::Proposal {
+            group
+                .list_writes()
+                .for_each(|_| caller.fleet.count_result(OperationKind::Propose, v1::Reason::Overloaded));
+        }
+    }
+
     /// Results that need no core go straight to `writer`.
     fn submit_group(
         &self,
@@ -127,19 +144,7 @@ impl Service {
     ) -> ApiResult<()> {
         let group = &permit.group;
         if self.must_refuse(group) {
-            self.core.overload.record_refusal();
-            let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
-            let mut refusal = v1::TaggedResult { tag: 0, result };
-            for (tag, _) in group.list_writes() {
-                refusal.tag = tag;
-                writer.push_element(&refusal);
-            }
-            self.metrics.undecoded_refusal_count.inc_by(group.list_writes().len() as u64);
-            if group.class == WriteClass::Proposal {
-                group
-                    .list_writes()
-                    .for_each(|_| caller.fleet.count_result(OperationKind::Propose, v1::Reason::Overloaded));
-            }
+            self.refuse_group(caller, group, writer);
             return Ok(());
         }
         let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), group);

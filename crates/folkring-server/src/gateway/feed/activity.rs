@@ -2,13 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use folkring_api::v1;
 use folkring_book::Receipt;
 use folkring_protocol::batch::CommittedBatch;
 use rustc_hash::FxHashMap;
 
-use super::ring::Ring;
+use super::frame::Frame;
 use crate::gateway::Service;
 use crate::gateway::auth::Caller;
 use crate::gateway::error::ApiResult;
@@ -18,6 +19,7 @@ const RETAINED_BATCH_COUNT: usize = 64;
 const LISTED_LOOP_COUNT: usize = 8;
 const LISTED_OFFER_COUNT: usize = 8;
 const SAMPLED_CHANGE_COUNT: usize = 10_000;
+const SAMPLED_FRAME_COUNT: usize = 2_000;
 
 /// The latest batches that contain a loop, newest first.
 #[derive(Default)]
@@ -34,16 +36,15 @@ impl Service {
     pub async fn get_activity(&self, caller: &Caller, _: v1::GetActivityRequest) -> ApiResult<v1::Activity> {
         caller.check_book_access()?;
         let batches = self.feed.recent_loops.lock().0.clone();
+        let frames =
+            Vec::from_iter(self.feed.ring.borrow().list_newest_frames().take(SAMPLED_FRAME_COUNT).cloned());
         let recent_loops = batches
             .iter()
             .flat_map(|batch| list_receipts(batch).into_iter().rev())
             .filter(|receipt| !caller.is_solver() || receipt.solver == caller.subject)
             .take(LISTED_LOOP_COUNT)
             .map(|receipt| (&receipt).into());
-        Ok(v1::Activity {
-            recent_loops: recent_loops.collect(),
-            hot_offers: list_hot_offers(&self.feed.ring.borrow()),
-        })
+        Ok(v1::Activity { recent_loops: recent_loops.collect(), hot_offers: list_hot_offers(&frames) })
     }
 }
 
@@ -51,11 +52,9 @@ fn list_receipts(batch: &CommittedBatch) -> Vec<Receipt> {
     batch.decode_transactions().filter_map(|transaction| transaction.build_receipt(batch.log_time)).collect()
 }
 
-fn list_hot_offers(ring: &Ring) -> Vec<v1::HotOffer> {
-    let changes = ring
-        .frames()
+fn list_hot_offers(newest_frames: &[Arc<Frame>]) -> Vec<v1::HotOffer> {
+    let changes = newest_frames
         .iter()
-        .rev()
         .flat_map(|frame| frame.decode_changes(Visibility::WithoutReferences).1.into_iter().rev());
     let mut change_counts = FxHashMap::<u64, u32>::default();
     for change in changes.take(SAMPLED_CHANGE_COUNT) {

@@ -16,11 +16,14 @@ const MAX_FRAME_RETENTION: Duration = Duration::from_secs(35);
 /// The number of newest frames that keep their server-sent events.
 const EVENT_CACHE_FRAME_COUNT: usize = 16;
 
+struct Entry {
+    frame: Arc<Frame>,
+    added_at: Instant,
+}
+
 #[derive(Default)]
 pub struct Ring {
-    frames: VecDeque<Arc<Frame>>,
-    /// When each frame was added.
-    frame_times: VecDeque<Instant>,
+    entries: VecDeque<Entry>,
     byte_count: usize,
     /// `None` until the gateway follows the log.
     last_revision: Option<Revision>,
@@ -44,8 +47,8 @@ impl Ring {
         self.last_revision
     }
 
-    pub fn frames(&self) -> &VecDeque<Arc<Frame>> {
-        &self.frames
+    pub fn list_newest_frames(&self) -> impl Iterator<Item = &Arc<Frame>> {
+        self.entries.iter().rev().map(|entry| &entry.frame)
     }
 
     pub fn restart_after(&mut self, revision: Revision) {
@@ -63,26 +66,28 @@ impl Ring {
         self.last_revision = Some(frame.last_revision);
         self.disconnected_heartbeat_count = 0;
         self.byte_count += frame.count_bytes();
-        self.frames.push_back(Arc::new(frame));
-        self.frame_times.push_back(now);
-        if let Some(frame) = self.frames.iter().nth_back(EVENT_CACHE_FRAME_COUNT) {
+        self.entries.push_back(Entry { frame: Arc::new(frame), added_at: now });
+        if let Some(frame) = self.list_newest_frames().nth(EVENT_CACHE_FRAME_COUNT) {
             frame.drop_event_cache();
         }
         let retention = revision_retention.min(MAX_FRAME_RETENTION);
         let get_limit = |time: Instant| if now < time + retention { MAX_RING_BYTES } else { BASE_RING_BYTES };
-        while self.frame_times.pop_front_if(|time| self.byte_count > get_limit(*time)).is_some()
-            && let Some(frame) = self.frames.pop_front()
+        while let Some(Entry { frame, .. }) =
+            self.entries.pop_front_if(|oldest| self.byte_count > get_limit(oldest.added_at))
         {
             self.byte_count -= frame.count_bytes();
         }
     }
 
     pub fn find_frame_after(&self, position: Revision) -> Lookup {
-        let frame = match (self.last_revision, self.frames.back()) {
+        let frame = match (self.last_revision, self.list_newest_frames().next()) {
             (Some(last_revision), _) if position == last_revision => return Lookup::Current,
             (Some(last_revision), _) if position > last_revision => return Lookup::TooNew,
             (_, Some(newest)) if newest.after_revision == position => Some(newest),
-            _ => self.frames.get(self.frames.partition_point(|frame| frame.last_revision <= position)),
+            _ => {
+                let index = self.entries.partition_point(|entry| entry.frame.last_revision <= position);
+                self.entries.get(index).map(|entry| &entry.frame)
+            }
         };
         frame.filter(|frame| frame.after_revision <= position).cloned().map_or(Lookup::TooOld, Lookup::Frame)
     }

@@ -1,85 +1,28 @@
-//! The only path between connection tasks and the gateway core.
-//!
-//! Tasks send whole batches through one channel, and cancels through another. The node's event loop calls
-//! [`FrontEnd::poll_input`], polls the core, and calls [`FrontEnd::drain_output`], which
-//! routes each result back by its ticket.
+//! Passes submissions to the core in the node's event loop, and returns each result by its ticket.
 
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
 use folkring_api::classify_result;
-use folkring_api::v1::Reason;
-use folkring_book::{Refusal, UnknownCause, WriteResult};
-use folkring_protocol::gateway::{
-    Gateway, GatewayOutput, PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
-};
-use folkring_protocol::{ClusterMap, Context, RoleMachine, Settings};
+use folkring_book::{Refusal, WriteResult};
+use folkring_protocol::gateway::{Gateway, GatewayOutput};
+use folkring_protocol::{Context, RoleMachine};
 use rustc_hash::FxHashSet;
 use slab::Slab;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
-use super::error::{ApiError, ApiResult};
-use super::feed::LogEvent;
-use super::fleets::Fleet;
-use super::intake::{SubmissionPermit, WriteGroup};
-use super::metrics::{Metrics, OperationKind, WriteRecorder};
-use super::overload::Overload;
-use super::result_pacer::ResultPacer;
-use super::result_queue::{ResultSender, TaggedResult};
+use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
+use crate::gateway::feed::LogEvent;
+use crate::gateway::metrics::{Metrics, WriteRecorder};
+use crate::gateway::overload::Overload;
+use crate::gateway::result_pacer::ResultPacer;
+use crate::gateway::result_queue::TaggedResult;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 512;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
-
-/// What the core knows about the cluster.
-#[derive(Clone, Default)]
-pub struct CoreView {
-    pub map: Arc<ClusterMap>,
-    pub settings: Arc<Settings>,
-    pub is_ready: bool,
-}
-
-pub struct Write {
-    pub prepared: PreparedWrite,
-    pub kind: OperationKind,
-}
-
-type ReadSender = oneshot::Sender<Result<ReadResponse, ReadError>>;
-
-struct BatchOrigin {
-    fleet: Arc<Fleet>,
-    results: ResultSender,
-}
-
-enum Reply {
-    Unary { fleet: Arc<Fleet>, result: oneshot::Sender<WriteResult> },
-    Stream { origin: Arc<BatchOrigin>, tag: u64 },
-}
-
-struct PendingWrite {
-    reply: Reply,
-    kind: OperationKind,
-    arrival_time: Instant,
-}
-
-#[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
-enum Submission {
-    Write(PreparedWrite, PendingWrite),
-    Batch(Vec<(PreparedWrite, PendingWrite)>, SubmissionPermit),
-    Read(ReadRequest, ReadSender),
-    PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
-    Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
-}
-
-/// The tasks' end of the link.
-pub struct CoreHandle {
-    submissions: mpsc::UnboundedSender<Submission>,
-    cancels: mpsc::UnboundedSender<Submission>,
-    pub view: watch::Receiver<CoreView>,
-    pub overload: Arc<Overload>,
-}
 
 /// The event loop's end of the link.
 pub struct FrontEnd {
@@ -120,87 +63,6 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         overload,
     };
     (front_end, handle, log_receiver)
-}
-
-/// The valid writes of one [`WriteGroup`].
-pub struct Batch {
-    writes: Vec<(PreparedWrite, PendingWrite)>,
-    origin: Arc<BatchOrigin>,
-    arrival_time: Instant,
-}
-
-impl Batch {
-    pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
-        let origin = Arc::new(BatchOrigin { fleet, results });
-        Self {
-            writes: Vec::with_capacity(group.list_writes().len()),
-            origin,
-            arrival_time: group.arrival_time(),
-        }
-    }
-
-    pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
-        let reply = Reply::Stream { origin: self.origin.clone(), tag };
-        self.writes.push((prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time }));
-    }
-}
-
-impl CoreHandle {
-    pub async fn submit_write(&self, fleet: Arc<Fleet>, Write { prepared, kind }: Write) -> WriteResult {
-        let channel = self.select_channel(prepared.get_class());
-        let create_submission = |result| {
-            let reply = Reply::Unary { fleet, result };
-            Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
-        };
-        call_core(channel, create_submission).await.unwrap_or(WriteResult::Unknown(UnknownCause::Timeout))
-    }
-
-    pub fn submit_batch(&self, batch: Batch, permit: SubmissionPermit) -> ApiResult<()> {
-        let channel = self.select_channel(permit.group.class);
-        channel.send(Submission::Batch(batch.writes, permit)).map_err(|_| ReadError::Unavailable.into())
-    }
-
-    pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {
-        let result = call_core(&self.submissions, |sender| Submission::Read(request, sender)).await;
-        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
-    }
-
-    pub async fn submit_page_read(&self, key: PageKey, is_shared: bool) -> ApiResult<ReadResponse> {
-        let result =
-            call_core(&self.submissions, |sender| Submission::PageRead { key, is_shared, sender }).await;
-        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
-    }
-
-    pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
-        call_core(&self.submissions, Submission::Counters).await.unwrap_or_default()
-    }
-
-    fn select_channel(&self, class: WriteClass) -> &mpsc::UnboundedSender<Submission> {
-        if class == WriteClass::Cancel { &self.cancels } else { &self.submissions }
-    }
-}
-
-/// The receiver fails if the node is stopping.
-fn call_core<T>(
-    channel: &mpsc::UnboundedSender<Submission>,
-    create_submission: impl FnOnce(oneshot::Sender<T>) -> Submission,
-) -> oneshot::Receiver<T> {
-    let (sender, receiver) = oneshot::channel();
-    let _ = channel.send(create_submission(sender));
-    receiver
-}
-
-impl From<ReadError> for ApiError {
-    fn from(error: ReadError) -> Self {
-        let reason = match error {
-            ReadError::RevisionExpired { .. } => Reason::RevisionExpired,
-            ReadError::FutureRevision { .. } => Reason::FutureVersion,
-            ReadError::Overloaded => Reason::Overloaded,
-            ReadError::Unavailable => Reason::Unavailable,
-            ReadError::InvalidCommand(_) => Reason::InvalidArgument,
-        };
-        Self::new(reason, error.to_string())
-    }
 }
 
 impl FrontEnd {
