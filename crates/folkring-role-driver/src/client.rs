@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use folkring_api::encode_write;
 use folkring_api::v1::{self, Outcome};
+use folkring_api::{MAX_BATCH_WRITE_COUNT, encode_write};
 use folkring_book::Revision;
 use folkring_client::{Connector, Stub};
 use folkring_protocol::NodeId;
@@ -20,6 +20,7 @@ use crate::run::Driver;
 
 /// That of the one-core generators in `docs/scaling.md`.
 const SEND_INTERVAL: Duration = Duration::from_micros(1_400);
+const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 fn create_stub(layout: &Layout, gateway: NodeId, role: token::Role, subject: &str) -> Result<Stub> {
@@ -29,15 +30,25 @@ fn create_stub(layout: &Layout, gateway: NodeId, role: token::Role, subject: &st
     Ok(connector.create_stub(&format_endpoint(&layout.config, &layout.map, gateway))?)
 }
 
-/// Returns only if the stream fails.
+/// A broken stream counts as a failure of the gateway, and the feed restarts at the current revision.
 pub async fn follow_feed(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     let machine_id = driver.layout.map.nodes[&gateway].machine_id;
     let mut stub = create_stub(&driver.layout, gateway, token::Role::Solver, SOLVER_SUBJECT)?;
-    let mut frames = stub.stream_feed(v1::StreamFeedRequest::default()).await?.into_inner();
     loop {
-        let frame = frames.message().await?.context("the feed stream ended")?;
-        let (previous, revision) = (Revision(frame.after_revision), Revision(frame.last_revision));
-        driver.measurements.lock().record_progress(machine_id, previous, revision, driver.clock.read_us());
+        if let Ok(response) = stub.stream_feed(v1::StreamFeedRequest::default()).await {
+            let mut frames = response.into_inner();
+            while let Ok(Some(frame)) = frames.message().await {
+                let (previous, revision) = (Revision(frame.after_revision), Revision(frame.last_revision));
+                driver.measurements.lock().record_progress(
+                    machine_id,
+                    previous,
+                    revision,
+                    driver.clock.read_us(),
+                );
+            }
+        }
+        driver.measurements.lock().get_samples(machine_id).failure_count += 1;
+        tokio::time::sleep(RESUBSCRIBE_DELAY).await;
     }
 }
 
@@ -51,8 +62,9 @@ pub async fn send_requests(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     let (trader_sender, trader_results) = open_stream(token::Role::Trader, TRADER_SUBJECT).await?;
     let (solver_sender, solver_results) = open_stream(token::Role::Solver, SOLVER_SUBJECT).await?;
     let mut results = futures::stream::select(trader_results, solver_results);
-    let (mut generator, targets) =
-        (RequestGenerator::new(driver.clone(), gateway), driver.layout.list_request_targets(gateway));
+    let mut generator =
+        RequestGenerator::new(driver.clone(), gateway, driver.layout.request_shares[&gateway]);
+    let targets = driver.layout.list_request_targets(gateway);
     let mut interval = tokio::time::interval(SEND_INTERVAL);
     loop {
         tokio::select! {
@@ -74,7 +86,7 @@ pub async fn send_requests(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
 /// Returns the traders' batch and the fleet's.
 fn build_due_batches(generator: &mut RequestGenerator) -> [v1::WriteBatch; 2] {
     let mut batches: [v1::WriteBatch; 2] = Default::default();
-    generator.generate_due_requests(|tag, request| {
+    generator.generate_due_requests(MAX_BATCH_WRITE_COUNT / 2, |tag, request, _| {
         let operation = Some(encode_write(&request.request_id, &request.operation));
         batches[usize::from(request.subject == SOLVER_SUBJECT)]
             .writes

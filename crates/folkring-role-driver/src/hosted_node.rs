@@ -23,6 +23,7 @@ use folkring_server::transport::{Event, Identity, Listener, Transport};
 use folkring_storage::MemoryFileSystem;
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::candidates::CandidateSource;
 use crate::layout::{FOLLOWER, LEADER, Layout};
 use crate::requests::RequestGenerator;
 use crate::run::Driver;
@@ -30,7 +31,7 @@ use crate::synthetic_offers::answer_checks;
 
 /// At this contention the controller moves no hosted node, and prefers a hosted machine only to a target above 56%.
 const REPORTED_CONTENTION_PERCENT: u64 = 19;
-const SEQUENCER_LOG_BYTES: u64 = 256 << 20;
+const SEQUENCER_LOG_BYTES: u64 = 64 << 20;
 
 pub struct HostedNode {
     driver: Arc<Driver>,
@@ -43,6 +44,7 @@ pub struct HostedNode {
     log_end: (Revision, UnixMillis),
     /// A gateway's requests, and the targets that they pass through.
     requests: Option<(RequestGenerator, Vec<MachineId>)>,
+    candidates: Option<CandidateSource>,
     /// When each unanswered validation part was sent to a target, by round and replica.
     validation_times: BTreeMap<(BatchName, NodeId), u64>,
     /// The last report of each replica on a target.
@@ -91,16 +93,21 @@ impl HostedNode {
             is_first_start: spec.role == Role::Sequencer,
         })?;
         node.context.set_gauge(CONTENTION_GAUGE, REPORTED_CONTENTION_PERCENT);
+        let build_generator = |role| {
+            let &share = layout.request_shares.get(&node_id).filter(|_| spec.role == role)?;
+            Some(RequestGenerator::new(driver.clone(), node_id, share))
+        };
         Ok(Self {
+            candidates: build_generator(Role::Proxy)
+                .map(|generator| CandidateSource::new(&node.context, generator)),
             node,
             inbox,
             transport: Transport::start(identity, Some(credentials), listeners),
             disk_lanes: DiskLanes::default(),
             has_full_log,
             log_end: Default::default(),
-            requests: (spec.role == Role::Gateway).then(|| {
-                (RequestGenerator::new(driver.clone(), node_id), layout.list_request_targets(node_id))
-            }),
+            requests: build_generator(Role::Gateway)
+                .map(|generator| (generator, layout.list_request_targets(node_id))),
             validation_times: BTreeMap::new(),
             durable_revisions: BTreeMap::new(),
             driver,
@@ -214,6 +221,9 @@ impl HostedNode {
         let is_shard =
             || self.node.context.get_own_spec().is_some_and(|spec| matches!(spec.role, Role::Shard(_)));
         match &mut message {
+            Message::Verdicts(batch) => {
+                self.candidates.iter_mut().for_each(|source| source.observe_verdicts(batch.name))
+            }
             _ if self.has_full_log => {}
             Message::FromPublisher(PublisherMessage::Batches { batches, .. })
             | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => {
@@ -247,7 +257,7 @@ impl HostedNode {
             return;
         };
         let mut buffer = Vec::new();
-        generator.generate_due_requests(|ticket, request| {
+        generator.generate_due_requests(usize::MAX, |ticket, request, _| {
             // Two legs can name the same offer while the log is short.
             if let Ok(write) = PreparedWrite::new(request, &mut buffer) {
                 gateway.submit_write(context, ticket, write);
@@ -281,7 +291,15 @@ impl HostedNode {
         let actions: Vec<_> = self.node.context.drain_actions().collect();
         for action in actions {
             match action {
-                Action::Send { to, message } => self.send_message(to, message),
+                Action::Send { to, message } => {
+                    if let (Message::Certify { .. }, Some(source)) = (&message, &mut self.candidates) {
+                        let revision = self.driver.measurements.lock().get_last_revision();
+                        let second_message =
+                            source.build_message(&message, revision, self.node.context.wall_clock);
+                        self.send_message(to, second_message);
+                    }
+                    self.send_message(to, message);
+                }
                 Action::RunDiskJob { lane, job } => self.disk_lanes.submit_job(lane, job)?,
                 Action::SaveMap(map) => bail!(
                     "the controller created map version {}, because a target is silent or its host is contended",

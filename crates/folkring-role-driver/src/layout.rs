@@ -17,6 +17,8 @@ const TARGETS_FILE_NAME: &str = "targets.json";
 const PORTS_PER_HOSTED_MACHINE: u16 = 8;
 /// The hosted sequencers must be a majority, to elect one of themselves.
 const MAX_FOLLOWER_TARGET_COUNT: usize = 2;
+/// The part of its load that a gateway submits if no target precedes the leader. It sets the ticks and shows the latency.
+const MIN_SUBMITTED_SHARE: f64 = 0.1;
 pub(crate) const LEADER: &str = "leader";
 pub(crate) const FOLLOWER: &str = "follower";
 
@@ -118,6 +120,8 @@ pub(crate) struct Layout {
     pub stored_shards: BTreeSet<ShardId>,
     /// The nodes that need the log's transactions: targets, replicas of `stored_shards`, and their sources.
     pub full_log_nodes: BTreeSet<NodeId>,
+    /// The share of all requests that each gateway submits, and that each proxy adds as candidates.
+    pub request_shares: BTreeMap<NodeId, f64>,
 }
 
 impl Layout {
@@ -139,7 +143,31 @@ impl Layout {
             }
         }
         let config = directory.read_config()?;
-        Ok(Self { directory: directory.clone(), config, map, targets, stored_shards, full_log_nodes })
+        let (directory, request_shares) = (directory.clone(), BTreeMap::new());
+        let layout = Self { directory, config, map, targets, stored_shards, full_log_nodes, request_shares };
+        Ok(Self { request_shares: layout.compute_request_shares(), ..layout })
+    }
+
+    fn compute_request_shares(&self) -> BTreeMap<NodeId, f64> {
+        let validation_relays = self.map.nodes.values().filter_map(|spec| spec.validation_relay);
+        let validating_zones: BTreeSet<_> = validation_relays
+            .filter(|&relay| self.find_target(relay).is_some())
+            .map(|relay| self.map.get_zone(relay))
+            .collect();
+        let gateway_share = 1.0 / self.map.list_nodes(Role::Gateway).count() as f64;
+        let mut shares = BTreeMap::new();
+        for gateway in self.map.list_nodes(Role::Gateway) {
+            let proxy = self.list_request_path(gateway).last().expect("the path starts with gateway");
+            if self.list_path_targets(gateway).next().is_some()
+                || validating_zones.contains(&self.map.get_zone(proxy))
+            {
+                shares.insert(gateway, gateway_share);
+            } else {
+                shares.insert(gateway, gateway_share * MIN_SUBMITTED_SHARE);
+                *shares.entry(proxy).or_default() += gateway_share * (1.0 - MIN_SUBMITTED_SHARE);
+            }
+        }
+        shares
     }
 
     /// The machine of `node_id`, if it is a target.
@@ -148,12 +176,15 @@ impl Layout {
             .filter(|machine_id| self.targets.contains_key(machine_id))
     }
 
-    /// The targets among `node_id` and the nodes that pass its requests on, up to the proxy.
-    fn list_path_targets(&self, node_id: NodeId) -> impl Iterator<Item = MachineId> {
+    /// `node_id` and the nodes that pass its requests on, up to the proxy.
+    fn list_request_path(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
         std::iter::successors(Some(node_id), |node_id| {
             self.map.nodes[node_id].request_targets.first().copied()
         })
-        .filter_map(|node_id| self.find_target(node_id))
+    }
+
+    fn list_path_targets(&self, node_id: NodeId) -> impl Iterator<Item = MachineId> {
+        self.list_request_path(node_id).filter_map(|node_id| self.find_target(node_id))
     }
 
     /// The targets through which the requests of `gateway` pass, not counting validation.

@@ -86,8 +86,12 @@ impl Measurements {
         targets.iter().for_each(|&target| self.get_samples(target).record_results(latencies_us));
     }
 
+    pub fn get_last_revision(&self) -> Revision {
+        self.publication_times.keys().next_back().copied().unwrap_or_default()
+    }
+
     pub fn record_publication(&mut self, revision: Revision, byte_count: usize, now_us: u64) {
-        let last_revision = self.publication_times.keys().next_back().copied().unwrap_or_default();
+        let last_revision = self.get_last_revision();
         if revision > last_revision {
             self.publication_times.insert(revision, now_us);
             self.step.transaction_count += revision.0 - last_revision.0;

@@ -1,20 +1,22 @@
-//! One gateway's share of the requests of `folkring.toml`, on an open-loop schedule.
+//! A share of the requests of `folkring.toml`, on an open-loop schedule.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use folkring_book::limits::MIN_LEG_COUNT;
 use folkring_book::{
-    Commit, Edit, Effect, Leg, MemberId, OfferId, OfferStatus, Operation, Proposal, Revision, Slot,
-    WriteRequest,
+    Commit, Edit, Effect, Leg, MemberId, Offer, OfferId, OfferState, OfferStatus, Operation, Proposal,
+    Revision, Slot, WriteRequest,
 };
+use folkring_protocol::NodeId;
 use folkring_protocol::map::SlotSet;
-use folkring_protocol::{NodeId, Role};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::run::Driver;
-use crate::synthetic_offers::{LOT_QUANTITY, MEMBER_COUNT, build_terms, build_wants, derive_offer};
+use crate::synthetic_offers::{
+    KnownOffer, LOT_QUANTITY, MEMBER_COUNT, build_terms, build_wants, derive_offer,
+};
 
 pub const TRADER_SUBJECT: &str = "bench-traders";
 pub const SOLVER_SUBJECT: &str = "bench-fleet-100";
@@ -24,8 +26,6 @@ const LEG_COUNT_PERCENTS: [u32; 6] = [25, 22, 18, 15, 11, 9];
 /// Four fifths of the synthetic offers were posted within this many revisions.
 const RECENT_REVISION_COUNT: u64 = 500_000;
 const REMEMBERED_LOOP_COUNT: usize = 256;
-/// With their copies, they fit a `WriteBatch`.
-const MAX_BATCH_OPERATION_COUNT: usize = folkring_api::MAX_BATCH_WRITE_COUNT / 2;
 
 #[derive(Clone, Copy, Default)]
 pub enum Load {
@@ -71,25 +71,26 @@ pub struct RequestGenerator {
     driver: Arc<Driver>,
     random: SmallRng,
     rates: &'static [(Kind, u32)],
-    gateway_count: f64,
+    /// Of the cluster's requests.
+    share: f64,
     next_request_us: u64,
     pending_copy: Option<Operation>,
     /// The newest revision in a result.
     revision: Revision,
     stored_slots: SlotSet,
-    /// This generator's open offers in `stored_slots` for which no request is in flight, with their remaining quantity.
-    stored_offers: Vec<(MemberId, Leg)>,
+    /// The offers of the current operation, in leg order.
+    offers: Vec<KnownOffer>,
     cleared_loops: VecDeque<Vec<Leg>>,
 }
 
 impl RequestGenerator {
-    pub fn new(driver: Arc<Driver>, gateway: NodeId) -> Self {
+    pub fn new(driver: Arc<Driver>, node_id: NodeId, share: f64) -> Self {
         let layout = &driver.layout;
         let owners = (0..).map(Slot).zip(&layout.map.slot_owners);
         Self {
-            random: SmallRng::seed_from_u64(gateway.0.into()),
-            rates: &RATES[..RATES.len() - usize::from(layout.find_target(gateway).is_none())],
-            gateway_count: layout.map.list_nodes(Role::Gateway).count() as f64,
+            random: SmallRng::seed_from_u64(node_id.0.into()),
+            rates: &RATES[..RATES.len() - usize::from(layout.find_target(node_id).is_none())],
+            share,
             next_request_us: driver.clock.read_us(),
             pending_copy: None,
             revision: Revision(0),
@@ -97,14 +98,19 @@ impl RequestGenerator {
                 .filter(|(_, owner)| layout.stored_shards.contains(owner))
                 .map(|(slot, _)| slot)
                 .collect(),
-            stored_offers: Vec::new(),
+            offers: Vec::new(),
             cleared_loops: VecDeque::new(),
             driver,
         }
     }
 
-    /// Passes each due request to `submit` with its scheduled time, which is unique and serves as its ticket.
-    pub fn generate_due_requests(&mut self, mut submit: impl FnMut(u64, WriteRequest)) {
+    /// Calls `submit` for up to `max_count` due operations and their copies. Its arguments are the scheduled time, which
+    /// is unique and serves as a ticket, the request, and the offers that the request names.
+    pub fn generate_due_requests(
+        &mut self,
+        max_count: usize,
+        mut submit: impl FnMut(u64, WriteRequest, &[KnownOffer]),
+    ) {
         let (now_us, load) = (self.driver.clock.read_us(), *self.driver.load.read());
         let cluster_rate = match load {
             Load::Idle => return self.next_request_us = now_us,
@@ -113,8 +119,8 @@ impl RequestGenerator {
                 scale * self.rates.iter().map(|&(_, rate)| f64::from(rate)).sum::<f64>()
             }
         };
-        let mean_interval_us = (1e6 * self.gateway_count / cluster_rate) as u64;
-        for _ in 0..MAX_BATCH_OPERATION_COUNT {
+        let mean_interval_us = (1e6 / (self.share * cluster_rate)) as u64;
+        for _ in 0..max_count {
             if self.next_request_us > now_us {
                 break;
             }
@@ -129,20 +135,35 @@ impl RequestGenerator {
                 let unix_ms = self.driver.clock.convert_to_unix_ms(now_us);
                 let uuid =
                     uuid::Builder::from_unix_timestamp_millis(unix_ms, &self.random.random()).into_uuid();
-                submit(ticket, WriteRequest { subject: subject.into(), request_id: uuid.into(), operation });
+                submit(
+                    ticket,
+                    WriteRequest { subject: subject.into(), request_id: uuid.into(), operation },
+                    &self.offers,
+                );
             }
             self.next_request_us += self.random.random_range(2..=2 * mean_interval_us.max(2) - 2);
         }
     }
 
+    pub fn observe_revision(&mut self, revision: Revision) {
+        self.revision = self.revision.max(revision);
+    }
+
     pub fn observe_commit(&mut self, commit: Commit) {
-        self.revision = self.revision.max(commit.revision);
+        self.observe_revision(commit.revision);
         match commit.effect {
             Effect::Offer(offer)
                 if offer.status == OfferStatus::Open && self.stored_slots.contains(offer.offer_id.slot()) =>
             {
-                let leg = build_leg(offer.offer_id, offer.version, offer.remaining_quantity());
-                self.stored_offers.push((offer.member_id, leg));
+                let Offer { offer_id, member_id, version, quantity, filled_quantity, .. } = offer;
+                let state = OfferState {
+                    version,
+                    terms_version: version,
+                    quantity,
+                    filled_quantity,
+                    ..OfferState::default()
+                };
+                self.driver.stored_offers.lock().push(KnownOffer { offer_id, member_id, state });
             }
             Effect::Receipt(receipt) if self.rates.len() == RATES.len() => {
                 let legs = receipt
@@ -179,13 +200,14 @@ impl RequestGenerator {
     }
 
     fn generate_operation(&mut self) -> Operation {
+        self.offers.clear();
         let (kind, _) = self.rates[self.draw_weighted_index(self.rates.iter().map(|&(_, rate)| rate))];
         match kind {
             _ if kind == Kind::Post || self.revision == Revision(0) => {
                 Operation::Post(build_terms(self.draw_member(), self.random.random()))
             }
             Kind::Edit | Kind::Fill | Kind::Cancel => {
-                let (member_id, Leg { offer_id, .. }) = self.take_offer();
+                let KnownOffer { member_id, offer_id, .. } = self.take_offer();
                 let edit = Edit { wants: Some(build_wants(self.random.random())), ..Edit::default() };
                 match kind {
                     Kind::Edit => Operation::Edit { member_id, offer_id, edit },
@@ -209,7 +231,10 @@ impl RequestGenerator {
             return legs.clone();
         }
         let leg_count = MIN_LEG_COUNT + self.draw_weighted_index(LEG_COUNT_PERCENTS.into_iter());
-        let mut legs: Vec<_> = (0..leg_count).map(|_| self.take_offer().1).collect();
+        let offers = (0..leg_count).map(|_| self.take_offer());
+        let mut legs: Vec<_> = offers
+            .map(|offer| build_leg(offer.offer_id, offer.state.version, offer.state.remaining_quantity()))
+            .collect();
         let max_quantity = legs.iter().map(|leg| leg.quantity).fold(u64::MAX, u64::min);
         let quantity = if self.random.random_bool(0.8) { max_quantity } else { LOT_QUANTITY };
         legs.iter_mut().for_each(|leg| leg.quantity = quantity);
@@ -219,8 +244,8 @@ impl RequestGenerator {
         legs
     }
 
-    /// Returns an offer in a uniformly drawn slot, and its owner.
-    fn take_offer(&mut self) -> (MemberId, Leg) {
+    /// Returns an offer in a uniformly drawn slot.
+    fn take_offer(&mut self) -> KnownOffer {
         loop {
             let slot = Slot::from_hash(self.random.random());
             let offer = if self.stored_slots.contains(slot) {
@@ -229,24 +254,25 @@ impl RequestGenerator {
                 self.draw_synthetic_offer(slot)
             };
             if let Some(offer) = offer {
+                self.offers.push(offer);
                 return offer;
             }
         }
     }
 
-    fn take_stored_offer(&mut self) -> Option<(MemberId, Leg)> {
-        let offer_count = self.stored_offers.len();
-        (offer_count > 0).then(|| self.stored_offers.swap_remove(self.random.random_range(0..offer_count)))
+    fn take_stored_offer(&mut self) -> Option<KnownOffer> {
+        let mut offers = self.driver.stored_offers.lock();
+        let offer_count = offers.len();
+        (offer_count > 0).then(|| offers.swap_remove(self.random.random_range(0..offer_count)))
     }
 
     /// Returns `None` if the drawn offer's version is in the future.
-    fn draw_synthetic_offer(&mut self, slot: Slot) -> Option<(MemberId, Leg)> {
+    fn draw_synthetic_offer(&mut self, slot: Slot) -> Option<KnownOffer> {
         let max_age = if self.random.random_bool(0.8) { RECENT_REVISION_COUNT } else { u64::MAX };
         let age = self.random.random_range(0..max_age.min(self.revision.0));
         let offer_id = OfferId::new(Revision(self.revision.0 - age), slot);
         let (state, terms) = derive_offer(offer_id);
-        (state.version <= self.revision)
-            .then(|| (terms.member_id, build_leg(offer_id, state.version, state.quantity)))
+        (state.version <= self.revision).then_some(KnownOffer { offer_id, member_id: terms.member_id, state })
     }
 }
 

@@ -19,6 +19,7 @@ use crate::layout::Layout;
 use crate::measurements::{Clock, Measurements};
 use crate::report::{StepReport, UsageSnapshot};
 use crate::requests::Load;
+use crate::synthetic_offers::KnownOffer;
 
 /// The book at scale 1.
 const OFFER_COUNT: f64 = 6_000_000.0;
@@ -47,6 +48,8 @@ pub(crate) struct Driver {
     pub inboxes: BTreeMap<NodeId, UnboundedSender<(NodeId, Message)>>,
     pub load: RwLock<Load>,
     pub measurements: Mutex<Measurements>,
+    /// Open offers of the stored shards, for which no request is in flight.
+    pub stored_offers: Mutex<Vec<KnownOffer>>,
     /// Set once a sequencer has published the log.
     pub has_leader: AtomicBool,
 }
@@ -88,9 +91,16 @@ impl Run {
             inboxes.insert(node_id, sender);
             receivers.push((node_id, receiver));
         }
-        let (load, measurements, has_leader) = Default::default();
-        let driver =
-            Arc::new(Driver { layout, clock: Clock::start(), inboxes, load, measurements, has_leader });
+        let (load, measurements, stored_offers, has_leader) = Default::default();
+        let driver = Arc::new(Driver {
+            layout,
+            clock: Clock::start(),
+            inboxes,
+            load,
+            measurements,
+            stored_offers,
+            has_leader,
+        });
         let nodes = (receivers.into_iter())
             .map(|(node_id, inbox)| HostedNode::open(driver.clone(), hosted_map.clone(), node_id, inbox));
         let tasks = nodes.collect::<Result<Vec<_>>>()?.into_iter().map(HostedNode::run).collect();

@@ -15,8 +15,16 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const LOT_QUANTITY: u64 = 100;
 pub const MEMBER_COUNT: u64 = 30_000_000;
 /// Every offer gives and wants this good, so any offers form a loop.
-const GOOD: Good = Good(200);
-const MEMBERS_PER_SLOT: usize = 16;
+pub const GOOD: Good = Good(200);
+const MEMBERS_PER_SLOT: usize = 4;
+
+/// An open offer, synthetic or stored.
+#[derive(Clone, Copy)]
+pub struct KnownOffer {
+    pub offer_id: OfferId,
+    pub member_id: MemberId,
+    pub state: OfferState,
+}
 
 static MEMBERS_BY_SLOT: LazyLock<Vec<[MemberId; MEMBERS_PER_SLOT]>> = LazyLock::new(|| {
     let mut members = vec![Vec::new(); SLOT_COUNT];

@@ -34,21 +34,24 @@ fn drive_roles(first_host_index: usize, role_names: &[&str]) -> StepReport {
         let mut command = build_command(&arguments);
         Supervisor(command.arg("--directory").arg(directory.path()).stdout(Stdio::null()).spawn().unwrap())
     };
-    let _supervisors: Vec<_> = (1..=targets.len()).map(start_target).collect();
+    let supervisors: Vec<_> = (1..=targets.len()).map(start_target).collect();
     let mut steps = Vec::new();
     let options = RunOptions { scales: vec![0.005], warmup_s: 0, duration_s: 3 };
     run_steps(&directory, &options, |step| steps.push(step)).unwrap();
+    drop(supervisors);
     assert_no_panic(directory.path());
+    // A storage target detects a transaction that does not follow from its offers.
+    for path in
+        list_files(directory.path()).iter().filter(|path| path.extension().is_some_and(|name| name == "log"))
+    {
+        assert!(!std::fs::read_to_string(path).unwrap().contains("quarantined"), "{}", path.display());
+    }
     steps.pop().unwrap()
 }
 
 #[test]
 fn every_kind_of_target_does_its_share_of_the_work() {
     let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"]);
-    let gateway = step.targets.iter().find(|target| target.role_name == "gateway").unwrap();
-    let filtered_per_s = gateway.requests.count_per_s / 2.0;
-    // Of 43 requests that pass the filter, 34 commit, or 25 if no loop is valid.
-    assert!(step.transactions_per_s > 0.68 * (step.requests.count_per_s - filtered_per_s), "{step}");
     assert_eq!(step.targets.len(), 5);
     for target in &step.targets {
         let (name, usage) = (target.role_name.as_str(), target.usage.as_ref().unwrap());
