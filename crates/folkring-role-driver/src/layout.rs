@@ -15,8 +15,8 @@ use folkring_server::files::{read_json, write_json};
 
 const TARGETS_FILE_NAME: &str = "targets.json";
 const PORTS_PER_HOSTED_MACHINE: u16 = 8;
-/// The hosted sequencers must be a majority, to elect one of themselves.
-const MAX_FOLLOWER_TARGET_COUNT: usize = 2;
+/// Four of five sequencers must be hosted, to hold the first election among themselves.
+const MAX_FOLLOWER_TARGET_COUNT: usize = 1;
 /// The part of its load that a gateway submits if no target precedes the leader. It sets the ticks and shows the latency.
 const MIN_SUBMITTED_SHARE: f64 = 0.1;
 pub(crate) const LEADER: &str = "leader";

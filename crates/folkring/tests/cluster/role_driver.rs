@@ -41,9 +41,7 @@ fn drive_roles(first_host_index: usize, role_names: &[&str]) -> StepReport {
     drop(supervisors);
     assert_no_panic(directory.path());
     // A storage target detects a transaction that does not follow from its offers.
-    for path in
-        list_files(directory.path()).iter().filter(|path| path.extension().is_some_and(|name| name == "log"))
-    {
+    for path in list_files(directory.path()).iter().filter(|path| path.parent().unwrap().ends_with("logs")) {
         assert!(!std::fs::read_to_string(path).unwrap().contains("quarantined"), "{}", path.display());
     }
     steps.pop().unwrap()
