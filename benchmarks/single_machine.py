@@ -4,10 +4,10 @@ The cases are sized for 32 cores and 128 GiB. Times are milliseconds, and latenc
 """
 
 import argparse
-import http.client
 import json
 import math
 import os
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -26,6 +26,7 @@ WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 IDEAL_CLEARED_PER_S = 8400
 SMALL_BOOK_OFFER_COUNT = 600_000
 OVERLOAD_SERVER_CORE_COUNT = 2
+IDLE_SAMPLE_COUNT = 200
 
 # Name: (scale, options). Options are split at spaces.
 FULL_BOOK_CASES = {
@@ -106,10 +107,18 @@ def build_small_book_options(scale: float) -> str:
     return f"{sizes} --override pass.min_ideal_ratio=0"
 
 
+def encode_post_request(host: str, token: str, member_id: int) -> bytes:
+    wants = [{"good": 2, "limit_give": 1, "limit_receive": 1}]
+    offer = {"request_id": "a", "member_id": member_id, "give_good": 1, "quantity": 1, "wants": wants}
+    body = json.dumps(offer)
+    headers = f"Host: {host}\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
+    return f"POST /v1/offers HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
+
+
 def measure_median_ms(operation: Callable[[int], None]) -> float:
-    """Time 200 calls of `operation(index)`, each after a pause longer than any batching interval."""
+    """Time calls of `operation(index)`, each after a pause longer than any batching interval."""
     durations = []
-    for index in range(200):
+    for index in range(IDLE_SAMPLE_COUNT):
         time.sleep(0.01)
         start = time.perf_counter()
         operation(index)
@@ -205,16 +214,17 @@ class Runner:
         with self.start_cluster() as directory, tempfile.TemporaryFile(dir=directory) as file:
             command = [self.binary, "--directory", directory, "--json", "cluster", "status"]
             status = json.loads(subprocess.check_output(command))
-            connection = http.client.HTTPConnection(status["endpoints"][0].removeprefix("http://"))
-            headers = {"Authorization": f"Bearer {Path(status['token_file']).read_text().strip()}"}
+            host, port = status["endpoints"][0].removeprefix("http://").split(":")
+            token = Path(status["token_file"]).read_text().strip()
+            # `http.client` would add about 0.5 ms of its own to each request.
+            connection = socket.create_connection((host, int(port)))
+            requests = [encode_post_request(host, token, index) for index in range(IDLE_SAMPLE_COUNT)]
 
             def post_offer(index: int) -> None:
-                wants = [{"good": 2, "limit_give": 1, "limit_receive": 1}]
-                offer = {"request_id": "a", "member_id": index, "give_good": 1, "quantity": 1, "wants": wants}
-                connection.request("POST", "/v1/offers", json.dumps(offer), headers)
-                body = connection.getresponse().read()
-                if b"COMMITTED" not in body:
-                    raise RuntimeError(f"post {index} did not commit: {body!r}")
+                connection.sendall(requests[index])
+                response = connection.recv(4096)
+                if b"COMMITTED" not in response or not response.rstrip().endswith(b"}"):
+                    raise RuntimeError(f"post {index} has no complete COMMITTED response: {response!r}")
 
             def sync_block(_index: int) -> None:
                 os.pwrite(file.fileno(), bytes(4096), 0)
