@@ -42,9 +42,11 @@ changes of the second row only together.
 Hedging a write after 200 ms would hide more, but the workload prescribes a timeout of 1 s.
 
 **Feeds.** A feed that lagged but still delivered moved after 6 s at the earliest, and then to the same gateway as its
-neighbours. It now reacts to 150 ms of lag that lasts 0.4 s, and picks at random. The generator keeps the old stream until the new one
+neighbours. It now reacts to 150 ms of lag that lasts 1.5 s, and picks at random. Our first value, 0.4 s, would have moved
+all feeds below a slow zone relay before the relays could bypass it. The generator keeps the old stream until the new one
 overtakes it, because a first packet on that network can take seconds. The client library cannot cut an encoded frame, so it
-closes first. We have no measurement of either under load.
+closes first. We have measured no gain of either. Two local pairs of runs with a paused machine, on a contended host, had a feed
+lag p99 of 7 and 54 ms before (release build) and 9 and 116 ms after (dev build, 0.4 s), which shows only that failover still works.
 
 ## Leaving a slow relay or proxy
 

@@ -11,9 +11,10 @@ const MAX_PERIOD_US: u64 = 200_000_000;
 const MIN_SAMPLE_COUNT: u64 = 20;
 /// A feed is slow in a period if more than one in this many revisions is late.
 const SAMPLES_PER_LATE_SAMPLE: u64 = 10;
-/// A feed whose delay stays above this for a fraction of a period moves at once.
+/// A feed whose delay stays above this for a fraction of a period moves at once. That still lets the cluster bypass a
+/// slow relay first, instead of having all feeds below it move.
 const LAGGING_DELAY_US: u64 = 150_000;
-const LAG_TIMEOUTS_PER_PERIOD: u64 = 8;
+const LAG_TIMEOUTS_PER_PERIOD: u64 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct FeedDelayMonitor {
@@ -95,8 +96,8 @@ mod tests {
     }
 
     #[test]
-    fn leaves_a_lagging_feed_within_a_second() {
-        assert_eq!(list_move_times_s(|_| 1_000_000), [0, 1, 2, 5, 11, 23, 47]);
+    fn leaves_a_lagging_feed_within_two_seconds() {
+        assert_eq!(list_move_times_s(|_| 1_000_000), [1, 4, 10, 22, 46]);
     }
 
     #[test]
@@ -108,7 +109,7 @@ mod tests {
                 monitor.poll_move(time_ms * 1000)
             })
         };
-        assert_eq!([30, 100, 5_000].map(find_move_time_ms), [None, Some(6_390), Some(540)]);
+        assert_eq!([30, 100, 5_000].map(find_move_time_ms), [None, Some(6_390), Some(1_660)]);
     }
 
     #[test]
