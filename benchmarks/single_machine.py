@@ -69,6 +69,13 @@ def format_number(value: float | None) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
+def format_timeline(latencies_ms: list[float | None]) -> str:
+    """Return the median of the per-second latencies, and the three highest as LATENCY@SECOND."""
+    seconds = sorted((ms or math.inf, second) for second, ms in enumerate(latencies_ms)) or [(math.inf, 0)]
+    highest = ",".join(f"{format_number(ms)}@{second}" for ms, second in seconds[-3:])
+    return f"per_second={format_number(seconds[len(seconds) // 2][0])},{highest}"
+
+
 def format_report(report: Report) -> str:
     latencies, measured, servers = report["latency_ms"], report["measured"], report["servers"] or {}
     values = {
@@ -95,6 +102,9 @@ def format_report(report: Report) -> str:
     if report["overloads"]:
         fields.append(f"peak_proposals/s={max(report['timeline']['proposals'])}")
         fields.append(f"refused={report['reason_counts'].get('OVERLOADED', 0)}")
+    fields += [f"{stage}_mean={format_number(ms)}" for stage, ms in servers.get("stage_mean_ms", {}).items()]
+    fields += [f"{role}_cores={use['cores']:.2f}" for role, use in servers.get("roles", {}).items()]
+    fields.append(format_timeline(report["timeline"]["cleared_p99_ms"]))
     verdict = "PASS" if report["passed"] else "FAIL " + "; ".join(text[:32] for text in report["failures"])
     return " ".join([*fields, verdict])
 
@@ -208,7 +218,7 @@ class Runner:
 
     def measure_complete_workload(self, name: str) -> str:
         workload, scale = COMPLETE_CASES[name]
-        return format_report(self.run_bench(scale, "--shards 2", workload))
+        return format_report(self.run_bench(scale, "", workload))
 
     def measure_idle_request(self) -> str:
         with self.start_cluster() as directory, tempfile.TemporaryFile(dir=directory) as file:
@@ -216,7 +226,7 @@ class Runner:
             status = json.loads(subprocess.check_output(command))
             host, port = status["endpoints"][0].removeprefix("http://").split(":")
             token = Path(status["token_file"]).read_text().strip()
-            # `http.client` would add about 0.5 ms of its own to each request.
+            # `http.client` would add 0.3 to 0.6 ms of its own to each request.
             connection = socket.create_connection((host, int(port)))
             requests = [encode_post_request(host, token, index) for index in range(IDLE_SAMPLE_COUNT)]
 

@@ -19,7 +19,6 @@ pub mod process_usage;
 pub mod status;
 mod stop_record;
 pub mod supervisor;
-pub mod time_slice;
 pub mod tls;
 pub mod token;
 pub mod transport;

@@ -95,13 +95,15 @@ impl Driver {
 
     /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
     fn set_stage(&mut self, stage: Stage) {
-        // A large machine has idle cores, and often runs the servers too, whose disk requests these threads would
-        // delay; see `journal/one-large-machine.md`.
-        const MAX_PREEMPTING_CORE_COUNT: usize = 8;
-        let should_preempt =
-            matches!(stage, Stage::Running(_)) && super::count_cores() <= MAX_PREEMPTING_CORE_COUNT;
-        Handle::current().spawn(async move { set_real_time_priority(should_preempt) });
-        self.is_real_time = set_real_time_priority(should_preempt);
+        // A large machine often runs the servers too, which these threads would delay. So there only the workers
+        // preempt, and only if they are too many to always find an idle core; see `journal/core-affinity.md`.
+        const MAX_SMALL_MACHINE_CORE_COUNT: usize = 8;
+        const MAX_CORES_PER_PREEMPTING_WORKER: usize = 4;
+        let (is_running, core_count) = (matches!(stage, Stage::Running(_)), super::count_cores());
+        let is_small_machine = core_count <= MAX_SMALL_MACHINE_CORE_COUNT;
+        let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len();
+        Handle::current().spawn(async move { set_real_time_priority(is_running && is_small_machine) });
+        self.is_real_time = set_real_time_priority(is_running && (is_small_machine || is_busy));
         self.stage = stage;
     }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use folkring_protocol::{ClusterMap, NodeId, Role};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::time_slice::set_short_time_slice;
+use super::time_slice::set_short_time_slice;
 
 const REPLICAS_PER_CORE: usize = 2;
 /// A node that runs or waits for a core for more than this share of the time is unpinned.

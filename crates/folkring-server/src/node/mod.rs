@@ -4,6 +4,7 @@ mod affinity;
 mod disk;
 mod event_loop;
 mod faults;
+mod time_slice;
 mod timer;
 
 use std::ffi::CString;
