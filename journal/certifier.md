@@ -36,6 +36,21 @@ Committed verdicts and the details of posts, edits and loops were the last value
 quiet 32-core machine, one run each, writing them directly took a candidate from 426 to 384 ns, which is 0.134 core.
 Fat LTO gave 369 ns. So most of the earlier miss was the busy host.
 
+The length-prefixed words later gave way to flags and varints, at the same speed and half the size
+(`wire-encoding.md`). A profile of that version had two cache-miss sites left. Seven alternating runs at a load
+average above 20, each row including those above it:
+
+| Version | Best ns per candidate | Median | Worst |
+|---|---|---|---|
+| Length-prefixed words | 363 | 425 | 576 |
+| Compact candidates, transactions and verdicts | 345 | 367 | 522 |
+| Posts are not recorded in the window | 290 | 312 | 456 |
+| A prefetch instruction per key while decoding, in groups of 24, instead of a loop of loads | 221 | 235 | 444 |
+
+A post's offer id depends on its revision, so its set could not be prefetched. It need not be recorded at all: every
+validation of an offer is at least as new as its post. The loop of loads overlapped its misses with each other, but not
+with decoding.
+
 ## Window size
 
 A full set's oldest write is its eviction floor, so a set needs no field for it and fits one cache line. Share of
@@ -47,6 +62,8 @@ candidates that must be validated again:
 | 262,144 | 0.14% | 6.6% |
 | 524,288 | 0.011% | 0.80% |
 | 1,048,576 | 0.001% | 0.066% |
+
+These figures include posts. Without them, 524,288 entries give 0.54% at 100 ms.
 
 The default is 262,144, and 524,288 from 300 machines: the smallest that keeps this share below 1% at 100 ms.
 

@@ -80,7 +80,7 @@ impl CommittedBatch {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Transaction<'a> {
     pub revision: Revision,
-    /// `None` for an expiry, and for each part of a cancel-all but the last.
+    /// `None` for an expiry, and for each part of a cancel-all but the first and the last.
     pub request: Option<LoggedRequest>,
     /// In leg order for a loop.
     pub changes: SmallVec<[Change; MAX_LEG_COUNT]>,
