@@ -30,8 +30,9 @@ struct Entry {
 
 /// The table grows in pages, so that an idle gateway stays small and no resize ever pauses a busy one.
 const PAGE_ENTRY_COUNT: usize = 256;
-/// Changes are applied in groups of this size, so that their cache misses overlap.
-const PREFETCHED_CHANGE_COUNT: usize = 64;
+/// Changes are applied in groups of this size. Their cache and TLB misses overlap only in a loop that does
+/// nothing else; see `journal/role-limits.md`.
+const GROUP_CHANGE_COUNT: usize = 256;
 
 pub struct StaleFilter {
     /// Direct-mapped by offer id.
@@ -42,7 +43,8 @@ pub struct StaleFilter {
     generation_starts: [Revision; 2],
     generation_capacity: usize,
     /// Each change with its revision and whether it is an edit. Empty between batches.
-    prefetched_changes: Vec<(Revision, Change, bool)>,
+    pending_changes: Vec<(Revision, Change, bool)>,
+    pending_loop_ids: Vec<u32>,
 }
 
 impl StaleFilter {
@@ -53,7 +55,8 @@ impl StaleFilter {
             loop_ids: Default::default(),
             generation_starts: [start; 2],
             generation_capacity: entry_count / 5,
-            prefetched_changes: Vec::new(),
+            pending_changes: Vec::new(),
+            pending_loop_ids: Vec::new(),
         }
     }
 
@@ -83,8 +86,7 @@ impl StaleFilter {
 
     /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
-        let (mut summary, mut changes) =
-            (BatchSummary::default(), std::mem::take(&mut self.prefetched_changes));
+        let mut summary = BatchSummary::default();
         batch.visit_transactions(|transaction| {
             let is_loop = matches!(transaction.detail, Detail::Loop { .. });
             summary.loop_count += u64::from(is_loop);
@@ -93,25 +95,30 @@ impl StaleFilter {
                 return;
             }
             if is_loop && let Some(request) = &transaction.request {
-                self.loop_ids[0].insert(request.fingerprint);
+                self.pending_loop_ids.push(request.fingerprint);
             }
             let is_edit = matches!(transaction.detail, Detail::Terms(_));
-            for change in transaction.changes.iter().filter(|change| change.previous_version.0 != 0) {
-                self.prefetch_entry(change.offer_id);
-                changes.push((transaction.revision, *change, is_edit));
-            }
-            if changes.len() >= PREFETCHED_CHANGE_COUNT {
-                changes.drain(..).for_each(|change| self.record_change(change));
+            let changes = transaction.changes.iter().filter(|change| change.previous_version.0 != 0);
+            self.pending_changes.extend(changes.map(|change| (transaction.revision, *change, is_edit)));
+            if self.pending_changes.len() >= GROUP_CHANGE_COUNT {
+                self.record_pending_changes();
             }
         });
-        changes.drain(..).for_each(|change| self.record_change(change));
-        self.prefetched_changes = changes;
+        self.record_pending_changes();
+        self.loop_ids[0].extend(self.pending_loop_ids.drain(..));
         if self.loop_ids[0].len() > self.generation_capacity {
             self.loop_ids.swap(0, 1);
             self.loop_ids[0].clear();
             self.generation_starts = [batch.position.revision, self.generation_starts[0]];
         }
         summary
+    }
+
+    fn record_pending_changes(&mut self) {
+        let mut changes = std::mem::take(&mut self.pending_changes);
+        changes.iter().for_each(|(_, change, _)| self.prefetch_entry(change.offer_id));
+        changes.drain(..).for_each(|change| self.record_change(change));
+        self.pending_changes = changes;
     }
 
     fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
