@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use folkring_api::v1::{self, Outcome};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, encode_write};
+use folkring_bench::cluster::socket::connect_socket;
 use folkring_book::Revision;
 use folkring_client::{Connector, Stub};
 use folkring_protocol::NodeId;
@@ -13,6 +14,7 @@ use folkring_server::addresses::format_endpoint;
 use folkring_server::token;
 use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
+use tokio::runtime::Builder;
 
 use crate::layout::Layout;
 use crate::requests::{RequestGenerator, SOLVER_SUBJECT, TRADER_SUBJECT};
@@ -23,17 +25,41 @@ const SEND_INTERVAL: Duration = Duration::from_micros(1_400);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
-fn create_stub(layout: &Layout, gateway: NodeId, role: token::Role, subject: &str) -> Result<Stub> {
-    let token = layout.directory.create_token(role, subject, None, TOKEN_LIFETIME)?.token;
-    let connector =
-        Connector::new(&token, layout.directory.read_admin_access()?.ca_certificate_pem.as_deref())?;
-    Ok(connector.create_stub(&format_endpoint(&layout.config, &layout.map, gateway))?)
+/// Returns a trader's and a solver's stub on one connection, of the kind that `folkring bench` opens.
+fn create_stubs(layout: &Layout, gateway: NodeId) -> Result<[Stub; 2]> {
+    let ca_certificate_pem = layout.directory.read_admin_access()?.ca_certificate_pem;
+    let create_connector = |role, subject| {
+        let token = layout.directory.create_token(role, subject, None, TOKEN_LIFETIME)?.token;
+        anyhow::Ok(Connector::new(&token, ca_certificate_pem.as_deref())?)
+    };
+    let connectors = [
+        create_connector(token::Role::Trader, TRADER_SUBJECT)?,
+        create_connector(token::Role::Solver, SOLVER_SUBJECT)?,
+    ];
+    let endpoint = connectors[0].create_endpoint(&format_endpoint(&layout.config, &layout.map, gateway))?;
+    let channel = endpoint.connect_with_connector_lazy(tower::service_fn(connect_socket));
+    Ok(connectors.map(|connector| connector.wrap_channel(channel.clone())))
+}
+
+/// Returns only if a write stream fails. The clients have a thread of their own, so that the frames of one
+/// send interval share a packet.
+pub async fn run_clients(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
+    let (_stop_on_drop, stop) = tokio::sync::oneshot::channel::<()>();
+    let clients = async move {
+        tokio::select! {
+            result = follow_feed(driver.clone(), gateway) => result,
+            result = send_requests(driver.clone(), gateway) => result,
+            _ = stop => Ok(()),
+        }
+    };
+    tokio::task::spawn_blocking(|| Builder::new_current_thread().enable_all().build()?.block_on(clients))
+        .await?
 }
 
 /// A broken stream counts as a failure of the gateway, and the feed restarts at the current revision.
-pub async fn follow_feed(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
+async fn follow_feed(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     let machine_id = driver.layout.map.nodes[&gateway].machine_id;
-    let mut stub = create_stub(&driver.layout, gateway, token::Role::Solver, SOLVER_SUBJECT)?;
+    let [_, mut stub] = create_stubs(&driver.layout, gateway)?;
     loop {
         if let Ok(response) = stub.stream_feed(v1::StreamFeedRequest::default()).await {
             let mut frames = response.into_inner();
@@ -52,15 +78,15 @@ pub async fn follow_feed(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     }
 }
 
-/// Returns only if a stream fails.
-pub async fn send_requests(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
-    let open_stream = async |role, subject| {
+async fn send_requests(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
+    let open_stream = async |mut stub: Stub| {
         let (sender, batches) = unbounded::<v1::WriteBatch>();
-        let results = create_stub(&driver.layout, gateway, role, subject)?.stream_writes(batches).await?;
+        let results = stub.stream_writes(batches).await?;
         anyhow::Ok((sender, results.into_inner()))
     };
-    let (trader_sender, trader_results) = open_stream(token::Role::Trader, TRADER_SUBJECT).await?;
-    let (solver_sender, solver_results) = open_stream(token::Role::Solver, SOLVER_SUBJECT).await?;
+    let [trader_stub, solver_stub] = create_stubs(&driver.layout, gateway)?;
+    let (trader_sender, trader_results) = open_stream(trader_stub).await?;
+    let (solver_sender, solver_results) = open_stream(solver_stub).await?;
     let mut results = futures::stream::select(trader_results, solver_results);
     let mut generator =
         RequestGenerator::new(driver.clone(), gateway, driver.layout.request_shares[&gateway]);

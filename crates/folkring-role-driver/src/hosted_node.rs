@@ -302,7 +302,7 @@ impl HostedNode {
                 }
                 Action::RunDiskJob { lane, job } => self.disk_lanes.submit_job(lane, job)?,
                 Action::SaveMap(map) => bail!(
-                    "the controller created map version {}, because a target is silent or its host is contended",
+                    "the controller created map version {}; a target may be silent, contended or short of disk space",
                     map.version
                 ),
                 Action::Stop { reason } => {

@@ -46,6 +46,8 @@ pub fn create_cluster_directory(
         "{follower_count} follower targets exceed the limit of {MAX_FOLLOWER_TARGET_COUNT}"
     );
     let mut config = ClusterConfig { loopback_tls: true, ..ClusterConfig::default() };
+    // The initial book goes only to the stored shards, whose slots the controller would therefore move away.
+    config.settings.insert("hot_shard_writes_per_s".into(), u32::MAX.into());
     config.assign_settings(settings)?;
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map, config)?;

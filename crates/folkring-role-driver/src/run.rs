@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
-use crate::client::{follow_feed, send_requests};
+use crate::client::run_clients;
 use crate::hosted_node::HostedNode;
 use crate::layout::Layout;
 use crate::measurements::{Clock, Measurements};
@@ -140,8 +140,7 @@ impl Run {
         for gateway in
             layout.map.list_nodes(Role::Gateway).filter(|&gateway| layout.find_target(gateway).is_some())
         {
-            self.tasks.spawn(follow_feed(self.driver.clone(), gateway));
-            self.tasks.spawn(send_requests(self.driver.clone(), gateway));
+            self.tasks.spawn(run_clients(self.driver.clone(), gateway));
         }
     }
 

@@ -5,7 +5,7 @@ mod endpoints;
 mod http;
 mod link;
 mod machines;
-mod socket;
+pub mod socket;
 
 use std::sync::Arc;
 use std::time::Duration;

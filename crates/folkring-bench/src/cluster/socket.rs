@@ -12,7 +12,7 @@ use tower::{BoxError, ServiceExt};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-pub(super) async fn connect_socket(uri: Uri) -> Result<TokioIo<DuplexStream>, BoxError> {
+pub async fn connect_socket(uri: Uri) -> Result<TokioIo<DuplexStream>, BoxError> {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
