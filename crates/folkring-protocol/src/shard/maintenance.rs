@@ -7,42 +7,27 @@
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_storage::{FileSystem, HistoryJob, HistoryManifest, Log, LogPosition, Result};
+use folkring_storage::{FileSystem, HistoryManifest, HistoryStore, Log, LogPosition, Result};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
+use super::disk_space::{DiskSpace, SLOW_TICK_COUNT, SpaceLimit};
 use super::history::RetentionPolicy;
+use super::history_task::{HistoryTask, PacedTask};
 use super::pacing::{StepPacer, stagger_threshold};
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
-use super::sweep::{ReferenceScan, Sweep};
+use super::sweep::Sweep;
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
-/// In `shard_tick`s: the interval of free-space checks, and the delay after a job found the disk full.
-const SLOW_TICK_COUNT: u32 = 10;
-/// Each step of a sweep seeks in every run, so its steps are this many times as long as others.
-const SWEEP_STEP_MULTIPLE: usize = 16;
 
 pub enum MaintenanceOutcome {
     /// Whether the task is complete.
     HistoryStep(Box<PacedTask>, Result<bool>),
-    CheckpointWritten(Result<Box<CheckpointFile>>),
+    CheckpointWritten(Result<Box<(CheckpointFile, SpaceLimit)>>),
     CheckpointCommitted(Result<u64>),
     LogMaintained(Result<()>),
     FreeBytes(Result<u64>),
-}
-
-#[derive(Debug)]
-enum HistoryTask {
-    /// A flush or a compaction.
-    Write(Box<HistoryJob>, RetentionPolicy),
-    Sweep(ReferenceScan),
-}
-
-#[derive(Debug)]
-pub struct PacedTask {
-    task: HistoryTask,
-    pacer: StepPacer,
 }
 
 #[derive(Debug)]
@@ -50,7 +35,7 @@ struct PendingCheckpoint {
     scan: CheckpointScan,
     pacer: StepPacer,
     /// `None` while a job uses it.
-    file: Option<Box<CheckpointFile>>,
+    file: Option<Box<(CheckpointFile, SpaceLimit)>>,
     has_manifest: bool,
     /// Set when the flush failed or the held slots changed.
     is_obsolete: bool,
@@ -75,11 +60,9 @@ pub struct Maintenance {
     /// Makes the next checkpoint start at once and commit as soon as it is written.
     pub needs_immediate_checkpoint: bool,
     is_maintaining_log: bool,
-    is_checking_space: bool,
-    pub is_disk_full: bool,
+    pub disk_space: DiskSpace,
     retry_at: Instant,
     next_tick_at: Instant,
-    next_space_check_at: Instant,
 }
 
 impl Maintenance {
@@ -102,11 +85,9 @@ impl Maintenance {
             checkpoint_bytes: 0,
             needs_immediate_checkpoint: false,
             is_maintaining_log: false,
-            is_checking_space: false,
-            is_disk_full: false,
+            disk_space: DiskSpace::default(),
             retry_at: Instant::default(),
             next_tick_at: Instant::default(),
-            next_space_check_at: Instant::default(),
         }
     }
 
@@ -125,7 +106,7 @@ impl Maintenance {
             return;
         }
         for PacedTask { task, pacer } in &mut self.history_tasks {
-            if !matches!(task, HistoryTask::Write(job, _) if job.is_flush()) {
+            if !task.is_flush() {
                 pacer.defer_step(state);
             }
         }
@@ -143,9 +124,7 @@ impl Maintenance {
         self.next_tick_at = context.now.round_up(tick);
         // A heartbeat of the log usually arrives first, and saves the wakeup.
         context.request_poll(self.next_tick_at + tick);
-        if !self.is_checking_space && context.now >= self.next_space_check_at {
-            self.next_space_check_at = context.now.round_up(tick * SLOW_TICK_COUNT);
-            self.is_checking_space = true;
+        if self.disk_space.try_begin_check(context) {
             let file_system = self.file_system.clone();
             self.run_job(context, move || {
                 MaintenanceOutcome::FreeBytes(file_system.get_free_bytes().map_err(Into::into))
@@ -195,7 +174,7 @@ impl Maintenance {
         let checkpoint_bytes =
             self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
         let threshold = context.settings.shard_checkpoint_log_bytes.max(checkpoint_bytes);
-        let can_free_space = self.is_disk_full && log_bytes > context.settings.shard_segment_bytes;
+        let can_free_space = self.disk_space.is_full && log_bytes > context.settings.shard_segment_bytes;
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
             || can_free_space
@@ -204,7 +183,9 @@ impl Maintenance {
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
         let Some(job) = state.history.begin_flush(state.get_flush_time()) else { return false };
-        self.begin_task(context, state, HistoryTask::Write(Box::new(job), RetentionPolicy::default()));
+        let space_limit = SpaceLimit::new(&context.settings, &self.file_system);
+        let task = HistoryTask::Write(Box::new(job), RetentionPolicy::default(), space_limit);
+        self.begin_task(context, state, task);
         true
     }
 
@@ -221,7 +202,9 @@ impl Maintenance {
             0 => metadata.horizons.id_time,
             _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
         };
-        let Some(job) = state.history.begin_compaction(metadata.log_time, rewrite_horizon) else {
+        let begin_job =
+            if self.disk_space.is_low { HistoryStore::begin_rewrite } else { HistoryStore::begin_compaction };
+        let Some(job) = begin_job(&mut state.history, metadata.log_time, rewrite_horizon) else {
             self.sweep.deletable_offers = None;
             return;
         };
@@ -232,7 +215,9 @@ impl Maintenance {
             deletable_offers: self.sweep.deletable_offers.clone(),
             receipt_horizon: Revision(0),
         };
-        self.begin_task(context, state, HistoryTask::Write(Box::new(job), policy));
+        let create_limit = if job.is_merge() { SpaceLimit::for_merge } else { SpaceLimit::new };
+        let space_limit = create_limit(&context.settings, &self.file_system);
+        self.begin_task(context, state, HistoryTask::Write(Box::new(job), policy, space_limit));
     }
 
     fn begin_task(&mut self, context: &mut Context, state: &ShardState, task: HistoryTask) {
@@ -242,7 +227,7 @@ impl Maintenance {
 
     /// Whether the replica's redundancy or its free space waits for the background work.
     fn is_urgent(&self, state: &ShardState) -> bool {
-        self.needs_immediate_checkpoint || self.is_disk_full || !state.slots().is_recoverable()
+        self.needs_immediate_checkpoint || self.disk_space.is_full || !state.slots().is_recoverable()
     }
 
     fn advance_history_tasks(&mut self, context: &mut Context, state: &ShardState) {
@@ -253,12 +238,7 @@ impl Maintenance {
             let Some(entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
             let mut paced = Box::new(self.history_tasks.swap_remove(index));
             self.run_job(context, move || {
-                let result = match &mut paced.task {
-                    HistoryTask::Write(job, policy) => {
-                        job.run_step(entry_count, |entry| policy.should_retain(entry))
-                    }
-                    HistoryTask::Sweep(scan) => scan.run_step(SWEEP_STEP_MULTIPLE * entry_count),
-                };
+                let result = paced.task.run_step(entry_count);
                 MaintenanceOutcome::HistoryStep(paced, result)
             });
         }
@@ -269,7 +249,8 @@ impl Maintenance {
         let scan = CheckpointScan::new(state, self.log.get_end_position());
         self.newest_manifest = scan.summary.manifest.clone();
         let has_manifest = !self.begin_flush(context, state);
-        let file = Some(Box::new(CheckpointFile::new(&self.file_system)));
+        let space_limit = SpaceLimit::new(&context.settings, &self.file_system);
+        let file = Some(Box::new((CheckpointFile::new(&self.file_system), space_limit)));
         self.checkpoint = Some(PendingCheckpoint {
             scan,
             pacer: StepPacer::new(state),
@@ -302,7 +283,9 @@ impl Maintenance {
             let record =
                 checkpoint.scan.encode_next_record(state, offer_count.min(context.settings.shard_step_count));
             return self.run_job(context, move || {
-                MaintenanceOutcome::CheckpointWritten(file.write_record(&record).map(|()| file))
+                let (writer, space_limit) = &mut *file;
+                let result = space_limit.check_free_space().and_then(|()| writer.write_record(&record));
+                MaintenanceOutcome::CheckpointWritten(result.map(|()| file))
             });
         }
         let revision = checkpoint.scan.revision();
@@ -317,7 +300,7 @@ impl Maintenance {
         if has_expired {
             summary.oldest_revision = revision;
         }
-        self.run_job(context, move || MaintenanceOutcome::CheckpointCommitted(file.commit(&summary)));
+        self.run_job(context, move || MaintenanceOutcome::CheckpointCommitted(file.0.commit(&summary)));
     }
 
     /// A full disk only postpones the work. Any other error is returned.
@@ -332,7 +315,7 @@ impl Maintenance {
             return result;
         }
         context.count_event("shard_background_disk_full");
-        self.is_disk_full = true;
+        self.disk_space.is_full = true;
         self.retry_at = context.now + context.settings.shard_tick() * SLOW_TICK_COUNT;
         if self.checkpoint.is_none() {
             let file_system = self.file_system.clone();
@@ -351,8 +334,13 @@ impl Maintenance {
         match outcome {
             MaintenanceOutcome::HistoryStep(paced, Ok(false)) => self.history_tasks.push(*paced),
             MaintenanceOutcome::HistoryStep(paced, result) => {
+                let is_merge = paced.task.is_merge();
                 self.finish_task(context, state, paced.task, result.is_ok());
-                result?;
+                match result {
+                    // The space of its output is free again.
+                    Err(error) if is_merge && error.is_disk_full() => self.disk_space.is_low = true,
+                    result => _ = result?,
+                }
             }
             MaintenanceOutcome::CheckpointWritten(file) => {
                 let checkpoint = self.checkpoint.take().expect("a checkpoint is pending");
@@ -368,8 +356,7 @@ impl Maintenance {
                 result?;
             }
             MaintenanceOutcome::FreeBytes(free_bytes) => {
-                self.is_checking_space = false;
-                self.is_disk_full = free_bytes? < context.settings.disk_reserve_bytes;
+                self.disk_space.complete_check(&context.settings, free_bytes)?
             }
         }
         Ok(())
@@ -383,7 +370,7 @@ impl Maintenance {
         is_complete: bool,
     ) {
         let (job, policy) = match task {
-            HistoryTask::Write(job, policy) => (job, policy),
+            HistoryTask::Write(job, policy, _) => (job, policy),
             HistoryTask::Sweep(scan) => {
                 context.add_to_counter("shard_history_sweeps", is_complete.into());
                 return self.sweep.finish_scan(scan, is_complete);

@@ -10,9 +10,11 @@ pub mod backup;
 mod checkpoint;
 mod copy;
 mod directory;
+mod disk_space;
 mod expiry;
 mod export;
 mod history;
+mod history_task;
 mod import;
 mod integrity;
 mod loader;
@@ -213,7 +215,7 @@ impl Shard {
             durable_revision: valid.position.revision,
             resume_index: durable.resume_index,
             installed_map_version: valid.installed_map_version,
-            is_disk_full: self.replica.maintenance.is_disk_full,
+            is_disk_full: self.replica.maintenance.disk_space.is_full,
         };
         let current = Some((upstream, report.clone()));
         if current != self.last_report || context.now >= self.next_report_at {

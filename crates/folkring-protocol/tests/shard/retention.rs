@@ -8,7 +8,7 @@ use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardRepl
 use folkring_protocol::validation::{Answer, Check};
 use folkring_protocol::{Message, Settings};
 
-use crate::cluster::{Cluster, RETENTION_MS, create_settings};
+use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 
 fn is_expired(cluster: &mut Cluster, revision: Revision, table: ScanTable) -> bool {
     let reply = cluster.query_replica(
@@ -166,6 +166,42 @@ fn reports_a_full_disk_while_the_reserve_still_accepts_writes() {
     cluster.assert_all_current();
     disk.set_capacity(u64::MAX);
     cluster.wait_until(|cluster| !cluster.reports[&replica].is_disk_full);
+}
+
+#[test]
+fn checkpoint_that_does_not_fit_leaves_space_for_the_log() {
+    let settings = Settings {
+        shard_memtable_bytes: 128 << 10,
+        shard_checkpoint_log_bytes: 1 << 30,
+        shard_step_count: 1_024,
+        disk_reserve_bytes: 1 << 20,
+        ..create_settings()
+    };
+    let mut cluster = Cluster::with_history(8, settings);
+    cluster.generator.post_share = 1.0;
+    (0..160).for_each(|_| cluster.commit_batch(800, None));
+    cluster.wait_until_durable();
+    let (disk, free_bytes) = (cluster.disks[&cluster.get_first_replica()].clone(), 1_000 << 10);
+    let capacity_bytes = disk.get_used_bytes() + free_bytes;
+    disk.set_capacity(capacity_bytes);
+    cluster.wait_until(|cluster| {
+        assert!(capacity_bytes - disk.get_used_bytes() > free_bytes / 3);
+        cluster.count_events("shard_background_disk_full") > 2
+    });
+}
+
+#[test]
+fn runs_are_merged_only_while_the_disk_has_much_more_than_the_reserve() {
+    let settings = Settings { disk_reserve_bytes: 1 << 20, ..create_settings() };
+    let mut cluster = Cluster::new(9, create_map(2), settings);
+    cluster.disks.values().for_each(|disk| disk.set_capacity(3 << 20));
+    cluster.start_log();
+    cluster.commit_transactions(1_500);
+    cluster.wait_until_durable();
+    assert_eq!(cluster.count_events("shard_history_compactions"), 0);
+    assert!(cluster.reports.values().all(|report| !report.is_disk_full));
+    cluster.disks.values().for_each(|disk| disk.set_capacity(u64::MAX));
+    cluster.wait_until(|cluster| cluster.count_events("shard_history_compactions") > 0);
 }
 
 #[test]

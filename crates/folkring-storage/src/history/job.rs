@@ -37,6 +37,17 @@ impl HistoryJob {
         self.input.runs.is_empty()
     }
 
+    pub fn is_merge(&self) -> bool {
+        self.input.runs.len() > 1
+    }
+
+    /// Makes the job fail, and removes what it has written.
+    pub fn discard_output(&mut self) {
+        self.state = JobState::Failed;
+        // If the removal fails, the next `HistoryStore::open` repeats it.
+        let _ = self.file_system.remove_file(&format_run_name(self.descriptor.number));
+    }
+
     /// Processes up to `entry_count` entries, and returns whether the job is
     /// complete. A compaction drops the entries that fail `should_retain`; a flush retains all.
     pub fn run_step(
@@ -47,8 +58,7 @@ impl HistoryJob {
         let state = std::mem::replace(&mut self.state, JobState::Failed);
         let result = self.advance_state(state, entry_count, should_retain);
         if matches!(result, Err(_) | Ok(JobState::Succeeded(None))) {
-            // If the removal fails, the next `HistoryStore::open` repeats it.
-            let _ = self.file_system.remove_file(&format_run_name(self.descriptor.number));
+            self.discard_output();
         }
         self.state = result?;
         Ok(matches!(self.state, JobState::Succeeded(_)))

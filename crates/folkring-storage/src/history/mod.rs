@@ -237,17 +237,29 @@ impl HistoryStore {
         self.runs.iter().any(|run| is_run_expired(run, retention_horizon_ms))
     }
 
-    /// Returns a compaction if one is due and none is running. Besides merging runs of similar size,
-    /// it rewrites each run once after the run's flush time has fallen below `retention_horizon_ms`.
+    /// Returns a rewrite or else a merge of runs of similar size, if one is due and no compaction is running.
     pub fn begin_compaction(&mut self, now_ms: u64, retention_horizon_ms: u64) -> Option<HistoryJob> {
         if self.is_compacting() {
             return None;
         }
-        let expired_index = self
-            .runs
-            .iter()
-            .position(|run| run.descriptor.needs_rewrite || is_run_expired(run, retention_horizon_ms));
-        let range = expired_index.map(|index| index..index + 1).or_else(|| self.select_merge_range())?;
+        self.begin_rewrite(now_ms, retention_horizon_ms)
+            .or_else(|| self.create_compaction(self.select_merge_range()?, now_ms, retention_horizon_ms))
+    }
+
+    /// Returns only a compaction that can free space. Each run is rewritten once after its flush time has fallen
+    /// below `retention_horizon_ms`, and after [`Self::request_rewrite`].
+    pub fn begin_rewrite(&mut self, now_ms: u64, retention_horizon_ms: u64) -> Option<HistoryJob> {
+        let is_due = |run: &Run| run.descriptor.needs_rewrite || is_run_expired(run, retention_horizon_ms);
+        let index = self.runs.iter().position(is_due).filter(|_| !self.is_compacting())?;
+        self.create_compaction(index..index + 1, now_ms, retention_horizon_ms)
+    }
+
+    fn create_compaction(
+        &mut self,
+        range: Range<usize>,
+        now_ms: u64,
+        retention_horizon_ms: u64,
+    ) -> Option<HistoryJob> {
         let inputs = &mut self.runs[range.clone()];
         let flush_time_ms = inputs.iter().map(|run| run.descriptor.flush_time_ms).max()?;
         inputs.iter_mut().for_each(|run| run.is_marked_during_compaction = false);
