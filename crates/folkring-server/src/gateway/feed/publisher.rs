@@ -17,7 +17,7 @@ use crate::gateway::Service;
 use crate::gateway::visibility::Visibility;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-const LOOPBACK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(100);
+const LOOPBACK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(200);
 /// A write to another machine costs several times more CPU than one on loopback.
 const NETWORK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_millis(1);
 const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(25);
