@@ -158,7 +158,7 @@ impl Settings {
         let batch_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
         Self {
             batch_interval_us,
-            tick_step_transactions_per_s: 80 * batch_interval_us,
+            tick_step_transactions_per_s: 70_000,
             max_tick_multiple: 8_000 / batch_interval_us,
             ..Self::default()
         }
