@@ -16,11 +16,16 @@ pub const SLOW_TICK_COUNT: u32 = 10;
 /// Multiples of the reserve. Below the first, the space is checked at every tick and no merge starts.
 const LOW_SPACE_MULTIPLE: u64 = 4;
 const MERGE_LIMIT_MULTIPLE: u64 = 2;
+/// One file is removed in this many ticks, or in every tick while more than the maximum are obsolete.
+const REMOVAL_TICK_COUNT: usize = 5;
+const MAX_OBSOLETE_FILE_COUNT: usize = 48;
 
 #[derive(Debug, Default)]
 pub struct DiskSpace {
     pub is_full: bool,
     pub is_low: bool,
+    pub obsolete_names: Vec<String>,
+    ticks_since_removal: usize,
     is_checking: bool,
     next_check_at: Instant,
 }
@@ -35,6 +40,17 @@ impl DiskSpace {
             self.is_checking = true;
         }
         is_due
+    }
+
+    /// Call it at every tick. Freeing a file can occupy the disk with discard requests, so removals are spread out.
+    pub fn take_removable_name(&mut self) -> Option<String> {
+        self.ticks_since_removal += 1;
+        let is_urgent = self.is_low || self.obsolete_names.len() > MAX_OBSOLETE_FILE_COUNT;
+        if !is_urgent && self.ticks_since_removal < REMOVAL_TICK_COUNT {
+            return None;
+        }
+        self.ticks_since_removal = 0;
+        self.obsolete_names.pop()
     }
 
     pub fn complete_check(&mut self, settings: &Settings, free_bytes: Result<u64>) -> Result<()> {

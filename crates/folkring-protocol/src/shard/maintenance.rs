@@ -50,8 +50,6 @@ pub struct Maintenance {
     checkpoint: Option<PendingCheckpoint>,
     /// The tasks that are between two steps.
     history_tasks: Vec<PacedTask>,
-    /// Removed one per tick, because freeing a file can occupy the disk with discard requests.
-    obsolete_names: Vec<String>,
     /// Of the last checkpoint, whether it is durable, pending or failed.
     newest_manifest: HistoryManifest,
     sweep: Sweep,
@@ -78,7 +76,6 @@ impl Maintenance {
             log,
             checkpoint: None,
             history_tasks: Vec::new(),
-            obsolete_names: Vec::new(),
             newest_manifest: durable.manifest.clone(),
             sweep: Sweep::default(),
             durable_log_position: durable.log_position,
@@ -132,7 +129,7 @@ impl Maintenance {
         }
         self.advance_checkpoint(context, state);
         self.advance_history_tasks(context, state);
-        if is_tick && let Some(name) = self.obsolete_names.pop() {
+        if is_tick && let Some(name) = self.disk_space.take_removable_name() {
             let file_system = self.file_system.clone();
             let job = move || JobOutcome::Finished(file_system.remove_file(&name).map_err(Into::into));
             self.generation.run_job(context, DiskLane::Background, job);
@@ -221,7 +218,7 @@ impl Maintenance {
     }
 
     fn begin_task(&mut self, context: &mut Context, state: &ShardState, task: HistoryTask) {
-        self.history_tasks.push(PacedTask { task, pacer: StepPacer::new(state) });
+        self.history_tasks.push(PacedTask { pacer: StepPacer::new(state, !task.is_flush()), task });
         context.request_poll(context.now);
     }
 
@@ -253,7 +250,7 @@ impl Maintenance {
         let file = Some(Box::new((CheckpointFile::new(&self.file_system), space_limit)));
         self.checkpoint = Some(PendingCheckpoint {
             scan,
-            pacer: StepPacer::new(state),
+            pacer: StepPacer::new(state, true),
             file,
             has_manifest,
             is_obsolete: false,
@@ -388,7 +385,7 @@ impl Maintenance {
             checkpoint.is_obsolete |= !is_complete;
             self.newest_manifest = checkpoint.scan.summary.manifest.clone();
         }
-        self.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
+        self.disk_space.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
     }
 
     fn complete_checkpoint(
@@ -402,6 +399,6 @@ impl Maintenance {
         state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
         self.durable_log_position = summary.log_position;
         self.log.truncate_before(summary.log_position);
-        self.obsolete_names.extend(state.history.take_obsolete_files(&summary.manifest));
+        self.disk_space.obsolete_names.extend(state.history.take_obsolete_files(&summary.manifest));
     }
 }

@@ -7,25 +7,35 @@ use super::state::ShardState;
 use crate::{Context, Instant};
 
 const MIN_STEPS_PER_TICK: u32 = 4;
-/// Items that a task processes for each history entry that the replica inserts meanwhile.
-const ITEMS_PER_INSERT: usize = 2;
+/// Items that a task processes for 100 history entries that the replica inserts meanwhile. A task that can wait
+/// needs only to keep up, and is slower so that the replicas on one disk cause no peak together.
+const FLUSH_PERCENT: usize = 200;
+const DEFERRABLE_PERCENT: usize = 125;
 /// Bounds a step after a long pause, in multiples of `shard_step_count`.
 const MAX_STEP_MULTIPLE: usize = 64;
 
 #[derive(Debug)]
 pub struct StepPacer {
-    next_step_at: Instant,
+    last_step_at: Option<Instant>,
+    is_deferrable: bool,
+    is_deferred: bool,
     /// The history's insert count at the previous step.
     insert_count: u64,
 }
 
 impl StepPacer {
-    pub fn new(state: &ShardState) -> Self {
-        Self { next_step_at: Instant::default(), insert_count: state.history.insert_count() }
+    pub fn new(state: &ShardState, is_deferrable: bool) -> Self {
+        Self {
+            last_step_at: None,
+            is_deferrable,
+            is_deferred: false,
+            insert_count: state.history.insert_count(),
+        }
     }
 
     /// Disregards the inserts since the previous step. Repeated calls hold the task at the minimum rate.
     pub fn defer_step(&mut self, state: &ShardState) {
+        self.is_deferred = true;
         self.insert_count = state.history.insert_count();
     }
 
@@ -37,11 +47,17 @@ impl StepPacer {
         is_urgent: bool,
     ) -> Option<usize> {
         let step_count = context.settings.shard_step_count.max(1);
-        let due_count = ITEMS_PER_INSERT * (state.history.insert_count() - self.insert_count) as usize;
-        if !is_urgent && due_count < step_count && !context.is_due(self.next_step_at) {
+        let percent = if self.is_deferrable { DEFERRABLE_PERCENT } else { FLUSH_PERCENT };
+        let due_count = (state.history.insert_count() - self.insert_count) as usize * percent / 100;
+        let is_slowed = self.is_deferrable && (self.is_deferred || due_count > 0);
+        let interval = context.settings.shard_tick() / if is_slowed { 1 } else { MIN_STEPS_PER_TICK };
+        if !is_urgent
+            && due_count < step_count
+            && self.last_step_at.is_some_and(|time| !context.is_due(time + interval))
+        {
             return None;
         }
-        self.next_step_at = context.now + context.settings.shard_tick() / MIN_STEPS_PER_TICK;
+        (self.last_step_at, self.is_deferred) = (Some(context.now), false);
         self.insert_count = state.history.insert_count();
         Some(due_count.clamp(step_count, MAX_STEP_MULTIPLE * step_count))
     }

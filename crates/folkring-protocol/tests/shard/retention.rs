@@ -181,6 +181,8 @@ fn checkpoint_that_does_not_fit_leaves_space_for_the_log() {
     cluster.generator.post_share = 1.0;
     (0..160).for_each(|_| cluster.commit_batch(800, None));
     cluster.wait_until_durable();
+    // Merged runs are removed meanwhile.
+    cluster.run_for(60_000);
     let (disk, free_bytes) = (cluster.disks[&cluster.get_first_replica()].clone(), 1_000 << 10);
     let capacity_bytes = disk.get_used_bytes() + free_bytes;
     disk.set_capacity(capacity_bytes);
