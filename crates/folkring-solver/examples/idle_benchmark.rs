@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use folkring_book::{Leg, OfferChange, OfferStatus, Revision};
 use folkring_client::replica::BookReplica;
-use folkring_solver::{RoundResult, Solver};
+use folkring_solver::{MIN_ROUND_DURATION, RoundResult, Solver};
 use market::generate_offer;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +26,12 @@ fn clear_loop(solver: &mut Solver, legs: &[Leg]) {
     solver.prioritize_offer(legs[legs.len() - 1].offer_id);
 }
 
+/// Ends the round as `run_solver` does on a quiet book.
+fn run_round(solver: &mut Solver) -> RoundResult {
+    let started_at = Instant::now();
+    solver.search_loops(|loop_count| loop_count > 0 && started_at.elapsed() >= MIN_ROUND_DURATION)
+}
+
 fn main() -> Result<(), std::num::ParseIntError> {
     let offer_count: u64 = std::env::args().nth(1).map_or(Ok(100_000), |text| text.parse())?;
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -37,7 +43,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let started_at = Instant::now();
     let (mut solver, mut loop_count) = (Solver::new(book, 0), 0);
     println!("built the graph in {:.2?}", started_at.elapsed());
-    while let RoundResult::Loops(loops) = solver.search_loops(|found_count| found_count > 0) {
+    while let RoundResult::Loops(loops) = run_round(&mut solver) {
         loop_count += loops.len();
         loops.iter().for_each(|legs| clear_loop(&mut solver, legs));
     }

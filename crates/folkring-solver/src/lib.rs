@@ -14,5 +14,5 @@ mod sweep;
 mod valuation;
 
 pub use quantities::{LegLimits, Quantities, compute_quantities};
-pub use runner::{SolverReport, StopCondition, run_solver};
+pub use runner::{MIN_ROUND_DURATION, SolverReport, StopCondition, run_solver};
 pub use solver::{RoundResult, Solver};

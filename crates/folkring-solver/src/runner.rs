@@ -20,7 +20,7 @@ use crate::{RoundResult, Solver};
 
 const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
 /// After this time, a round of searches ends as soon as it has a loop or the feed has a frame.
-const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
+pub const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
 /// Threads are idle while a round waits for its last search, so a quiet book gets long rounds.
 const MAX_ROUND_DURATION: Duration = Duration::from_millis(250);
 /// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.

@@ -15,6 +15,7 @@ use std::ops::Range;
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{Leg, MemberId};
 use folkring_client::replica::{BookReplica, OfferIndex, ReplicaOffer};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -22,9 +23,13 @@ use crate::graph::{Edge, EdgeEntries, Graph, MARGIN_UNITS, VertexIndex};
 use crate::reservations::Reservations;
 use crate::{LegLimits, compute_quantities};
 
+pub(crate) const UNLIMITED_BEAM_WIDTH: usize = usize::MAX;
+/// Fewer edges take less time than waking another thread.
+const MIN_EDGES_PER_TASK: usize = 512;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct SearchLimits {
-    /// The number of edges followed per path length, best margins first.
+    /// The number of edges followed per path length, best margins first, or [`UNLIMITED_BEAM_WIDTH`].
     pub beam_width: usize,
     pub max_step_count: usize,
     /// In a sweep every offer becomes a seed, so only rotations that start at the seed matter. Otherwise they
@@ -54,6 +59,13 @@ struct Transition {
     source_state: usize,
     max_margin: i64,
     max_quantity: u64,
+}
+
+impl Transition {
+    /// Groups by target, best first.
+    fn get_sort_key(&self) -> (VertexIndex, Reverse<i64>) {
+        (self.edge.other_vertex, Reverse(self.max_margin))
+    }
 }
 
 /// The last edge of a loop, and the seed's alternative that it pays.
@@ -212,36 +224,71 @@ impl<'a> Search<'a> {
         closing_edges
     }
 
+    /// Returns `None` if no path to `source_state` can continue over `edge` with a margin sum of `min_margin`.
+    fn build_transition(
+        &self,
+        source_state: usize,
+        edge: Edge,
+        seed_member: MemberId,
+        min_margin: i64,
+    ) -> Option<Transition> {
+        let source = &self.states[source_state];
+        let leg = LegLimits::new(self.get_available_offer(&edge, seed_member)?, edge.want_index as usize);
+        let max_quantity = leg.compute_max_give(source.max_quantity)?;
+        let max_margin = source.max_margin + edge.margin() - self.compute_rounding_loss(&leg, max_quantity);
+        (max_margin >= min_margin).then_some(Transition { edge, source_state, max_margin, max_quantity })
+    }
+
+    /// The edges after which a path to `source_state` can still have a margin sum of `min_margin`, best first.
+    fn list_edges(&self, source_state: usize, min_margin: i64) -> impl Iterator<Item = Edge> + use<'a> {
+        let State { vertex, max_margin, .. } = self.states[source_state];
+        let edges = self.graph.get_vertex(vertex).outgoing.iter().copied();
+        edges.take_while(move |edge| max_margin + edge.margin() >= min_margin)
+    }
+
+    /// Appends up to `beam_width` transitions, divided among the best states of `layer`.
+    fn follow_best_edges(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) {
+        let (beam_width, first_transition) = (self.limits.beam_width, self.transitions.len());
+        let state_count = layer.len().min(beam_width.isqrt()).max(1);
+        for source_state in layer {
+            let unused_width = beam_width - (self.transitions.len() - first_transition);
+            let end = self.transitions.len() + unused_width.min(beam_width / state_count);
+            for edge in self.list_edges(source_state, min_margin).take(unused_width * 64) {
+                if self.transitions.len() == end || !self.count_steps(1) {
+                    break;
+                }
+                self.transitions.extend(self.build_transition(source_state, edge, seed_member, min_margin));
+            }
+        }
+        self.transitions[first_transition..].sort_unstable_by_key(Transition::get_sort_key);
+    }
+
+    /// Appends every transition from `layer`. Idle threads help, because the last loops of a book share a few
+    /// offers and so are found one after another (journal/solver-search.md).
+    fn follow_all_edges(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) {
+        let remaining_step_count = self.limits.max_step_count.saturating_sub(self.step_count);
+        let edges = layer.flat_map(|state| self.list_edges(state, min_margin).map(move |edge| (state, edge)));
+        let edges = Vec::from_iter(edges.take(remaining_step_count + 1));
+        if !self.count_steps(edges.len()) {
+            return;
+        }
+        let edges = edges.into_par_iter().with_min_len(MIN_EDGES_PER_TASK);
+        let mut transitions: Vec<_> = edges
+            .filter_map(|(state, edge)| self.build_transition(state, edge, seed_member, min_margin))
+            .collect();
+        transitions.par_sort_unstable_by_key(Transition::get_sort_key);
+        self.transitions.append(&mut transitions);
+    }
+
     /// Appends the states that are one edge beyond `layer`, best first, and returns their range.
     fn expand_layer(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) -> Range<usize> {
         let (first_transition, first_state) = (self.transitions.len(), self.states.len());
-        let state_count = layer.len().min(self.limits.beam_width.isqrt()).max(1);
-        for source_state in layer {
-            let unused_width = self.limits.beam_width - (self.transitions.len() - first_transition);
-            let end = self.transitions.len() + unused_width.min(self.limits.beam_width / state_count);
-            let source = self.states[source_state].clone();
-            for &edge in
-                self.graph.get_vertex(source.vertex).outgoing.iter().take(unused_width.saturating_mul(64))
-            {
-                let max_margin = source.max_margin + edge.margin();
-                if self.transitions.len() == end || max_margin < min_margin || !self.count_steps(1) {
-                    break;
-                }
-                if let Some(offer) = self.get_available_offer(&edge, seed_member)
-                    && let leg = LegLimits::new(offer, edge.want_index as usize)
-                    && let Some(max_quantity) = leg.compute_max_give(source.max_quantity)
-                {
-                    let max_margin = max_margin - self.compute_rounding_loss(&leg, max_quantity);
-                    if max_margin >= min_margin {
-                        self.transitions.push(Transition { edge, source_state, max_margin, max_quantity });
-                    }
-                }
-            }
+        if self.limits.beam_width == UNLIMITED_BEAM_WIDTH {
+            self.follow_all_edges(layer, seed_member, min_margin);
+        } else {
+            self.follow_best_edges(layer, seed_member, min_margin);
         }
-        let transitions = &mut self.transitions[first_transition..];
-        transitions.sort_unstable_by_key(|transition| {
-            (transition.edge.other_vertex, Reverse(transition.max_margin))
-        });
+        let transitions = &self.transitions[first_transition..];
         let mut start = first_transition;
         for group in transitions.chunk_by(|left, right| left.edge.other_vertex == right.edge.other_vertex) {
             self.states.push(State {

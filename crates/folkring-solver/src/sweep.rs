@@ -5,12 +5,12 @@
 
 use folkring_client::replica::OfferIndex;
 
-use crate::search::{SearchLimits, SearchResult};
+use crate::search::{SearchLimits, SearchResult, UNLIMITED_BEAM_WIDTH};
 
 const SWEEP_LIMITS: [SearchLimits; 3] = [
     SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: true },
     SearchLimits { beam_width: 1 << 10, max_step_count: 1 << 15, is_sweep: true },
-    SearchLimits { beam_width: usize::MAX / 2, max_step_count: 1 << 21, is_sweep: true },
+    SearchLimits { beam_width: UNLIMITED_BEAM_WIDTH, max_step_count: 1 << 21, is_sweep: true },
 ];
 
 #[derive(Default)]
