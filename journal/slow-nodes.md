@@ -30,14 +30,31 @@ A slow one has a quarter of that. The table gives the batches that took more tha
 |---|---|---|---|
 | The old rule | 2.4% | 15.9% | 43%, never recovers |
 | Random spares, timeouts as samples, short trials, a return; a leaving client uses 2 gateways | 0 | 0.56% | 11.9%, never recovers |
-| The same with 3 (chosen) | 0 | 0.31% | 1.05% |
+| The same with 3 | 0 | 0.31% | 1.05% |
 | The same with 4 | 0 | 0.30% | 0.82% |
 | 3, and a displaced client leaves a shared gateway first | 0 | 0.30% | 1.27% |
+| The final rule, below | 0 | 0.30% | 0.73% |
 
 The first cell reproduces the real run. The second is a further fault that the model found: a client that leaves a slow
 gateway overloads its spare, both clients there leave, and the disturbance multiplies. Dividing the load stops that.
-Four gateways gain little over three, and each connection costs result packets, which the model omits. We measured the
-changes of the second row only together.
+We measured the changes of the second row only together.
+
+*Wrong guess:* that three suffice. A gateway driven alone at scale 10 was 65% busy, so we lowered the model's capacity, and the
+cascade returned. It was then far worse than never moving, which would cost about 5%. Each cell gives "5% slow" and "25% slow
+for 3 s" in percent, over 40 s; in the first three rows the second value is over 25 s.
+
+| Capacity in clients | 1.8 | 1.54 | 1.38 | 1.25 | 1.11 |
+|---|---|---|---|---|---|
+| 3 gateways | 0.2, 1.1 | 16, 23 | 27, 31 | 42, 45 | 61, 61 |
+| 8 gateways | 0.2, 0.7 | 0.2, 14 | 0.2, 21 | 22, 29 | 45, 46 |
+| 8, and a client endures its own gateway 1.5 s longer | 0.6, 2.8 | 0.6, 8.0 | 0.8, 31 | 1.6, 39 | 47, 51 |
+| 8, displaced clients leave first, and return for 15 s after one slow replacement | 1.9, 1.9 | 2.2, 2.2 | 2.9, 4.5 | 6.7, 6.8 | 17, 22 |
+| The same after three (chosen) | 0.2, 0.5 | 0.2, 1.3 | 0.2, 3.3 | 7.5, 9.3 | 58, 48 |
+| The chosen rule with other seeds and other slow gateways | 0.2, 0.4 | 0.2, 1.0 | 0.2, 2.4 | 8.2, 7.6 | 57, 47 |
+
+We tried about 80 combinations. Twelve gateways were slightly better than eight, but each connection costs result packets, which the
+model omits. **Gateways that are 80% busy still gain nothing from moving clients, and at 90% they lose much.** Clients would have
+to learn which gateways are idle, which is not built.
 
 Hedging a write after 200 ms would hide more, but the workload prescribes a timeout of 1 s.
 

@@ -99,3 +99,13 @@ fn clients_return_to_an_even_distribution_after_a_disturbance() {
     let summary = simulate_clients(25, |_| GATEWAY_COUNT, get_service_time_us);
     assert!(summary.max_final_batch_count * SEND_INTERVAL_US < 1_200_000);
 }
+
+#[test]
+fn disturbance_of_nearly_saturated_gateways_ends() {
+    let get_service_time_us = |now_s, gateway| {
+        if now_s < 3 && gateway % 4 == 0 { 4 * SERVICE_TIME_US } else { SEND_INTERVAL_US * 4 / 5 }
+    };
+    let summary = simulate_clients(40, |_| GATEWAY_COUNT, get_service_time_us);
+    assert!(summary.late_count * 8 < summary.batch_count);
+    assert!(summary.max_final_batch_count * SEND_INTERVAL_US < 1_200_000);
+}

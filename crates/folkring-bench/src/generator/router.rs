@@ -15,13 +15,20 @@ use crate::system::{Link, Request, ResponseSender, System};
 const REQUESTS_PER_SERVER_S: f64 = 6_000.0;
 /// Under overload a worker uses its whole share of the servers, up to this many.
 const MAX_ACTIVE_COUNT: usize = 16;
+/// A link that is no longer selected stays open this long for the results in flight.
+const CLOSE_DELAY_US: u64 = 2_000_000;
+
+struct OpenLink {
+    endpoint_index: usize,
+    link: Box<dyn Link>,
+    last_selected_us: u64,
+}
 
 pub(crate) struct Router {
     pub selector: GatewaySelector,
     system: Arc<dyn System>,
     responses: ResponseSender,
-    /// Each link with the index of its endpoint.
-    links: Vec<(usize, Box<dyn Link>)>,
+    links: Vec<OpenLink>,
     connected_endpoints: Vec<usize>,
 }
 
@@ -53,14 +60,17 @@ impl Router {
         selector.set_gateway_count(system.get_endpoint_count());
         selector.advance_time(now_us);
         for endpoint_index in selector.list_gateways() {
-            if links.iter().all(|link| link.0 != endpoint_index) {
-                links.push((endpoint_index, system.open_link(endpoint_index, self.responses.clone())?));
+            if let Some(open) = links.iter_mut().find(|open| open.endpoint_index == endpoint_index) {
+                open.last_selected_us = now_us;
+            } else {
+                let link = system.open_link(endpoint_index, self.responses.clone())?;
+                links.push(OpenLink { endpoint_index, link, last_selected_us: now_us });
             }
         }
-        // The latest replaced link stays open for the results in flight. The stable sort keeps older ones first.
-        links.sort_by_key(|link| selector.list_gateways().any(|endpoint_index| endpoint_index == link.0));
-        links.drain(..links.len().saturating_sub(selector.list_gateways().count() + 1));
-        let connected = Vec::from_iter(links.iter().filter(|link| link.1.is_connected()).map(|link| link.0));
+        links.retain(|open| now_us < open.last_selected_us + CLOSE_DELAY_US);
+        let connected = Vec::from_iter(
+            links.iter().filter(|open| open.link.is_connected()).map(|open| open.endpoint_index),
+        );
         selector.update_connections(|endpoint_index| connected.contains(&endpoint_index));
         let mut closed = std::mem::replace(&mut self.connected_endpoints, connected);
         closed.retain(|endpoint_index| !self.connected_endpoints.contains(endpoint_index));
@@ -68,8 +78,8 @@ impl Router {
     }
 
     pub fn submit_batch(&mut self, endpoint_index: usize, batch: &[Request<'_>]) {
-        let link = self.links.iter_mut().find(|link| link.0 == endpoint_index);
-        link.expect("update_links opens a link for each candidate").1.submit_batch(batch);
+        let open = self.links.iter_mut().find(|open| open.endpoint_index == endpoint_index);
+        open.expect("update_links opens a link for each candidate").link.submit_batch(batch);
     }
 
     pub fn get_endpoint_name(&self, endpoint_index: usize) -> String {

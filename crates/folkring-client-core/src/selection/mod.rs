@@ -11,16 +11,20 @@
 //! saturate it. Every later choice is therefore random. A client that leaves its only active gateway divides its load
 //! among several others, and returns when that gateway has recovered. See `journal/slow-nodes.md`.
 
+mod assignment;
+mod candidate;
+
 use std::cmp::Ordering;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use self::assignment::Assignment;
+use self::candidate::{Candidate, Threshold, UNRESPONSIVE_AFTER_US};
+
 /// In a cluster with at most this many gateways, latency moves no client: that would only overload another gateway.
 pub const SMALL_CLUSTER_GATEWAY_COUNT: usize = 4;
 const SPARE_COUNT: usize = 2;
-/// A gateway that commits nothing for this long after a write is unresponsive. It is also the probe interval.
-const UNRESPONSIVE_AFTER_US: u64 = 250_000;
 /// A gateway that is unresponsive for this long while another one responds is replaced.
 const REPLACEMENT_DELAY_US: u64 = 5_000_000;
 /// Under overload one more gateway becomes active per interval. Afterwards one is released per longer interval.
@@ -34,18 +38,7 @@ const FULL_TRIAL: Threshold = Threshold { sample_count: 20, factor: 1.25, margin
 /// A large difference ends a trial early.
 const SHORT_TRIAL: Threshold = Threshold { sample_count: 3, factor: 1.5, margin_us: 30_000.0 };
 /// The load of one gateway is divided among this many when it is left, because each has clients of its own.
-const FAILOVER_ACTIVE_COUNT: usize = 3;
-/// The time after which a client tries the gateway that it started with. It doubles with each departure.
-const RETURN_DELAY_US: u64 = 10_000_000;
-const MAX_RETURN_DELAY_EXPONENT: u32 = 5;
-
-/// When one gateway counts as slower than another.
-struct Threshold {
-    /// The required number of trial batches, and of samples on each side.
-    sample_count: u32,
-    factor: f64,
-    margin_us: f64,
-}
+const FAILOVER_ACTIVE_COUNT: usize = 8;
 
 /// The gateway to try after `gateway`. Repeated calls visit all. The step is about a third of the list and no
 /// multiple of 3, which leaves the failure domain whether the list is grouped by domain or alternates three.
@@ -55,40 +48,6 @@ pub fn get_next_gateway(gateway: usize, gateway_count: usize) -> usize {
     };
     let step = (gateway_count / 3..gateway_count).find(|&step| !step.is_multiple_of(3) && is_coprime(step));
     (gateway + step.unwrap_or(1)) % gateway_count
-}
-
-#[derive(Clone, Debug, Default)]
-struct Candidate {
-    gateway: usize,
-    is_connected: bool,
-    /// When the first write after the latest commit was sent.
-    waiting_since_us: Option<u64>,
-    last_write_us: u64,
-    failing_since_us: Option<u64>,
-    sample_count: u32,
-    squared_latency_sum: f64,
-}
-
-impl Candidate {
-    fn is_responsive(&self, now_us: u64) -> bool {
-        self.is_connected
-            && self.waiting_since_us.is_none_or(|since_us| now_us < since_us + UNRESPONSIVE_AFTER_US)
-    }
-
-    /// The root mean square, which weights the tail but needs far fewer samples than a quantile.
-    fn get_latency_us(&self) -> f64 {
-        (self.squared_latency_sum / f64::from(self.sample_count.max(1))).sqrt()
-    }
-
-    fn is_slower_than(&self, other: &Self, threshold: &Threshold) -> bool {
-        self.sample_count.min(other.sample_count) >= threshold.sample_count
-            && self.get_latency_us() > other.get_latency_us() * threshold.factor + threshold.margin_us
-    }
-
-    fn record_latency(&mut self, latency_us: u64) {
-        self.sample_count = self.sample_count.saturating_add(1);
-        self.squared_latency_sum += (latency_us as f64).powi(2);
-    }
 }
 
 /// Chooses the gateway for each batch of writes. A gateway is an index into a list that only grows.
@@ -106,9 +65,7 @@ pub struct GatewaySelector {
     /// The time of the last reaction to overload, or of the last release.
     resized_at_us: u64,
     gateway_count: usize,
-    first_gateway: usize,
-    /// Set while other gateways replace `first_gateway`: when it next becomes the spare on trial.
-    return_at_us: Option<u64>,
+    assignment: Assignment,
     departure_count: u32,
     random: SmallRng,
     rotation: usize,
@@ -132,8 +89,7 @@ impl GatewaySelector {
             max_active_count: active_count,
             resized_at_us: 0,
             gateway_count,
-            first_gateway: first_gateway % gateway_count,
-            return_at_us: None,
+            assignment: Assignment::new(first_gateway % gateway_count),
             departure_count: 0,
             random: SmallRng::seed_from_u64(seed),
             rotation: 0,
@@ -147,7 +103,7 @@ impl GatewaySelector {
         selector.candidates = gateways.map(|gateway| Candidate { gateway, ..Candidate::default() }).collect();
         // Clients with evenly spaced active gateways also get evenly spaced spares.
         for _ in 0..SPARE_COUNT {
-            selector.candidates.extend(selector.find_unused_gateway(selector.first_gateway));
+            selector.candidates.extend(selector.find_unused_gateway(selector.assignment.gateway));
         }
         selector.add_candidates();
         selector
@@ -187,7 +143,11 @@ impl GatewaySelector {
     }
 
     fn get_min_active_count(&self) -> usize {
-        if self.return_at_us.is_some() { FAILOVER_ACTIVE_COUNT } else { self.requested_active_count }
+        if self.assignment.is_replaced() {
+            FAILOVER_ACTIVE_COUNT.min(self.gateway_count / 2)
+        } else {
+            self.requested_active_count
+        }
     }
 
     /// Replaces a gateway that has failed or is slow.
@@ -198,9 +158,8 @@ impl GatewaySelector {
             (self.active_count, self.resized_at_us) = (self.active_count - 1, now_us);
             self.candidates.truncate(self.active_count + SPARE_COUNT);
         }
-        if self.return_at_us.is_some_and(|time_us| now_us >= time_us) {
-            self.schedule_return(now_us);
-            self.start_trial_of(self.first_gateway);
+        if self.assignment.poll_trial(now_us) {
+            self.start_trial_of(self.assignment.gateway);
         }
         let responsive_index = self.candidates.iter().rposition(|candidate| candidate.is_responsive(now_us));
         for candidate in &mut self.candidates {
@@ -237,21 +196,42 @@ impl GatewaySelector {
         (result.is_ne() || sample_count >= FULL_TRIAL.sample_count).then_some((slowest_index, result))
     }
 
-    /// A replacement needs the same result twice, because one stall of the cluster can cause either.
+    /// One stall of the cluster can cause any result, so a change needs the same one twice. A client that has left
+    /// its assigned gateway needs it only once, so that it leaves a shared gateway before that one's own client does.
     fn finish_trial(&mut self, slowest_index: usize, result: Ordering, now_us: u64) {
-        let is_first_gateway = self.candidates[self.active_count].gateway == self.first_gateway;
+        let is_assigned = self.candidates[self.active_count].gateway == self.assignment.gateway;
         match result {
-            Ordering::Less | Ordering::Equal if is_first_gateway && self.return_at_us.is_some() => {
-                self.candidates[..=self.active_count].rotate_right(1);
-                (self.active_count, self.return_at_us) = (self.requested_active_count, None);
-                self.candidates.truncate(self.active_count + SPARE_COUNT);
-                self.restart_trial(Ordering::Equal);
+            Ordering::Less | Ordering::Equal if is_assigned && self.assignment.is_replaced() => {
+                self.return_to_assigned_gateway()
             }
+            Ordering::Less if self.assignment.is_replaced() => {
+                self.replace_candidate(slowest_index, now_us);
+                self.assignment.record_slow_replacement(now_us);
+                if self.assignment.is_pinned(now_us) {
+                    self.return_to_assigned_gateway();
+                }
+            }
+            Ordering::Less if self.assignment.is_pinned(now_us) => self.start_next_trial(),
             Ordering::Equal => self.start_next_trial(),
             _ if result != self.previous_result => self.restart_trial(result),
             Ordering::Less => self.replace_candidate(slowest_index, now_us),
             Ordering::Greater => self.replace_candidate(self.active_count, now_us),
         }
+    }
+
+    fn return_to_assigned_gateway(&mut self) {
+        let gateway = self.assignment.gateway;
+        self.assignment.record_return();
+        self.active_count = self.requested_active_count;
+        self.candidates.retain(|candidate| candidate.gateway != gateway);
+        self.insert_candidate(0, gateway);
+    }
+
+    /// Drops the spares that exceed `SPARE_COUNT`.
+    fn insert_candidate(&mut self, index: usize, gateway: usize) {
+        self.candidates.insert(index, Candidate { gateway, ..Candidate::default() });
+        self.candidates.truncate(self.active_count + SPARE_COUNT);
+        self.restart_trial(Ordering::Equal);
     }
 
     /// The later candidates move up, so the spare on trial succeeds an active gateway.
@@ -261,8 +241,8 @@ impl GatewaySelector {
         if index < self.active_count {
             self.departure_count += 1;
             let can_divide_load = self.requested_active_count == 1 && self.max_active_count > 1;
-            if can_divide_load && removed.gateway == self.first_gateway {
-                self.schedule_return(now_us);
+            if can_divide_load && removed.gateway == self.assignment.gateway {
+                self.assignment.record_departure(now_us);
             }
         }
         self.candidates.push(replacement.unwrap_or(removed));
@@ -270,17 +250,10 @@ impl GatewaySelector {
         self.restart_trial(Ordering::Equal);
     }
 
-    fn schedule_return(&mut self, now_us: u64) {
-        let exponent = (self.departure_count - 1).min(MAX_RETURN_DELAY_EXPONENT);
-        self.return_at_us = Some(now_us + (RETURN_DELAY_US << exponent));
-    }
-
     /// Replaces the last spare, unless `gateway` is a candidate already.
     fn start_trial_of(&mut self, gateway: usize) {
         if self.list_gateways().all(|used| used != gateway) {
-            self.candidates.insert(self.active_count, Candidate { gateway, ..Candidate::default() });
-            self.candidates.truncate(self.active_count + SPARE_COUNT);
-            self.restart_trial(Ordering::Equal);
+            self.insert_candidate(self.active_count, gateway);
         }
     }
 
@@ -303,6 +276,7 @@ impl GatewaySelector {
         {
             self.candidates.push(candidate);
         }
+        self.active_count = self.active_count.min(self.candidates.len());
     }
 
     fn create_candidate(&mut self) -> Option<Candidate> {
@@ -317,6 +291,7 @@ impl GatewaySelector {
         });
         let gateway = gateways
             .take(self.gateway_count)
+            .filter(|&gateway| gateway != self.assignment.gateway || !self.assignment.is_replaced())
             .find(|&gateway| self.list_gateways().all(|used| used != gateway))?;
         Some(Candidate { gateway, ..Candidate::default() })
     }

@@ -94,3 +94,27 @@ fn uses_more_gateways_only_during_overload() {
 fn tries_no_spare_in_a_small_cluster() {
     assert_eq!(send_writes(&mut GatewaySelector::new(3, 1, 2, 0), 0..300, |_| Some(1)), [0, 150, 150]);
 }
+
+#[test]
+fn random_events_keep_the_candidates_distinct_and_bounded() {
+    for seed in 0..200 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut selector =
+            GatewaySelector::new(random.random_range(1..20), 7, random.random_range(1..3), seed)
+                .with_max_active_count(random.random_range(1..=8));
+        for second in 0..100 {
+            selector.set_gateway_count(selector.gateway_count + usize::from(random.random_bool(0.02)));
+            let latencies_ms = [None, Some(10), Some(10), Some(200)];
+            let get_latency_ms = |gateway| latencies_ms[(gateway * gateway + second as usize / 12) % 4];
+            send_writes(&mut selector, second * 1_000..(second + 1) * 1_000, get_latency_ms);
+            if seed % 2 == 0 {
+                selector.handle_overload(selector.candidates[0].gateway, 0, (second + 1) * 1_000_000);
+            }
+            let gateway_count = BTreeSet::from_iter(selector.list_gateways()).len();
+            assert!(
+                gateway_count == selector.candidates.len() && gateway_count <= 8 + SPARE_COUNT,
+                "{selector:?}"
+            );
+        }
+    }
+}
