@@ -15,7 +15,7 @@ use crate::sequencer::membership::RaftId;
 
 /// With fewer, the loss of one follower would pause commits.
 const MIN_DIRECT_COUNT: usize = 2;
-const DIRECT_TICKS: usize = 8 * ELECTION_TICKS;
+const DIRECT_TICKS: usize = 3 * ELECTION_TICKS;
 
 impl Consensus {
     /// Excludes each follower that has not acknowledged `required_index` from forwarding.
