@@ -2,6 +2,7 @@
 
 mod decoding;
 mod encoding;
+mod projection;
 mod request;
 mod slicing;
 pub(crate) mod tag;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
+pub use self::projection::project_for_gateways;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, slice_batch};
 use crate::ClusterMap;
@@ -111,7 +113,7 @@ pub enum Detail<'a> {
     },
     /// A cancel-all or an expiry, with any number of changes.
     CloseOffers,
-    /// `body` is an encoded [`LoopBody`].
+    /// `body` is an encoded [`LoopBody`], unless [`project_for_gateways`] has emptied it.
     Loop {
         body: &'a [u8],
     },
@@ -157,9 +159,9 @@ impl Transaction<'_> {
         self.request.iter().map(|request| request.slot).chain(offer_slots)
     }
 
-    /// Returns `None` unless the transaction is a loop.
+    /// Returns `None` unless the transaction is a loop with its body.
     pub fn build_receipt(&self, committed_at: UnixMillis) -> Option<Receipt> {
-        let Detail::Loop { body } = self.detail else { return None };
+        let Detail::Loop { body: body @ [_, ..] } = self.detail else { return None };
         let spends = self.changes.iter().map(Change::to_spend);
         Some(decode_value::<LoopBody>(body).into_receipt(self.revision, committed_at, spends))
     }

@@ -79,6 +79,14 @@ pub enum Role {
 }
 
 impl Role {
+    /// Whether only gateways are below a node with this role.
+    pub fn is_feed_relay(self) -> bool {
+        matches!(
+            self,
+            Self::Relay(RelayTier::FeedRoot | RelayTier::Trunk | RelayTier::FeedGroup | RelayTier::Feed)
+        )
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Gateway => "gateway",

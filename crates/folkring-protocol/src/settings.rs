@@ -59,6 +59,8 @@ define_settings! {
     stream_buffer_bytes: usize = 32 << 20;
     /// Unacknowledged log per subscriber.
     stream_window_bytes: usize = 8 << 20;
+    /// From this size on, an entry is reduced to what gateways read before it enters the feed relays.
+    min_projected_bytes: usize = 32 << 10;
     /// What a node sends to all lagging subscribers together, beyond the log's own rate.
     catch_up_bytes_per_s: u64 = 256 << 20;
 

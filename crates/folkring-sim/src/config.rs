@@ -100,6 +100,7 @@ impl SimulationConfig {
             stream_timeout_ms: [500],
             stream_buffer_bytes: [500, 10_000],
             stream_window_bytes: [4_000],
+            min_projected_bytes: [0],
             catch_up_bytes_per_s: [100_000],
             batch_interval_us: [0, 8_000],
             tick_step_transactions_per_s: [10],

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{PublisherMessage, SubscriberMessage};
-use crate::batch::SliceIndex;
-use crate::batch::{CommittedBatch, Position};
+use crate::batch::{CommittedBatch, Position, SliceIndex, project_for_gateways};
 use crate::map::SlotSet;
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
@@ -36,9 +35,31 @@ impl BufferedBatch {
     }
 }
 
+/// Lets the subscriptions of one poll share the scan of a batch. Both maps are by log index.
+#[derive(Default)]
+struct DerivationCache {
+    slice_indexes: BTreeMap<u64, SliceIndex>,
+    projections: BTreeMap<u64, CommittedBatch>,
+}
+
+impl DerivationCache {
+    fn build_slice(&mut self, batch: &CommittedBatch, slots: &SlotSet) -> CommittedBatch {
+        self.slice_indexes
+            .entry(batch.position.index)
+            .or_insert_with(|| SliceIndex::new(batch))
+            .build_slice(batch, slots)
+    }
+
+    fn get_projection(&mut self, batch: &CommittedBatch) -> CommittedBatch {
+        self.projections.entry(batch.position.index).or_insert_with(|| project_for_gateways(batch)).clone()
+    }
+}
+
 struct Subscription {
     subscription_id: u64,
     slots: Option<SlotSet>,
+    /// Whether the subscriber is the first feed relay on its path.
+    is_projected: bool,
     /// `None` until a subscription to the end of an empty publisher can start.
     sent_index: Option<u64>,
     acknowledged_index: u64,
@@ -152,9 +173,12 @@ impl Publisher {
     pub fn handle_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
         match message {
             SubscriberMessage::Subscribe { subscription_id, after_index, slots } => {
+                let is_feed_relay =
+                    |node_id| context.map().nodes.get(&node_id).is_some_and(|spec| spec.role.is_feed_relay());
                 let subscription = Subscription {
                     subscription_id,
                     slots,
+                    is_projected: is_feed_relay(from) && !is_feed_relay(context.node_id),
                     sent_index: after_index,
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
@@ -185,10 +209,9 @@ impl Publisher {
     pub fn poll(&mut self, context: &mut Context) {
         let Some(end) = self.buffer.end else { return };
         let expiry = context.settings.stream_timeout() * EXPIRY_TIMEOUT_COUNT;
-        let mut slice_indexes = BTreeMap::new();
+        let mut cache = DerivationCache::default();
         self.subscriptions.retain(|&subscriber, subscription| {
-            let message =
-                subscription.build_message(context, &self.buffer, end, self.depth, &mut slice_indexes);
+            let message = subscription.build_message(context, &self.buffer, end, self.depth, &mut cache);
             let is_too_old = matches!(message, Some(PublisherMessage::TooOld { .. }));
             if let Some(message) = message {
                 context.send_message(subscriber, Message::FromPublisher(message));
@@ -223,7 +246,7 @@ impl Subscription {
         buffer: &LogBuffer,
         end: Position,
         depth: u8,
-        slice_indexes: &mut BTreeMap<u64, SliceIndex>,
+        cache: &mut DerivationCache,
     ) -> Option<PublisherMessage> {
         let subscription_id = self.subscription_id;
         if self.sent_index.is_none() {
@@ -249,10 +272,11 @@ impl Subscription {
             }
             *sent_index += 1;
             let batch = match &self.slots {
-                Some(slots) => {
-                    let index =
-                        slice_indexes.entry(*sent_index).or_insert_with(|| SliceIndex::new(&next.batch));
-                    index.build_slice(&next.batch, slots)
+                Some(slots) => cache.build_slice(&next.batch, slots),
+                None if self.is_projected
+                    && next.batch.transactions.len() >= context.settings.min_projected_bytes =>
+                {
+                    cache.get_projection(&next.batch)
                 }
                 None => next.batch.clone(),
             };

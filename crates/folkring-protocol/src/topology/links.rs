@@ -18,11 +18,11 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
         Role::Shard(_) => &[Machine],
         Role::Gateway => &[Feed, Zone, Machine],
         Role::Relay(Feed) => &[FeedGroup, Zone, Machine],
-        Role::Relay(StorageGroup | FeedRoot) => &[Zone],
+        Role::Relay(StorageGroup) => &[Zone],
         Role::Relay(FeedGroup) => &[Trunk, Zone],
         Role::Relay(Trunk) => &[FeedRoot, Zone],
         Role::Relay(Machine) => &[StorageGroup, Zone],
-        Role::Relay(Zone) | Role::Proxy | Role::Sequencer => &[],
+        Role::Relay(Zone | FeedRoot) | Role::Proxy | Role::Sequencer => &[],
     }
 }
 
@@ -175,10 +175,14 @@ fn list_top_sources(map: &ClusterMap, node_id: NodeId, tier_node_ids: &[NodeId])
         |peer: &NodeId| *peer != node_id && is_serving(map, *peer) && matches!(role, Role::Relay(_));
     let peers = tier_node_ids.iter().copied().filter(is_peer).take(REPLICA_COUNT - 1).map(LogSource::Relay);
     // Only a cluster that is sized for a fast log has this tier. A smaller one saves the two hops through a follower.
-    if role != Role::Relay(Zone) || map.list_nodes(Role::Relay(StorageGroup)).next().is_none() {
-        return [LogSource::Leader].into_iter().chain(peers).collect();
-    }
-    let ranks = [usize::from(map.get_zone(node_id).expect("node_id is in the map")), REPLICA_COUNT];
+    let has_storage_groups = map.list_nodes(Role::Relay(StorageGroup)).next().is_some();
+    let zone_index = usize::from(map.get_zone(node_id).expect("node_id is in the map"));
+    // Followers 0 and 1 usually forward appends to followers 2 and 3.
+    let ranks = match role {
+        Role::Relay(Zone) if has_storage_groups => [zone_index, 3],
+        Role::Relay(FeedRoot) => [3 - zone_index % 2, 2 + zone_index % 2],
+        _ => return [LogSource::Leader].into_iter().chain(peers).collect(),
+    };
     ranks.into_iter().map(LogSource::Follower).chain(peers).chain([LogSource::Leader]).collect()
 }
 

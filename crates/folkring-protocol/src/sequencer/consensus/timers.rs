@@ -26,7 +26,8 @@ pub(super) struct Timers {
     pub tick_count: usize,
     /// Elections that timed out since a leader was last known. Slow disks need a longer timeout.
     failed_election_count: u32,
-    heartbeat_last_index: u64, heartbeat_commit_index: u64,
+    heartbeat_last_index: u64,
+    heartbeat_commit_index: u64,
     previous_commit_index: u64,
     previous_persisted_index: u64,
     /// Consecutive ticks at which this leader's disk was stalled, or lacked what was committed a tick earlier.
@@ -116,9 +117,14 @@ impl Consensus {
         let tick_count = self.timers.tick_count;
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             // When the leader itself is overloaded, every follower trails its log, and direct appends would double its load.
-let previous_commit_index = std::mem::replace(&mut self.timers.heartbeat_commit_index, self.raft.raft_log.committed);
-let is_committing = self.applied().index() > previous_commit_index;
-self.exclude_lagging_followers(if is_committing { previous_commit_index } else { self.timers.heartbeat_last_index });
+            let previous_commit_index =
+                std::mem::replace(&mut self.timers.heartbeat_commit_index, self.raft.raft_log.committed);
+            let is_committing = self.applied().index() > previous_commit_index;
+            self.exclude_lagging_followers(if is_committing {
+                previous_commit_index
+            } else {
+                self.timers.heartbeat_last_index
+            });
             self.send_heartbeats(context, self.timers.heartbeat_last_index);
             self.timers.heartbeat_last_index = self.log().get_last_index();
         }
