@@ -21,7 +21,11 @@ impl Cluster {
     }
 
     pub(super) fn send_message(&mut self, mut envelope: Envelope) {
-        self.log.observe_message(self.now, &envelope.message);
+        // A projection lacks the slots and receipts that the checks need.
+        let is_feed_relay = |node_id| self.hosts.get(&node_id).is_some_and(|host| host.role.is_feed_relay());
+        if !is_feed_relay(envelope.from) && !is_feed_relay(envelope.to) {
+            self.log.observe_message(self.now, &envelope.message);
+        }
         if let Message::Durable(reports) = &envelope.message
             && let [report] = &reports[..]
             && report.replica == envelope.from
