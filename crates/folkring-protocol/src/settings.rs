@@ -157,10 +157,10 @@ impl Settings {
     /// Defaults for a cluster on one host. Every replica syncs each log entry, and all share one disk, so more
     /// shards need fewer entries; see `journal/one-large-machine.md`.
     pub fn for_local_cluster(shard_count: usize) -> Self {
-        let batch_interval_us = (shard_count as u64 * 200).clamp(1_000, 8_000);
+        let batch_interval_us = (shard_count as u64 * 250).clamp(1_000, 8_000);
         Self {
             batch_interval_us,
-            tick_step_transactions_per_s: 70_000,
+            tick_step_transactions_per_s: 100_000,
             max_tick_multiple: 8_000 / batch_interval_us,
             ..Self::default()
         }
