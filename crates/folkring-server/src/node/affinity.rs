@@ -2,7 +2,7 @@
 //!
 //! A node sleeps between the stages of every log entry. Left to the scheduler, it and its log thread wake on
 //! varying idle cores with cold caches. On a fixed core, the handoff between the two is a context switch instead of
-//! an interrupt. A busy node is left to the scheduler. See `journal/core-affinity.md`.
+//! an interrupt. A node that has to wait for its core leaves it. See `journal/core-affinity.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,10 +14,10 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use super::time_slice::set_short_time_slice;
 
 const REPLICAS_PER_CORE: usize = 2;
-/// A node that runs or waits for a core for more than this share of the time is unpinned.
-const MAX_RUNNABLE_SHARE: f64 = 0.55;
-/// Only a node that runs for less than this share of the time is pinned.
-const MAX_RUNNING_SHARE: f64 = 0.4;
+/// A node that waits for its core for more than this share of the time is unpinned.
+const MAX_WAITING_SHARE: f64 = 0.35;
+/// Only a node that runs for less than this share of the time is pinned again.
+const MAX_RUNNING_SHARE: f64 = 0.6;
 const MIN_UNPINNED_TIME: Duration = Duration::from_secs(3);
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(200);
 const NO_CORE: usize = usize::MAX;
@@ -90,7 +90,7 @@ impl PinningPolicy {
         self.previous = Some(times);
         let running_share = (times.running - previous.running).div_duration_f64(elapsed);
         let waiting_share = (times.waiting - previous.waiting).div_duration_f64(elapsed);
-        if running_share + waiting_share > MAX_RUNNABLE_SHARE {
+        if waiting_share > MAX_WAITING_SHARE {
             (self.is_pinned, self.last_contended_at) = (false, Some(times.sampled_at));
         }
         self.is_pinned |= running_share < MAX_RUNNING_SHARE
@@ -117,6 +117,18 @@ impl NodeAffinity {
         Self { event_loop, cores, policy: PinningPolicy::default() }
     }
 
+    /// Keeps this process's unpinned threads, including those spawned later, off the cores of the gateways, whose
+    /// event loops are the busiest threads.
+    pub fn avoid_gateway_cores(&mut self, map: &ClusterMap) {
+        for gateway in map.list_nodes(Role::Gateway) {
+            if let Some(index) = select_core_index(map, gateway, self.cores.len()) {
+                self.event_loop.allowed_cores.unset(self.cores[index]);
+                self.event_loop.applied_core = None;
+            }
+        }
+        self.event_loop.unpin_thread();
+    }
+
     pub fn create_thread_affinity(&self) -> ThreadAffinity {
         ThreadAffinity { applied_core: None, ..self.event_loop.clone() }
     }
@@ -131,6 +143,17 @@ impl NodeAffinity {
         self.event_loop.node_core.store(core, Relaxed);
         self.event_loop.follow_node();
     }
+}
+
+/// Runs a client of the local cluster `map`, and the threads that it spawns, on cores where no gateway is pinned.
+pub fn run_outside_gateway_cores<T: Send>(map: &ClusterMap, run_client: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| {
+            NodeAffinity::new().avoid_gateway_cores(map);
+            run_client()
+        });
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// Returns `None` unless a quarter of the cores remains for other threads. The replicas on one core belong to
@@ -179,7 +202,7 @@ mod tests {
         let mut times =
             SchedulerTimes { sampled_at: Instant::now(), running: Duration::ZERO, waiting: Duration::ZERO };
         policy.add_sample(times);
-        let seconds = [(100, 0), (450, 50), (300, 300), (100, 0), (100, 0), (500, 0), (100, 0)];
+        let seconds = [(100, 0), (800, 100), (500, 500), (100, 0), (100, 0), (900, 0), (100, 0)];
         let states = seconds.map(|(running_ms, waiting_ms)| {
             times.sampled_at += Duration::from_secs(1);
             times.running += Duration::from_millis(running_ms);

@@ -56,8 +56,8 @@ impl EventLoop {
         transport: Transport,
         front_end: Option<FrontEnd>,
         faults: FaultInjector,
+        affinity: NodeAffinity,
     ) -> Result<Self> {
-        let affinity = NodeAffinity::new();
         Ok(Self {
             node,
             machine,

@@ -18,6 +18,8 @@ use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
+use self::affinity::NodeAffinity;
+pub use self::affinity::run_outside_gateway_cores;
 pub use self::disk::DiskLanes;
 use self::event_loop::EventLoop;
 use self::faults::FaultInjector;
@@ -109,12 +111,15 @@ fn connect_node(
             .with_context(|| format!("base_port {} + {} is no port", address.base_port, spec.port_index))?;
         listeners.push(Listener::Remote(bind_host_port(&address.host, port)?, credentials.clone()));
     }
+    let host_core_count = std::thread::available_parallelism()?.get();
+    let mut affinity = NodeAffinity::new();
+    affinity.avoid_gateway_cores(&map);
     let front_end = (spec.role == Role::Gateway)
-        .then(|| start_gateway_front_end(config, &map, address, credentials.as_ref()))
+        .then(|| start_gateway_front_end(config, &map, address, credentials.as_ref(), host_core_count))
         .transpose()?;
     let identity = Identity { cluster_id, epoch: map.epoch, node_id, incarnation: node.context.incarnation };
     let transport = Transport::start(identity, credentials, listeners);
-    EventLoop::new(node, machine, config.cluster_id, transport, front_end, faults)
+    EventLoop::new(node, machine, config.cluster_id, transport, front_end, faults, affinity)
 }
 
 fn start_gateway_front_end(
@@ -122,6 +127,7 @@ fn start_gateway_front_end(
     map: &ClusterMap,
     address: &MachineAddress,
     credentials: Option<&MachineCredentials>,
+    host_core_count: usize,
 ) -> Result<FrontEnd> {
     let tls = match uses_client_tls(config, &address.host) {
         true => Some(credentials.context("the gateway needs a certificate")?.gateway_config()),
@@ -131,7 +137,7 @@ fn start_gateway_front_end(
         |gateway: &NodeId| map.machines[&map.nodes[gateway].machine_id].address.host == address.host;
     let gateway_count = map.list_nodes(Role::Gateway).filter(is_on_this_host).count();
     // Gateways get about half of a host's cores for their connections, but no such thread with two cores or fewer.
-    let core_count = std::thread::available_parallelism()?.get() / gateway_count;
+    let core_count = host_core_count / gateway_count;
     let worker_thread_count = if core_count > 2 { core_count / 2 } else { 0 };
     start_front_end(FrontEndConfig {
         listener: bind_host_port(&address.host, address.client_port)?,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use folkring_bench::cluster::{ApiOptions, ClusterMachines, ClusterSystem};
 use folkring_bench::{Report, RunOptions, ScaleSearch, Servers, Workload, run_benchmark, run_reference};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
+use folkring_server::node::run_outside_gateway_cores;
 
 use crate::globals::Globals;
 
@@ -116,13 +117,12 @@ fn run_on_cluster(
         (globals.resolve_access()?, directory.map(ClusterMachines::open).transpose()?)
     };
     let directory = machines.as_ref().map(|machines| machines.directory().clone());
-    let system = ClusterSystem::connect(access, directory, workload, arguments.api)?;
-    run_benchmark(
-        workload,
-        &options,
-        Arc::new(system),
-        machines.map(|machines| Arc::new(machines) as Arc<dyn Servers>),
-    )
+    let map = directory.as_ref().map(|directory| directory.read_map()).transpose()?.unwrap_or_default();
+    run_outside_gateway_cores(&map, || {
+        let system = ClusterSystem::connect(access, directory, workload, arguments.api)?;
+        let servers = machines.map(|machines| Arc::new(machines) as Arc<dyn Servers>);
+        run_benchmark(workload, &options, Arc::new(system), servers)
+    })
 }
 
 fn write_files(arguments: &Arguments, report: &Report) -> Result<()> {
