@@ -169,9 +169,9 @@ fn reports_a_full_disk_while_the_reserve_still_accepts_writes() {
 }
 
 #[test]
-fn checkpoint_that_does_not_fit_leaves_space_for_the_log() {
+fn flush_and_checkpoint_that_do_not_fit_leave_space_for_the_log() {
     let settings = Settings {
-        shard_memtable_bytes: 128 << 10,
+        shard_memtable_bytes: 16 << 20,
         shard_checkpoint_log_bytes: 1 << 30,
         shard_step_count: 1_024,
         disk_reserve_bytes: 1 << 20,
@@ -179,10 +179,8 @@ fn checkpoint_that_does_not_fit_leaves_space_for_the_log() {
     };
     let mut cluster = Cluster::with_history(8, settings);
     cluster.generator.post_share = 1.0;
-    (0..160).for_each(|_| cluster.commit_batch(800, None));
+    (0..100).for_each(|_| cluster.commit_batch(800, None));
     cluster.wait_until_durable();
-    // Merged runs are removed meanwhile.
-    cluster.run_for(60_000);
     let (disk, free_bytes) = (cluster.disks[&cluster.get_first_replica()].clone(), 1_000 << 10);
     let capacity_bytes = disk.get_used_bytes() + free_bytes;
     disk.set_capacity(capacity_bytes);

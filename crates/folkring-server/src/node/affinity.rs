@@ -117,11 +117,11 @@ impl NodeAffinity {
         Self { event_loop, cores, policy: PinningPolicy::default() }
     }
 
-    /// Keeps this process's unpinned threads, including those spawned later, off the cores of the gateways, whose
-    /// event loops are the busiest threads.
-    pub fn avoid_gateway_cores(&mut self, map: &ClusterMap) {
-        for gateway in map.list_nodes(Role::Gateway) {
-            if let Some(index) = select_core_index(map, gateway, self.cores.len()) {
+    /// Keeps this process's unpinned threads, including those spawned later, off the cores of the gateways and
+    /// proxies, whose event loops are the busiest threads.
+    pub fn avoid_reserved_cores(&mut self, map: &ClusterMap) {
+        for node_id in map.list_nodes(Role::Gateway).chain(map.list_nodes(Role::Proxy)) {
+            if let Some(index) = select_core_index(map, node_id, self.cores.len()) {
                 self.event_loop.allowed_cores.unset(self.cores[index]);
                 self.event_loop.applied_core = None;
             }
@@ -145,11 +145,11 @@ impl NodeAffinity {
     }
 }
 
-/// Runs a client of the local cluster `map`, and the threads that it spawns, on cores where no gateway is pinned.
-pub fn run_outside_gateway_cores<T: Send>(map: &ClusterMap, run_client: impl FnOnce() -> T + Send) -> T {
+/// Runs a client of the local cluster `map`, and the threads that it spawns, on cores without a gateway or proxy.
+pub fn run_outside_reserved_cores<T: Send>(map: &ClusterMap, run_client: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
-            NodeAffinity::new().avoid_gateway_cores(map);
+            NodeAffinity::new().avoid_reserved_cores(map);
             run_client()
         });
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

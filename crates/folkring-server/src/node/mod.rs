@@ -19,7 +19,7 @@ use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 use self::affinity::NodeAffinity;
-pub use self::affinity::run_outside_gateway_cores;
+pub use self::affinity::run_outside_reserved_cores;
 pub use self::disk::DiskLanes;
 use self::event_loop::EventLoop;
 use self::faults::FaultInjector;
@@ -113,7 +113,7 @@ fn connect_node(
     }
     let host_core_count = std::thread::available_parallelism()?.get();
     let mut affinity = NodeAffinity::new();
-    affinity.avoid_gateway_cores(&map);
+    affinity.avoid_reserved_cores(&map);
     let front_end = (spec.role == Role::Gateway)
         .then(|| start_gateway_front_end(config, &map, address, credentials.as_ref(), host_core_count))
         .transpose()?;

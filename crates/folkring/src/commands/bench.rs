@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use folkring_bench::cluster::{ApiOptions, ClusterMachines, ClusterSystem};
 use folkring_bench::{Report, RunOptions, ScaleSearch, Servers, Workload, run_benchmark, run_reference};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
-use folkring_server::node::run_outside_gateway_cores;
+use folkring_server::node::run_outside_reserved_cores;
 
 use crate::globals::Globals;
 
@@ -118,7 +118,7 @@ fn run_on_cluster(
     };
     let directory = machines.as_ref().map(|machines| machines.directory().clone());
     let map = directory.as_ref().map(|directory| directory.read_map()).transpose()?.unwrap_or_default();
-    run_outside_gateway_cores(&map, || {
+    run_outside_reserved_cores(&map, || {
         let system = ClusterSystem::connect(access, directory, workload, arguments.api)?;
         let servers = machines.map(|machines| Arc::new(machines) as Arc<dyn Servers>);
         run_benchmark(workload, &options, Arc::new(system), servers)
