@@ -12,6 +12,7 @@ use axum::http::header;
 use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use rustls::ServerConnection;
 use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -39,7 +40,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const READ_BUFFER_BYTES: usize = 16 << 10;
-const WRITE_BUFFER_BYTES: usize = 64 << 10;
+/// Each write ends in a short packet, so the frames of one log entry should need only one.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 const PIPE_BYTES: usize = 256 << 10;
 
 struct Server {
@@ -74,9 +76,11 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         let (server, tls) = (server.clone(), tls.clone());
         tokio::spawn(async move {
             let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));
+            let raise_limit =
+                |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
             match tls {
                 None => server.serve_connection(socket).await,
-                Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
+                Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await {
                     Ok(Ok(socket)) => server.serve_with_merged_writes(socket).await,
                     Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
                     Err(_) => tracing::debug!("a client's TLS handshake timed out"),
