@@ -19,7 +19,7 @@ use crate::certification::{
 use crate::codec::{append_value, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
-const PREFETCH_CANDIDATE_COUNT: usize = 24;
+const PREFETCH_CANDIDATE_COUNT: usize = 96;
 
 /// The conditions under which one batch is certified.
 pub struct Conditions<'a> {
@@ -89,13 +89,14 @@ impl Certifier {
         loop {
             offers.clear();
             while headers.len() < PREFETCH_CANDIDATE_COUNT
-                && let Some(header) = self.take_candidate(&mut reader, &mut offers)
+                && let Some(header) = reader.take_candidate(|offer| offers.push(ResolvedOffer::new(offer)))
             {
                 headers.push(header);
             }
             if headers.is_empty() {
                 break;
             }
+            self.prefetch_sets(&headers, &offers);
             let mut remaining_offers = &mut offers[..];
             for header in &headers {
                 let offers = remaining_offers
@@ -113,21 +114,18 @@ impl Certifier {
         (candidate_count, revalidation_count)
     }
 
-    /// Decodes a candidate, and starts to load the sets of its keys into the cache.
-    #[inline(always)]
-    fn take_candidate<'a>(
-        &self,
-        reader: &mut CandidateReader<'a>,
-        offers: &mut Vec<ResolvedOffer>,
-    ) -> Option<CandidateHeader<'a>> {
-        let header = reader.take_candidate(|offer| {
-            self.offers.prefetch_set(offer.offer_id.0);
-            offers.push(ResolvedOffer::new(offer));
-        })?;
-        if let Some((request, _)) = &header.request {
+    /// A prefetch that misses the TLB stalls the instructions after it, so such misses overlap only in a loop that does
+    /// nothing else; see `journal/role-limits.md`.
+    #[inline(never)]
+    fn prefetch_sets(&self, headers: &[CandidateHeader], offers: &[ResolvedOffer]) {
+        for ResolvedOffer { candidate, .. } in offers {
+            // A post has no key. Loading one cached set instead avoids an unpredictable branch.
+            let is_post = candidate.offer_id.post_revision() == Revision(0);
+            self.offers.prefetch_set(std::hint::select_unpredictable(is_post, 0, candidate.offer_id.0));
+        }
+        for (request, _) in headers.iter().filter_map(|header| header.request.as_ref()) {
             self.request_ids.prefetch_set(build_window_key(request));
         }
-        Some(header)
     }
 
     /// Commits the candidate and appends its verdict, or returns any other verdict.
