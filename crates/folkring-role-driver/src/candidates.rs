@@ -12,7 +12,7 @@ use folkring_protocol::{Context, Message};
 use crate::requests::RequestGenerator;
 use crate::synthetic_offers::{GOOD, KnownOffer};
 
-/// Beyond this, requests are discarded, as the gateways' admission would refuse them.
+/// Beyond this, requests are discarded and count as failures, as the gateways' admission would refuse them.
 const MAX_UNANSWERED_BATCH_COUNT: u64 = 8;
 
 /// Accompanies each candidate batch of a hosted proxy with a second one, whose verdicts that proxy ignores.
@@ -21,12 +21,19 @@ pub struct CandidateSource {
     encoder: CandidateEncoder,
     last_name: BatchName,
     answered_sequence: u64,
+    pub discarded_count: u64,
 }
 
 impl CandidateSource {
     pub fn new(context: &Context, generator: RequestGenerator) -> Self {
         let last_name = BatchName { proxy: context.node_id, incarnation: !context.incarnation, sequence: 0 };
-        Self { generator, encoder: CandidateEncoder::default(), last_name, answered_sequence: 0 }
+        Self {
+            generator,
+            encoder: CandidateEncoder::default(),
+            last_name,
+            answered_sequence: 0,
+            discarded_count: 0,
+        }
     }
 
     pub fn observe_verdicts(&mut self, name: BatchName) {
@@ -42,6 +49,8 @@ impl CandidateSource {
         self.generator.generate_due_requests(usize::MAX, |_, request, offers| {
             if is_admitted {
                 self.encoder.append_request(&request, offers, revision, log_time);
+            } else {
+                self.discarded_count += 1;
             }
         });
         self.last_name.sequence += 1;

@@ -296,6 +296,8 @@ impl HostedNode {
                         let revision = self.driver.measurements.lock().get_last_revision();
                         let second_message =
                             source.build_message(&message, revision, self.node.context.wall_clock);
+                        let discarded_count = std::mem::take(&mut source.discarded_count);
+                        self.driver.measurements.lock().step.cluster.failure_count += discarded_count;
                         self.send_message(to, second_message);
                     }
                     self.send_message(to, message);

@@ -75,8 +75,8 @@ pub struct StepSamples {
 
 #[derive(Default)]
 pub struct Measurements {
-    /// When each batch's last revision first appeared.
-    publication_times: BTreeMap<Revision, u64>,
+    /// By last revision: when each batch first appeared, and its size before any slicing or projection.
+    publications: BTreeMap<Revision, (u64, usize)>,
     pub step: StepSamples,
 }
 
@@ -87,15 +87,19 @@ impl Measurements {
     }
 
     pub fn get_last_revision(&self) -> Revision {
-        self.publication_times.keys().next_back().copied().unwrap_or_default()
+        self.publications.keys().next_back().copied().unwrap_or_default()
     }
 
     pub fn record_publication(&mut self, revision: Revision, byte_count: usize, now_us: u64) {
         let last_revision = self.get_last_revision();
         if revision > last_revision {
-            self.publication_times.insert(revision, now_us);
+            self.publications.insert(revision, (now_us, 0));
             self.step.transaction_count += revision.0 - last_revision.0;
-            self.step.log_bytes += byte_count;
+        }
+        if let Some((_, max_byte_count)) = self.publications.get_mut(&revision)
+            && byte_count > *max_byte_count
+        {
+            self.step.log_bytes += byte_count - std::mem::replace(max_byte_count, byte_count);
         }
     }
 
@@ -108,9 +112,10 @@ impl Measurements {
         now_us: u64,
     ) {
         let lags = &mut self.step.targets.entry(target).or_default().log_lags;
-        let batches =
-            self.publication_times.range(previous.next()..).take_while(|&(&last, _)| last <= revision);
-        batches.for_each(|(_, &published_us)| lags.0.saturating_record(now_us.saturating_sub(published_us)));
+        let batches = self.publications.range(previous.next()..).take_while(|&(&last, _)| last <= revision);
+        batches.for_each(|(_, &(published_us, _))| {
+            lags.0.saturating_record(now_us.saturating_sub(published_us))
+        });
     }
 
     pub fn get_samples(&mut self, target: MachineId) -> &mut Samples {

@@ -13,6 +13,8 @@ use crate::layout::{LEADER, Layout};
 use crate::measurements::{Durations, StepSamples};
 use crate::requests::TRANSACTIONS_PER_S;
 
+const MAX_REPORT_ATTEMPT_COUNT: usize = 5;
+
 /// The cumulative counters of the driver's machine and of the targets' nodes that answered.
 pub(crate) struct UsageSnapshot {
     driver: Option<HostUsage>,
@@ -23,7 +25,15 @@ impl UsageSnapshot {
     pub fn fetch(layout: &Layout, operator: &Operator) -> Result<Self> {
         let node_ids =
             layout.map.nodes.keys().copied().filter(|&node_id| layout.find_target(node_id).is_some());
-        Ok(Self { driver: HostUsage::read(), nodes: operator.fetch_reports(node_ids)? })
+        let mut nodes = BTreeMap::new();
+        // Each attempt asks every node, because the reports of one machine must be from the same time.
+        for _ in 0..MAX_REPORT_ATTEMPT_COUNT {
+            nodes = operator.fetch_reports(node_ids.clone())?;
+            if nodes.len() == node_ids.clone().count() {
+                break;
+            }
+        }
+        Ok(Self { driver: HostUsage::read(), nodes })
     }
 }
 

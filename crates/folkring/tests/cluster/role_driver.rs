@@ -52,7 +52,8 @@ fn every_kind_of_target_does_its_share_of_the_work() {
     let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"]);
     assert_eq!(step.targets.len(), 5);
     for target in &step.targets {
-        let (name, usage) = (target.role_name.as_str(), target.usage.as_ref().unwrap());
+        let (name, usage) =
+            (target.role_name.as_str(), target.usage.as_ref().unwrap_or_else(|| panic!("{step}")));
         assert!(usage.transactions_per_s > 0.0 && usage.resident_bytes > 0, "{step}");
         assert_eq!(usage.open_offer_count > 0, name == "storage", "{step}");
         assert_eq!(target.validation_parts.count_per_s > 0.0, name == "storage", "{step}");
