@@ -93,3 +93,21 @@ LTO gains 2 to 4%, and its build took 296 s (beside two smaller builds) instead 
 **Huge pages seemed to halve the p99** at the rates of scale 3, from 30 to 16 ms. They had run second, on memory and
 disk blocks that the first run had touched. In the opposite order they gave 28 ms against 24 ms. One huge-page fault on
 untouched memory takes 6.4 to 8.6 ms on these machines. Not adopted.
+
+## The minimum rate was not slow
+
+With the full book at scale 5, one run had eight seconds with a p99 of up to 1.9 s, outside any burst. The minimum of 40 steps
+per second is 82,000 items, which with 8 shards is more than a replica inserts. So yielding to the log had no effect, and
+24 replicas merged, checkpointed and removed files at the same time. While a replica receives writes, merges and checkpoints now
+process 1.25 items per insert and at least 10 steps per second, and two obsolete files are removed per second instead of ten.
+
+In the next run, every second outside the bursts and the second after each had a p99 of 22 to 39 ms, with 290 to 520 MB/s of
+writes. That run also had a longer tick and half as many feed frames, and the first had no disk statistics, so the cause is inferred.
+
+## Background work took the reserve for cancels
+
+When the disk filled at scale 4, cancels went unanswered although 512 MiB are reserved for them. A full disk made merges and
+checkpoints urgent, and they wrote until the file system refused, which leaves nothing for any log on that disk. Each
+task now checks the free space before a step, and leaves half of the reserve, or half of what remains. A merge frees
+nothing, so it does not start below four reserves and is abandoned below two. Merged runs that no checkpoint lists
+are removed without waiting for the next checkpoint. Two tests with an in-memory disk cover the limits; the real run was not repeated.

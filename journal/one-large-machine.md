@@ -143,3 +143,65 @@ priority. So a generator that is busy with retries may starve the disk path that
 With ordinary priority, one
 more run of scale 4 did not collapse: p99 102 ms instead of 1,663, all from its burst, and a send delay of 2.4 ms instead of
 1.2. The generator now takes real-time priority only with up to 8 cores. What limits that burst was not measured.
+
+## The collapses were a full disk
+
+We added the free space to the per-second samples. Those machines had 23 GB free. At scale 4, cleared p99 went from
+37 to 1,442 ms in the second in which usage reached 21.6 GB. With a smaller log encoding, the collapse came 22 s later, again at
+21.4 GB. Scale 5 needs 35 GB after one minute. The earlier runs kept no such samples, but they had the same book, so the
+generator's priority was probably a wrong explanation. `background-work.md` has the bug that this exposed.
+
+On a machine with 80 GB, scale 5 has a p99 of about 26 ms per second, except in bursts. In a burst:
+
+| Threads | Running, cores | Waiting for a core |
+|---|---|---|
+| Generator: 12 workers, 12 links, 9 feed readers, history, replica | 8.9 | 4.7 |
+| 15 gateway workers | 5.4 | 4.5 |
+| 24 replicas with their disk threads | 5.7 | 11.6 |
+| 3 gateway event loops | 1.6 | 0.03 |
+| 3 proxies | 1.3 | 1.0 |
+| Leader | 0.3 | 0.3 |
+
+No thread is saturated by its own work, and the disk writes at most 550 MB/s. The machine is three quarters busy, and
+at that load a serial stage waits for a core about as long as it runs. `core-affinity.md` describes what we did about that.
+
+| Further change | Gain alone |
+|---|---|
+| A tick of 2.0 ms instead of 1.6 at scale 1 (adopted) | Server cores 7.3 to 6.3; cleared p50 5.5 to 5.6 ms, p99 9.7 to 9.0; one pair of runs |
+| A feed frame every 20 ms instead of 10 with 100 subscribers (adopted) | Gateway cores 2.45 to 2.17 on two machines; **feed lag p99 rises from 16 to 27 ms** |
+| 3 feeds instead of 300, to see whether requests wait behind them | No lower latency, on a contended host |
+| A tick of 4.8 ms instead of 3.2 at the rates of scale 5 | Not distinguishable from the host's noise |
+| mimalloc keeps freed memory for 20 s instead of 1 s | 26,000 page faults/s instead of 37,000, no less CPU, 13% more memory |
+| That, and huge pages | 400 page faults/s, 11.3 cores against 11.4 to 12.0, 29% more memory |
+
+**The default stays at 8 shards.** It is part of the specified interface, and pinning removed much of its extra cost.
+
+**The spike every 3 s did not recur** in any of the scale-1 runs. Single seconds of 14 to 43 ms remain, without a period; we did not find their cause.
+
+**Unbatched requests with 2 shards** had seemed to fall from 649,000 to 450,000 per second. No rate between 450,000 and
+620,000 had been run. 595,000 now passes with a p99 of 41 ms, while a gateway's event loop runs for 0.68 of the time.
+
+## One idle request
+
+Context switches from `perf record --switch-events`, for the median of 41 requests on a slow host where an fsync
+took 0.6 ms. With the tracing and Python's `http.client`, it took 4.83 ms.
+
+| Stage | ms |
+|---|---|
+| Client, before and after | 0.66 |
+| Gateway: HTTP worker and event loop, in and out | 0.77 |
+| Proxy and validation, and the proxy's reply | 0.66 |
+| Leader certifies; followers receive | 0.24 |
+| Raft sync | 0.75 |
+| Followers report; leader and relays publish; replica applies | 0.79 |
+| Replica sync | 0.71 |
+| Durable reports through relay and leader | 0.26 |
+
+No stage waits for a timer. About 20 threads run in turn, each with cold caches. A sync waits for the disk three times,
+presumably for the data, the inode and the flush.
+
+- The benchmark now uses a plain socket, which removes most of the client's share. That changes the measurement, not the product.
+- Pinning gave 2.52, 2.37 and 3.14 ms against 2.85, 2.77 and 2.60 on a quiet host: no clear gain.
+- A relay needs 0.3 ms to write to nine subscribers. Sending the empty slices one poll later gave 3.86, 3.81 and 3.93 ms against
+  3.84, 3.20 and 3.75. Not adopted.
+- Polling instead of sleeping would remove wakeups, but would occupy about ten cores at a few hundred requests per second. Not built.

@@ -49,3 +49,23 @@ The guess was that sorting would dominate a flush. In the profile, sorting took 
 21%, stalled on cache misses while it visited the arena in key order. The total before the second change was
 0.69-0.77 us per entry with 48-byte values, against a goal of 0.5 us. At least 12% of the profile is the
 kernel's cost of syncing every 512 KiB, which is kept because it bounds the delay of log syncs.
+
+## Cache misses in the memtable
+
+With 8 shards, a replica handles a few dozen transactions per wakeup, with cold caches. Shares of each thread's profile
+on a 32-core machine, at 425,000 to 850,000 requests/s, one run each:
+
+| Change | Before | After |
+|---|---|---|
+| A flush prefetches 64 headers and then their values, instead of loading each value: those two functions | 32% | 13% |
+| The last chunk is not shared, the index is updated in groups of 32, and the arena is prefetched: all of an insert | 11.4% | 8.2% |
+
+`Arc::make_mut` is an atomic operation, so we expected each insert to wait for the previous one's stores. The three
+parts of the second change were not measured separately. Lookups also search the unindexed group, and rose from 2.9 to 3.9%.
+
+## A page of all fills
+
+Fills are stored by slot, so a page over all members searched the whole memtable once for each of 4,096 slots, in 128
+round trips. One query now takes all its slots from one pass, and covers up to 1,024 seeks. A page of 10,000 fills over
+HTTP fell from 579 to 50 ms (median of 7, development builds, a book of 300,000 offers). It still seeks in every run for
+each slot. A separate key range for fills would avoid that, but a slot's copy could then not be one range scan.
