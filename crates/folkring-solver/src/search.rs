@@ -11,6 +11,7 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{Leg, MemberId};
@@ -24,8 +25,8 @@ use crate::reservations::Reservations;
 use crate::{LegLimits, compute_quantities};
 
 pub(crate) const UNLIMITED_BEAM_WIDTH: usize = usize::MAX;
-/// Fewer edges take less time than waking another thread.
-const MIN_EDGES_PER_TASK: usize = 512;
+/// Small, because a popular good has far more edges than the others.
+const STATES_PER_TASK: usize = 64;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct SearchLimits {
@@ -266,18 +267,27 @@ impl<'a> Search<'a> {
     /// Appends every transition from `layer`. Idle threads help, because the last loops of a book share a few
     /// offers and so are found one after another (journal/solver-search.md).
     fn follow_all_edges(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) {
-        let remaining_step_count = self.limits.max_step_count.saturating_sub(self.step_count);
-        let edges = layer.flat_map(|state| self.list_edges(state, min_margin).map(move |edge| (state, edge)));
-        let edges = Vec::from_iter(edges.take(remaining_step_count + 1));
-        if !self.count_steps(edges.len()) {
-            return;
+        let (step_count, max_step_count) = (AtomicUsize::new(self.step_count), self.limits.max_step_count);
+        let follow_edges = |mut transitions: Vec<Transition>, source_state| {
+            let max_edge_count = (max_step_count + 1).saturating_sub(step_count.load(Ordering::Relaxed));
+            let mut edge_count = 0;
+            for edge in self.list_edges(source_state, min_margin).take(max_edge_count) {
+                transitions.extend(self.build_transition(source_state, edge, seed_member, min_margin));
+                edge_count += 1;
+            }
+            if edge_count > 0 {
+                step_count.fetch_add(edge_count, Ordering::Relaxed);
+            }
+            transitions
+        };
+        let states = layer.into_par_iter().with_min_len(STATES_PER_TASK).with_max_len(STATES_PER_TASK);
+        let parts: Vec<_> = states.fold(Vec::new, follow_edges).collect();
+        self.step_count = step_count.into_inner();
+        if self.step_count <= max_step_count {
+            let first_transition = self.transitions.len();
+            parts.iter().for_each(|part| self.transitions.extend_from_slice(part));
+            self.transitions[first_transition..].par_sort_unstable_by_key(Transition::get_sort_key);
         }
-        let edges = edges.into_par_iter().with_min_len(MIN_EDGES_PER_TASK);
-        let mut transitions: Vec<_> = edges
-            .filter_map(|(state, edge)| self.build_transition(state, edge, seed_member, min_margin))
-            .collect();
-        transitions.par_sort_unstable_by_key(Transition::get_sort_key);
-        self.transitions.append(&mut transitions);
     }
 
     /// Appends the states that are one edge beyond `layer`, best first, and returns their range.
