@@ -104,6 +104,8 @@ define_settings! {
     verdict_hold_timeout_ms: u64 = 25 => verdict_hold_timeout(from_millis);
     /// A shard whose majority takes longer than this to sync a committed revision refuses new writes.
     fence_timeout_ms: u64 = 2_000 => fence_timeout(from_millis);
+    /// Above this log rate, the leader sends each entry only once, to a chain of followers.
+    single_chain_bytes_per_s: u64 = 1 << 30;
     /// Recently written offers that the certifier remembers.
     window_entries: usize = 1 << 18;
     /// Beyond this much uncommitted or unsynced log, new writes are refused.
@@ -176,10 +178,11 @@ impl Settings {
             health_timeout_ms: 4_000,
             batch_interval_us: interval_us,
             tick_step_transactions_per_s: 55_000,
-            verdict_hold_timeout_ms: 60,
+            verdict_hold_timeout_ms: if is_large { 100 } else { 60 },
+            single_chain_bytes_per_s: if is_large { 13 << 20 } else { 1 << 30 },
             window_entries: if is_large { 1 << 19 } else { 1 << 18 },
             gather_timeout_us: interval_us / 2,
-            report_timeout_us: interval_us / 2,
+            report_timeout_us: 5_000,
             hedge_delay_us: 2 * interval_us,
             min_in_flight_requests: if is_large { 256 } else { 64 },
             // Solvers' snapshots are seconds old, and at scale 10 the default covers only 2 s of changes.

@@ -119,6 +119,7 @@ impl SimulationConfig {
             election_timeout_ms: [250],
             verdict_hold_timeout_ms: [0, 200],
             fence_timeout_ms: [300],
+            single_chain_bytes_per_s: [0, 2_000],
             window_entries: [32, 64],
             max_uncommitted_bytes: [4_000, 100_000],
             sequencer_segment_bytes: [1_000, 2_000, 8_000],

@@ -3,6 +3,11 @@
 //! Enough followers for a commit receive each append from the leader, and all acknowledge directly. A forwarded
 //! append can be lost or overtaken, which Raft tolerates. A follower that falls behind is therefore served
 //! directly for a while, and forwards nothing. See `journal/batch-ticks.md`.
+//!
+//! When the log is fast enough to saturate the leader, all followers form one chain. A commit then takes one more hop,
+//! and the failure of one of the first two pauses it for up to two heartbeats. See `journal/log-distribution.md`.
+
+use std::time::Duration;
 
 use raft::ProgressState;
 use raft::eraftpb::{Message as LibraryMessage, MessageType};
@@ -10,12 +15,37 @@ use raft::eraftpb::{Message as LibraryMessage, MessageType};
 use super::Consensus;
 use super::timers::ELECTION_TICKS;
 use super::wire::Route;
-use crate::Context;
 use crate::sequencer::membership::RaftId;
+use crate::{Context, Instant};
 
 /// With fewer, the loss of one follower would pause commits.
 const MIN_DIRECT_COUNT: usize = 2;
 const DIRECT_TICKS: usize = 3 * ELECTION_TICKS;
+const RATE_PERIOD: Duration = Duration::from_millis(250);
+/// Leaving the single chain can reorder appends, so it must be rare.
+const MIN_SINGLE_CHAIN_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct ChainSwitch {
+    period_end: Instant,
+    period_bytes: u64,
+    single_chain_until: Instant,
+}
+
+impl ChainSwitch {
+    pub fn record_entry(&mut self, context: &mut Context, byte_count: usize) {
+        if context.now >= self.period_end {
+            (self.period_end, self.period_bytes) = (context.now + RATE_PERIOD, 0);
+        }
+        self.period_bytes += byte_count as u64;
+        if self.period_bytes as f64
+            > context.settings.single_chain_bytes_per_s as f64 * RATE_PERIOD.as_secs_f64()
+        {
+            context.count_event("sequencer_single_chain_renewals");
+            self.single_chain_until = context.now + MIN_SINGLE_CHAIN_DURATION;
+        }
+    }
+}
 
 impl Consensus {
     /// Excludes each follower that has not acknowledged `required_index` from forwarding.
@@ -44,16 +74,21 @@ impl Consensus {
     pub(super) fn route_messages(&mut self, context: &mut Context, messages: &mut Vec<LibraryMessage>) {
         let mut appends: Vec<_> = messages.extract_if(.., |message| self.is_forwardable(message)).collect();
         appends.sort_unstable_by_key(|append| append.to);
-        let direct_count = (self.membership.voters.len() / 2).max(appends.len().div_ceil(2));
-        let forwarded = appends.split_off(direct_count.max(MIN_DIRECT_COUNT).min(appends.len()));
+        let chain_count = if context.now < self.chain_switch.single_chain_until {
+            1
+        } else {
+            (self.membership.voters.len() / 2).max(appends.len().div_ceil(2)).max(MIN_DIRECT_COUNT)
+        };
+        let forwarded = appends.split_off(chain_count.min(appends.len()));
         for (index, append) in appends.into_iter().enumerate() {
-            let next = forwarded.get(index).and_then(|next| self.get_peer(RaftId(next.to)));
-            let route = next.map_or(Route::Direct, |peer| Route::AlsoFor {
-                follower: peer.sender.raft_id,
-                incarnation: peer.sender.incarnation,
-            });
-            self.route_message(context, append, route);
+            let peers = forwarded
+                .iter()
+                .skip(index)
+                .step_by(chain_count)
+                .filter_map(|next| self.get_peer(RaftId(next.to)));
+            let next_followers = peers.map(|peer| (peer.sender.raft_id, peer.sender.incarnation)).collect();
+            self.route_message(context, append, Route { is_forwarded: false, next_followers });
         }
-        messages.drain(..).for_each(|message| self.route_message(context, message, Route::Direct));
+        messages.drain(..).for_each(|message| self.route_message(context, message, Route::default()));
     }
 }

@@ -21,6 +21,7 @@ use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 
 use self::catch_up::CatchUpTimers;
+use self::forwarding::ChainSwitch;
 use self::peers::Peer;
 use self::recovery::Recovery;
 use self::storage::{RaftStorage, build_tracker};
@@ -53,6 +54,7 @@ pub(super) struct Consensus {
     recovery: Recovery,
     timers: Timers,
     catch_up_timers: CatchUpTimers,
+    chain_switch: ChainSwitch,
     held_messages: VecDeque<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
 }
@@ -79,6 +81,7 @@ impl Consensus {
             recovery: Recovery::default(),
             timers: Timers::default(),
             catch_up_timers: CatchUpTimers::default(),
+            chain_switch: ChainSwitch::default(),
             held_messages: VecDeque::new(),
             committed_batches: Vec::new(),
         };
@@ -130,6 +133,7 @@ impl Consensus {
     ) -> u64 {
         header.recovering_incarnations = self.list_recovering_incarnations(context);
         let entry = Entry { context: encode_value(&header).into(), data: transactions, ..Entry::default() };
+        self.chain_switch.record_entry(context, entry.data.len());
         for peer in self.peers.values_mut() {
             peer.paced_appends.credit_bytes += (entry.context.len() + entry.data.len()) as i64;
         }
@@ -161,7 +165,7 @@ impl Consensus {
             context.send_message(next, Message::Sequencer(forwarded));
         }
         let SequencerMessage { epoch, sender, recipient_incarnation, route, body } = message;
-        let is_from_sender = sender.raft_id.node_id() == from || route == Route::Forwarded;
+        let is_from_sender = sender.raft_id.node_id() == from || route.is_forwarded;
         if epoch != self.applied().position.revision.epoch() || !is_from_sender {
             return context.count_event("sequencer_foreign_messages_dropped");
         }
@@ -310,7 +314,7 @@ impl Consensus {
                 wall_clock: context.wall_clock,
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
-            route: Route::Direct,
+            route: Route::default(),
             body,
         }
     }

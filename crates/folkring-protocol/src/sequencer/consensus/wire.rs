@@ -35,26 +35,21 @@ pub struct SequencerMessage {
     pub(super) body: Body,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Route {
-    Direct,
-    /// The recipient passes a copy to this process of another follower.
-    AlsoFor {
-        follower: RaftId,
-        incarnation: u64,
-    },
-    Forwarded,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Route {
+    pub is_forwarded: bool,
+    /// The followers through which a copy travels next, each with its incarnation.
+    pub next_followers: Vec<(RaftId, u64)>,
 }
 
 impl SequencerMessage {
-    /// The copy that [`Route::AlsoFor`] asks for, with its recipient.
+    /// The copy that the route asks for, with its recipient.
     pub(super) fn build_forwarded(&self) -> Option<(crate::NodeId, Self)> {
-        let (Route::AlsoFor { follower, incarnation }, Body::Raft(append)) = (self.route, &self.body) else {
-            return None;
-        };
+        let (&(follower, incarnation), next_followers) = self.route.next_followers.split_first()?;
+        let Body::Raft(append) = &self.body else { return None };
         let body = Body::Raft(Box::new(RaftMessage { to: follower, ..(**append).clone() }));
-        let copy = Self { recipient_incarnation: Some(incarnation), route: Route::Forwarded, body, ..*self };
-        Some((follower.node_id(), copy))
+        let route = Route { is_forwarded: true, next_followers: next_followers.to_vec() };
+        Some((follower.node_id(), Self { recipient_incarnation: Some(incarnation), route, body, ..*self }))
     }
 
     pub fn channel(&self) -> crate::Channel {
