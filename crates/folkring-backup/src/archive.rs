@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::store::{Store, StoreError};
 
 const IDENTITY_NAME: &str = "archive.json";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {

@@ -11,7 +11,7 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 9;
 /// The largest encoded message. A sender drops a larger one and reports the link as down.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;

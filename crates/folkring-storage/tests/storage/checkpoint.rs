@@ -58,13 +58,14 @@ fn detects_each_corrupt_byte_and_each_truncation() {
 }
 
 #[test]
-fn newer_format_version_is_not_corruption() {
-    let (disk, file_system, _) = create_disk(0);
-    let mut header = b"FKCP\x02\0\0\0\0\0\0\0\0\0\0\0".to_vec();
-    header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
-    disk.create_file("checkpoint").unwrap().write_at(0, &header).unwrap();
-    assert!(matches!(
+fn older_or_newer_format_version_is_not_corruption() {
+    for other_version in [1_u32, 3] {
+        let (disk, file_system, _) = create_disk(0);
+        let mut header = [&b"FKCP"[..], &other_version.to_le_bytes(), &[0; 8]].concat();
+        header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
+        disk.create_file("checkpoint").unwrap().write_at(0, &header).unwrap();
+        assert!(matches!(
         read_checkpoint(&file_system),
-        Err(StorageError::UnsupportedVersion { version: 2, .. })
-    ));
+        Err(StorageError::UnsupportedVersion { version, .. }) if version == other_version ));
+    }
 }
