@@ -172,12 +172,12 @@ mod tests {
 
     #[test]
     fn encodes_the_documented_layout() {
-        assert_eq!(encode_messages(b"123456789"), b"\x01\x09\0\0\0\x26\x39\xf4\xcb123456789");
+        assert_eq!(encode_messages(b"123456789"), b"\x02\x09\0\0\0\x26\x39\xf4\xcb123456789");
     }
 
     #[test]
     fn rejects_an_oversized_frame_from_its_header_alone() {
-        let result = decode_frames::<u8>(b"\x01\xff\xff\xff\xff\0\0\0\0", drop);
+        let result = decode_frames::<u8>(b"\x02\xff\xff\xff\xff\0\0\0\0", drop);
         assert_eq!(result, Err(FrameError::TooLarge { length: u32::MAX as usize, limit: MAX_PAYLOAD_BYTES }));
     }
 
