@@ -34,7 +34,8 @@ local cluster. Requests are medians of five, in ms, and include the decoding of 
 
 ## Gaps at that commit, worst first
 
-1. The solver used one core of 32 and did not finish. A book of 30,000 offers takes 1.4 s.
+1. The solver used one core of 32 and did not finish. A book of 30,000 offers takes 1.4 s. It has since
+   been made parallel (`solver-search.md`), but was not timed on this book again.
 2. A page of all fills takes 25 times as long as one member's page of the same size, also on a small book.
 3. An asyncio write costs nine times the CPU of a batched one.
 4. A command takes 14 ms more than its request.

@@ -63,6 +63,31 @@ margin. Release build, with a cleared loop's seed searched again first, as on a 
 Remembering failures was not timed by itself against the previous version. The final proof still grows about
 quadratically, and a search can still be cut off, so the result reports the count.
 
+## Threads
+
+`RAYON_NUM_THREADS=8 cargo run --release -p folkring-solver --example idle_benchmark 200000`: wall time until idle on
+8 shared cores, with little other load. Identical runs on one thread took 8.9 to 13.0 s, so small differences mean
+nothing.
+
+| Variant | 200,000 offers | 400,000 offers |
+|---|---|---|
+| Before, one thread | 8.9 to 13.0 s | 68 s |
+| 8 threads on different seeds; a round ends at the first loop | 8.6 s | |
+| Plus parallel layers, whose edges one thread lists | 4.7 to 5.9 s | 28.5 s |
+| Parallel layers, divided by state (chosen), 8 threads | 3.6, 4.9, 5.0 s | 24.5 s |
+| The same, 4 threads | 5.5 s | |
+| The same, 2 threads | 9.8 s | |
+| The same, 1 thread | 11.6, 15.5 s | 79.6 s |
+
+Threads on different seeds gained nothing by themselves. The exhaustive pass takes about 80% of the time, half of it
+in 208 searches that succeed. Those last loops share a few offers, so they are found one after another. Rounds of
+250 to 1,000 ms found about 4,000 conflicting loops and took 44 to 48 s of CPU time, or 60 s with a second search
+after each conflict. So one search has to use several threads.
+
+The first and the last row differ in more than threads: the benchmark used to clear each loop at once, and now
+clears after a round of at least 500 us, as `folkring solve` does. On one thread, `feed_benchmark 1000000` took 1.89
+to 2.10 s before and 1.73 to 1.90 s after. Not measured: 6 million offers, more than 8 cores, and a real cluster.
+
 ## Quantities
 
 Iteration from the remainders finds the greatest solution, but can need one round per unit when the rate product is
