@@ -62,6 +62,10 @@ thread. So a node left its core as soon as it was runnable for 55% of the time. 
 and in bursts at scale 5 the p99 was still 340 to 450 ms. Now the cores of gateways and proxies are reserved instead: the
 nodes' other threads and `folkring bench` avoid them. A gateway's event loop then waited 0 to 2% of a burst, against about 20% before.
 
+With a burst every 4 s at scale 5 and only the gateways' cores reserved, cleared p99 was 172 ms and a proxy waited for up to
+40% of a burst. With the proxies' cores reserved too, a burst every 6 s and a send interval of 1.5 ms, it was 34 ms on a
+quieter host. Those changes were not measured separately.
+
 ## The generator's priority
 
 A run is invalid if the generator's p99 send delay exceeds 2 ms. At the rates of scale 5:

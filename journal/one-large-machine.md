@@ -148,7 +148,7 @@ more run of scale 4 did not collapse: p99 102 ms instead of 1,663, all from its 
 
 We added the free space to the per-second samples. Those machines had 23 GB free. At scale 4, cleared p99 went from
 37 to 1,442 ms in the second in which usage reached 21.6 GB. With a smaller log encoding, the collapse came 22 s later, again at
-21.4 GB. Scale 5 needs 35 GB after one minute. The earlier runs kept no such samples, but they had the same book, so the
+21.4 GB. Scale 5 needs 35 GB after one minute, and 52 GB in all. The earlier runs kept no such samples, but they had the same book, so the
 generator's priority was probably a wrong explanation. `background-work.md` has the bug that this exposed.
 
 On a machine with 80 GB, scale 5 has a p99 of about 26 ms per second, except in bursts. In a burst:
@@ -205,3 +205,19 @@ presumably for the data, the inode and the flush.
 - A relay needs 0.3 ms to write to nine subscribers. Sending the empty slices one poll later gave 3.86, 3.81 and 3.93 ms against
   3.84, 3.20 and 3.75. Not adopted.
 - Polling instead of sleeping would remove wakeups, but would occupy about ten cores at a few hundred requests per second. Not built.
+
+## Final runs, commit 568673d
+
+`docs/performance.md` has the figures. What they leave open:
+
+- **Scale 5 passed a run of 12 s and failed the full run.** Its first seven measured seconds had a p99 of 0.6 to 1.3 s. That is
+  about 65 s after the cluster's start, when the first checkpoints commit and the log of the bulk load is truncated, but we had no samples to
+  confirm it. An earlier run had a similar episode, so the pacing of `background-work.md` may not have removed its cause. One burst
+  of four also reached 365 ms; the others reached 39 to 73 ms.
+- **An idle request is no faster than in `baseline`**: 3.22, 2.43 and 2.87 ms against 2.58, 2.84 and 2.50, with the same client.
+- **Cancel p99 in the overload on 2 cores rose from 207 to 268 ms.** The search now finds a sustainable scale of 0.84 instead
+  of 0.5, so the overload is 68% larger. The old load was not repeated.
+- **Memory per offer rose** from 127 to 136 bytes with 3 million offers, and from 111 to 117 with 6 million. Both are about 30 to 35 MB,
+  so it is probably a fixed cost. The slower checkpoints, which keep old versions for longer, and the denser log are candidates; neither was tested.
+- **2 shards are no longer faster at saturation**: they missed at 800,000 requests/s, where 8 shards had a p99 of 35 ms. At 85,000
+  requests/s they still have the lower p99, 6.2 against 7.9 ms.
