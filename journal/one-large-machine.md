@@ -221,3 +221,5 @@ presumably for the data, the inode and the flush.
   so it is probably a fixed cost. The slower checkpoints, which keep old versions for longer, and the denser log are candidates; neither was tested.
 - **2 shards are no longer faster at saturation**: they missed at 800,000 requests/s, where 8 shards had a p99 of 35 ms. At 85,000
   requests/s they still have the lower p99, 6.2 against 7.9 ms.
+- **CPU per million requests is 15 s, against a target of 6.** At 5ba95a7 and 850,000 requests/s it was 15.5: gateway workers 4.3, gateway
+  event loops 2.0, replicas 5.6, proxies 1.8, sequencers 0.9 and relays 0.8. Our largest function, the offer prefetch, had 2.8%.
