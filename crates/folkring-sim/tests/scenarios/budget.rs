@@ -29,7 +29,12 @@ fn traffic_is_bounded_on_a_hundred_machines() {
     run_with_failures(100, 1.0);
 }
 
-/// A full load takes minutes; `folkring-sim budget` runs it.
+#[test]
+#[ignore = "takes several minutes"]
+fn traffic_is_bounded_on_a_thousand_machines_at_scale_ten() {
+    run_with_failures(1_000, 10.0);
+}
+
 #[test]
 fn traffic_is_bounded_on_a_thousand_machines() {
     run_with_failures(1_000, 0.1);
