@@ -104,7 +104,7 @@ and the relays above storage groups would also exceed their budget (`simulator.m
 
 ## Second series
 
-`batch-ticks.md` has the changes, `thousand-machines.md` the run that this file had put off, and `docs/scaling.md` the results.
+`batch-ticks.md` has the changes, `thousand-machines.md` the run that this file had put off, and the next section the results.
 
 | Runs | Commit |
 |---|---|
@@ -130,3 +130,64 @@ and the relays above storage groups would also exceed their budget (`simulator.m
   send delay rose from 1.5 to 2.0 ms, which suggests busier hosts, but the higher threshold for leaving a contended machine
   (`thousand-machines.md`) may also cost at this size. Staggering the order of snapshot pages did not shorten the 300 downloads: 35 s
   against 33.
+
+## Results of the second series
+
+These stood in `docs/scaling.md`. "Unsorted" runs used the host list in the order in which the machines came. The rows for 650 servers
+are from the first run in `thousand-machines.md`.
+
+### Latency
+
+| Servers | Workload | Scale | Duration | Loops/s | Cleared p50 | p99 | Feed lag p99 |
+|---|---|---|---|---|---|---|---|
+| 25 | `folkring`, 300,000 offers | 1 | 40 s | 4,800 | 38 ms | 88 ms | 104 ms |
+| 40 | `folkring`, 300,000 offers | 1 | 40 s | 4,900 | 32 ms | 54 ms | 62 ms |
+| 50 | `folkring` | 1 | 120 s | 8,300 | 37 ms | 62 ms | 63 ms |
+| 100 | `folkring` | 1 | 120 s | 8,300 | 36 ms | 61 ms | 53 ms |
+| 100, unsorted | `folkring` | 1 | 120 s | 8,300 | 40 ms | 94 ms | 80 ms |
+| 100 | `hot-herd` | 1 | 120 s | 2,400 | 36 ms | 56 ms | 46 ms |
+| 100, unsorted | `overload`, with all 300 fleets resynchronizing | 1 | 300 s | 9,000 | 40 ms | 116 ms | 89 ms |
+| 100 | `faults` | 1 | 300 s | 8,000 | 38 ms | 213 ms | 303 ms |
+| 100 | `folkring` | 3 | 40 s | 23,600 | 66 ms | 367 ms | 287 ms |
+| 650 | `folkring` | 1 | 120 s | 7,700 | 61 ms | 92 ms | 74 ms |
+| 650 | `folkring`; a generator was lost, so its part is unchecked | 2 | 120 s | 15,300 | 91 ms | 1,114 ms | 1,106 ms |
+| 650 | `folkring` | 3 | 120 s | 23,100 | 103 ms | 1,130 ms | 1,130 ms |
+| 650 | `folkring`; 25% refused | 10 | 30 s | 37,200 | 799 ms | 2,818 ms | 36 s |
+
+A cleared loop on 100 servers makes 16 network hops, which are two thirds of its latency. More machines add relay
+tiers, and therefore latency. Above scale 1, the wait for commit and shard durability grows first. On 650 servers at scales 2
+and 3, a few percent of requests timed out once, in episodes of tens of seconds; the cause is unknown.
+
+### Load by role
+
+Medians per machine over 30 s, from `/proc/stat` and `/proc/net/dev`: busy share of the core, packets/s and MB/s in
+both directions. Memory is the largest machine's peak.
+
+| Machine | 100 servers, scale 1 | 650, scale 1 | 650, scale 3 | 650, scale 10 | Memory at scale 10 |
+|---|---|---|---|---|---|
+| Leading sequencer | 45%, 3,400, 22 | 54%, 3,700, 17 | 55%, 3,400, 51 | 62% and 16% stolen, 4,400, 93 | 295 MiB |
+| Other sequencer (4) | 22%, 500, 5 | 15%, 400, 5 | 19%, 700, 14 | 34%, 900, 24 | 275 MiB |
+| Relay and 4 shard replicas (18; 72) | 41%, 700, 3 | 32%, 800, 3 | 32%, 900, 9 | 37%, 1,200, 16 | 632 MiB |
+| Proxy (6; 12) | 31%, 2,500, 3 | 39%, 3,600, 2 | 33%, 2,100, 6 | 43%, 2,900, 9 | 56 MiB |
+| Relay (12; 172) | 23%, 1,500, 25 | 19%, 1,100, 14 | 30%, 2,300, 46 | 41%, 3,400, 79 | 277 MiB |
+| Gateway (59; 389) | 27%, 1,500, 8 | 20%, 600, 4 | 30%, 1,100, 12 | 44%, 1,700, 21 | 822 MiB |
+
+### Faults and changes
+
+At scale 1. Recovery ends at the start of 5 s in which every 250 ms has a clear efficiency of 0.9.
+
+| Servers | Event | Effect |
+|---|---|---|
+| 100 | The leader's machine loses power | No clearing for 0.57 s. **Recovery took 5.6 s** (limit 1 s), because a burst arrived as the backlog ended; 0.48 s in another run. |
+| 100 | The leader's machine is cut off | Recovery in 0.64 s |
+| 100 | A gateway pauses; the leader's disk slows to 15 IOPS; a machine cannot send | No measurable recovery time |
+| 100 | A failure domain of 33 machines, with its relays, is cut off and killed | Recovery in 0.25 s |
+| 100 | All machines lose power | Recovery 5.7 s after their planned restart |
+| 100 | A storage machine is destroyed | No gap above 100 ms; three replicas again within 45 s |
+| 100 | Five times the load, or eight times that of one fleet class, for 10 s | At least 98% of the cleared rate; cancel p99 185 ms; normal within 2.3 s |
+| 100 | 300 fleets download the book at once | **35 s** (limit 30). In an earlier run, the p99 of each second was 150 to 260 ms meanwhile. |
+| 50 to 100 | Growth, which moves half of the slots in about 100 s | No request lost. The p99 of each second rises from about 47 ms to at most 95 ms, **except for three seconds of 155 to 256 ms** when the new machines start. |
+| 100 | `folkring solve` as another fleet for 35 s | 139,000 loops; 99.1% of its proposals cleared |
+| 650 | All processes start; `cluster status` | Every node healthy within 17 s; 0.2 to 0.6 s |
+| 650 | The leader's machine loses power | **Recovery in 1.25 s** (limit 1 s) |
+| 650 | 32 other machines lose power | No measurable recovery time; two seconds with a p99 of 420 ms |

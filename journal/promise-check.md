@@ -92,6 +92,7 @@ each time. The harness ran with `--skip-whole-book`, so only that other check co
 | `0512cf5` | Power loss on all machines at once; both partitions; two slow disks; a storage machine destroyed | 5,179 (804) | 0 |
 | `fc3ab08` | The same | 5,380 (858) | 0 |
 | `5c1e63b` | Three completed slot moves; two disks at 20 IOPS; both partitions; a sequencer and a storage machine with old disks, and another two with empty ones; the leader's clock 600 s ahead; power loss on all; a storage machine destroyed | 11,121 (1,795) | 0 |
+| `1eb6f5e` | The same | 11,360 (1,821) | 0 |
 
 A local run of `fc3ab08` with every local fault also passed, with 53,411 exchanges.
 

@@ -84,3 +84,8 @@ the code of one of 350 generators, without sockets or the history file. An entry
 excerpt, and 69 in the replica: 16% of a core. Prefetching the Bloom filter in groups of 256, unlocked insertion and a table for
 the status gave 15 to 19% against 15 to 22% in alternation, so we reverted them. The largest costs are the cache misses of the
 filter and of the replica's index. The excerpts grew by 6 MB/s, which is 0.8 GB per generator in a whole run.
+
+## With one chain of followers
+
+`docs/scaling.md` has the drive of commit 1eb6f5e, on other machines. The leader then carried scale 10 with 55 MB/s, and scale 15 with
+failures. The zone relay carried 119 MB/s where the earlier one had saturated at 97, with the same code on its path: machines differ that much.

@@ -1,7 +1,7 @@
 # One thousand one-core machines
 
-650 servers and 350 generators, at commit 3b20659. From the scale-10 run on, the sequencers also had 931271d. The
-results are in `docs/scaling.md`. Scale 10 ran for 30 s after 10 s of warmup, and the others for the whole workload.
+There were two runs; the last section has the second. The first had 650 servers and 350 generators, at commit 3b20659. From the scale-10 run on, the sequencers also had 931271d. The
+results are in `hundred-machines.md`. Scale 10 ran for 30 s after 10 s of warmup, and the others for the whole workload.
 
 ## Rehearsal
 
@@ -46,7 +46,7 @@ two slow seconds. That run's p99 outside the deadlines was 167 ms; the second fa
 
 ## What scale 10 would need
 
-None of this is built, and the figures are estimates.
+This was our plan after the first run, and the figures are estimates. The second and third items are now built.
 
 1. **Bodies off the leader.** Proxies write candidate bodies to striped, replicated log servers, and the leader orders
    only keys and verdicts. It would receive about 15 MB/s and send about 10.
@@ -67,3 +67,37 @@ Scale 100 is 3.3 million transactions/s, a log of 310 MB/s and 600 million offer
   300 whole feeds would be 48 GB/s, or about 1,000 gateways for the feed alone.
 - **Validation** is all-to-all between about 100 proxies and 200 storage groups, and needs two relay tiers to stay within the packet budget.
 - **The map** would need more than 4,096 slots, and changes as deltas.
+
+## The second run
+
+The same sizes at commit 1eb6f5e, with the changes of `wire-encoding.md`, `log-distribution.md` and `slow-nodes.md`. The results are in
+`docs/scaling.md`. This time we drove each role alone first, which took three minutes per attempt and found that relays would fail
+before the leader. We then rehearsed on 300 servers with 100 generators, and added 600 machines to those.
+
+| Scale | First run: p50, p99 | Second run |
+|---|---|---|
+| 1 | 61, 92 ms | 54, 81 ms |
+| 3 | 103, 1,130 ms | 62, 92 ms |
+| 5 | Not run | 74, 117 ms |
+| 10 | 799, 2,818 ms; 37,200 loops/s | 211, 1,778 ms; 69,400 loops/s |
+
+**The timeouts were a client bug.** Every client chose the newest gateway as its spare (`slow-nodes.md`). None of our three guesses
+named it. With that fixed, no request timed out at scales 1, 3 or 5, and the busiest gateway had at most 1.24 times the median's requests.
+
+**Scale 5 failed by one millisecond**, on the workload's p99.9 limit of 150 ms. We did not repeat it.
+
+**Scale 10 has two states.** In about a quarter of the seconds it had a median near 115 ms and a p99 near 175. In the others the leader was
+saturated, and stayed so for up to 40 s. Over the run it was 72% busy, lost 13% to the host and moved 72 MB/s, where the driver
+needs 55. Our reading is a feedback loop: a longer latency lets more losing proposals reach the leader, and refused requests return. On 300
+servers we counted about 1.3 candidates per transaction in that state, against 1.1 locally. Clients also changed their
+gateway about 20 times each, which cannot help when the leader is the limit. The generators were 62% busy, and their send delay made the run invalid.
+
+**Faults.** The first attempt was lost: its start time had passed before the generators began. By the second, the book had 60 million
+offers, so it ran with those at the rates of scale 3. The leader's machine and 32 others lost power within 1.2 s. Clearing paused for 961 ms,
+against 570 ms on 100 machines; we did not separate the election from the later steps. The p99 before the fault was already 105 to 169 ms,
+under another leader and with the larger book.
+
+**What scale 10 still needs.** Even its good seconds miss 125 ms, and its bursts are scale 15, at which a driven leader has no
+reserve. The leader receives about 30 MB/s of candidates and sends 20 of log, and certification is a fifth of its core. Moving bodies off it would now
+save less than we had estimated, because a candidate is little more than its keys and states. Sequencers with two cores are the simple remedy; that is untested.
+The figures for scale 100 above shrink with the log, to 200 MB/s, and their conclusions stand.
