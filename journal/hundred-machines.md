@@ -191,3 +191,9 @@ At scale 1. Recovery ends at the start of 5 s in which every 250 ms has a clear 
 | 650 | All processes start; `cluster status` | Every node healthy within 17 s; 0.2 to 0.6 s |
 | 650 | The leader's machine loses power | **Recovery in 1.25 s** (limit 1 s) |
 | 650 | 32 other machines lose power | No measurable recovery time; two seconds with a p99 of 420 ms |
+
+## Third series
+
+Commit 1eb6f5e; the results are in `docs/scaling.md`. The work for 650 servers (`log-distribution.md`) did nothing for the p99 at scale 1,
+which packets and stalls determine: 69 ms against 61 and 94. Scale 3 went from 367 to 96 ms. We did not repeat `faults.toml`, growth,
+the 300 simultaneous downloads or `folkring solve` at this size.
