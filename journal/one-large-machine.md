@@ -223,3 +223,9 @@ presumably for the data, the inode and the flush.
   requests/s they still have the lower p99, 6.2 against 7.9 ms.
 - **CPU per million requests is 15 s, against a target of 6.** At 5ba95a7 and 850,000 requests/s it was 15.5: gateway workers 4.3, gateway
   event loops 2.0, replicas 5.6, proxies 1.8, sequencers 0.9 and relays 0.8. Our largest function, the offer prefetch, had 2.8%.
+
+## Memory after spreading background work
+
+`shard_benchmark 3000000` rose above the limit of 128 bytes per offer. In two alternating runs each on an 8-core machine, the current code had
+131 and 131, and the same code with no task deferrable had 125 and 127. We kept the slower checkpoints and merges, because they stop all
+replicas from causing one disk peak, and a replica of 6 million offers still meets the limit.
