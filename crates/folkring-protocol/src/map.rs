@@ -106,6 +106,12 @@ pub enum LogSource {
     Relay(NodeId),
 }
 
+impl LogSource {
+    pub fn as_relay(self) -> Option<NodeId> {
+        if let Self::Relay(relay) = self { Some(relay) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub machine_id: MachineId,

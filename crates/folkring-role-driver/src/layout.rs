@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_protocol::map::{LogSource, MachineAddress, RelayTier};
+use folkring_protocol::map::{MachineAddress, RelayTier};
 use folkring_protocol::topology::{DEDICATED_MACHINE_COUNT, TopologyOptions, plan_cluster};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
 use folkring_server::bundle::{ClusterConfig, SavedMap};
@@ -108,8 +108,7 @@ fn format_role_name(map: &ClusterMap, node_id: NodeId) -> String {
 }
 
 fn get_parent(map: &ClusterMap, node_id: NodeId) -> Option<NodeId> {
-    let &LogSource::Relay(parent) = map.nodes[&node_id].log_sources.first()? else { return None };
-    Some(parent)
+    map.nodes[&node_id].log_sources.first()?.as_relay()
 }
 
 pub(crate) struct Layout {
@@ -138,10 +137,8 @@ impl Layout {
         let mut full_log_nodes = BTreeSet::new();
         while let Some(node_id) = unvisited.pop() {
             if full_log_nodes.insert(node_id) {
-                unvisited.extend(map.nodes[&node_id].log_sources.iter().filter_map(|source| match source {
-                    LogSource::Relay(relay) => Some(relay),
-                    _ => None,
-                }));
+                unvisited
+                    .extend(map.nodes[&node_id].log_sources.iter().filter_map(|source| source.as_relay()));
             }
         }
         let config = directory.read_config()?;

@@ -10,10 +10,9 @@ use folkring_book::store::InvariantError;
 use super::copy::{CopySource, CopyStatus, SlotCopy, SourceSearch};
 use super::integrity::list_peers;
 use super::replica::Replica;
-use crate::batch::CommittedBatch;
+use crate::batch::{CommittedBatch, slice_batch};
 use crate::map::SlotSet;
 use crate::query::ShardReply;
-use crate::stream::slice_batch;
 use crate::{Context, NodeId};
 
 /// Bounds the buffer, and the pause in which it is applied.

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
-pub use crate::batch::slice_batch;
 use crate::batch::{CommittedBatch, Position};
 use crate::map::SlotSet;
 use crate::{NodeId, ShardId};

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use crate::map::LogSource;
 use crate::route::RouteSelector;
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
@@ -92,9 +91,7 @@ impl SourceMonitor {
     fn update_relays(&mut self, context: &Context) {
         if self.map_version.replace(context.map().version) != Some(context.map().version) {
             let sources = context.get_own_spec().into_iter().flat_map(|spec| &spec.log_sources);
-            self.relays = sources
-                .map_while(|&source| if let LogSource::Relay(relay) = source { Some(relay) } else { None })
-                .collect();
+            self.relays = sources.map_while(|source| source.as_relay()).collect();
         }
     }
 }

@@ -54,9 +54,10 @@ struct Fetch {
 pub struct Subscriber {
     /// The position after the last queued event.
     position: Option<Position>,
-    slice: Option<(ShardId, SlotSet)>,
-    /// The slots of a relay, which serves several shards and never fetches.
-    relayed_slots: Option<SlotSet>,
+    /// `None` for whole batches.
+    slots: Option<SlotSet>,
+    /// Names the retained slices in a fetch. A relay has none: it serves several shards and never fetches.
+    shard_id: Option<ShardId>,
     gap_policy: GapPolicy,
     events: VecDeque<StreamEvent>,
     links: [Option<Link>; 2],
@@ -84,10 +85,11 @@ impl Subscriber {
         slice: Option<(ShardId, SlotSet)>,
         gap_policy: GapPolicy,
     ) -> Self {
+        let (shard_id, slots) = slice.unzip();
         Self {
             position,
-            slice,
-            relayed_slots: None,
+            slots,
+            shard_id,
             gap_policy,
             events: VecDeque::new(),
             links: [None, None],
@@ -107,7 +109,8 @@ impl Subscriber {
 
     /// Discards queued events and subscribes again, for example with other slots after a map change.
     pub fn restart_at(&mut self, position: Option<Position>, slice: Option<(ShardId, SlotSet)>) {
-        (self.position, self.slice) = (position, slice);
+        self.position = position;
+        (self.shard_id, self.slots) = slice.unzip();
         self.events.clear();
         self.links = [None, None];
         self.fetch = None;
@@ -116,7 +119,7 @@ impl Subscriber {
     /// Like [`Self::restart_at`], for a relay. Without `slots` it receives whole batches.
     pub fn restart_with_slots(&mut self, position: Option<Position>, slots: Option<SlotSet>) {
         self.restart_at(position, None);
-        self.relayed_slots = slots;
+        self.slots = slots;
     }
 
     /// Makes [`Self::is_current`] false until a source confirms it again.
@@ -294,7 +297,8 @@ impl Subscriber {
         let mut timeout = context.settings.stream_timeout();
         if failure_count < sequencers.len() {
             context.count_event("stream_fetches");
-            let request = FetchRequest::AfterIndex { index: position.index, slice: self.slice.clone() };
+            let slice = self.shard_id.zip(self.slots.clone());
+            let request = FetchRequest::AfterIndex { index: position.index, slice };
             // The leader has the least spare CPU, so each rotation ends with it.
             let is_leader =
                 self.leader.leader() == Some(sequencers[self.fetch_source_index % sequencers.len()]);
@@ -318,8 +322,7 @@ impl Subscriber {
     /// Call it after taking events.
     pub fn poll(&mut self, context: &mut Context) {
         // A shard does not wait for its lagging replica, and a move would load the relays that it does wait for.
-        let can_switch =
-            self.slice.is_none() && self.relayed_slots.is_none() && matches!(self.links, [Some(_), None]);
+        let can_switch = self.slots.is_none() && matches!(self.links, [Some(_), None]);
         self.source_monitor
             .poll(context, self.position.filter(|_| can_switch).map(|position| position.index));
         if let Some(fetch) = self.fetch.take_if(|fetch| context.now >= fetch.deadline) {
@@ -384,8 +387,8 @@ impl Subscriber {
         }
         let subscription_id = self.allocate_id();
         let after_index = self.position.map(|position| position.index);
-        let slots = self.slice.as_ref().map(|(_, slots)| slots).or(self.relayed_slots.as_ref()).cloned();
-        let message = SubscriberMessage::Subscribe { subscription_id, after_index, slots };
+        let message =
+            SubscriberMessage::Subscribe { subscription_id, after_index, slots: self.slots.clone() };
         context.send_message(source, Message::FromSubscriber(message));
         context.request_poll(context.now + context.settings.stream_timeout());
         let link = Link { source, subscription_id, subscribed_at: context.now, last_heard: None };

@@ -187,8 +187,7 @@ fn list_top_sources(map: &ClusterMap, node_id: NodeId, tier_node_ids: &[NodeId])
 }
 
 fn get_preferred_relay(spec: &NodeSpec) -> Option<NodeId> {
-    let &LogSource::Relay(relay) = spec.log_sources.first()? else { return None };
-    Some(relay)
+    spec.log_sources.first()?.as_relay()
 }
 
 /// Rewrites `log_sources`, `request_targets` and `validation_relay` of every node.

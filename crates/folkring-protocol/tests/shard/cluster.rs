@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use folkring_protocol::batch::{CommittedBatch, Control};
+use folkring_protocol::batch::{CommittedBatch, Control, slice_batch};
 use folkring_protocol::map::MachineAddress;
-use folkring_protocol::stream::{DurableReport, FetchReply, FetchRequest, Publisher, slice_batch};
+use folkring_protocol::stream::{DurableReport, FetchReply, FetchRequest, Publisher};
 use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 use folkring_protocol::*;
 use folkring_storage::MemoryFileSystem;

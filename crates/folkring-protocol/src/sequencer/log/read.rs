@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use folkring_storage::{LogIterator, LogRecord, Result};
 
 use super::{EntryLog, IndexPoint, Record, TermIndex};
-use crate::batch::CommittedBatch;
+use crate::batch::{CommittedBatch, slice_batch};
 use crate::codec::decode_value;
 use crate::map::SlotSet;
 use crate::sequencer::Completion;
 use crate::sequencer::entry::{AppliedState, LogEntry};
-use crate::stream::{FetchReply, FetchRequest, slice_batch};
+use crate::stream::{FetchReply, FetchRequest};
 use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 /// Further requests are dropped, and their senders try another sequencer after a timeout.

@@ -12,10 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::read::{EntryReader, append_slice};
 use super::{EntryLog, IndexPoint, Snapshot, Vote};
-use crate::batch::{CommittedBatch, Control};
+use crate::batch::{CommittedBatch, Control, slice_batch};
 use crate::codec::encode_value;
 use crate::sequencer::Completion;
-use crate::stream::slice_batch;
 use crate::{ClusterMap, Context, DiskLane, Instant, Pacer, ShardId};
 
 pub(super) const CHECKPOINT_NAME: &str = "sequencer.checkpoint";
