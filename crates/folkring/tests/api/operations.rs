@@ -45,9 +45,14 @@ fn counts_fleet_results_and_exports_every_metric_that_monitoring_files_use() {
     }]);
     assert_eq!(solver.get("/v1/fleets").expect_success()["fleets"], expected);
 
-    let text = ["/metrics", "/metrics/cluster"]
-        .map(|path| admin.get(path).expect_success().as_str().unwrap().to_owned())
-        .concat();
+    let fetch_metrics = |path| admin.get(path).expect_success().as_str().unwrap().to_owned();
+    // Node counters arrive with the health reports, which a new leader lacks for up to `health_interval_ms`.
+    let mut text = String::new();
+    wait_until(|| {
+        text = fetch_metrics("/metrics/cluster");
+        text.lines().any(|line| line == "folkring_cluster_leaders 1")
+    });
+    text += &fetch_metrics("/metrics");
     assert!(text.contains(r#"folkring_fleet_proposals_total{subject="fleet \"7\"\\"} 4"#), "{text}");
     let queries =
         ["deploy/prometheus-alerts.yml", "deploy/grafana-dashboard.json"].map(read_project_file).concat();
