@@ -1,8 +1,6 @@
 //! Creating, starting and stopping the machines of a local cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -11,19 +9,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use folkring_protocol::MachineId;
-use folkring_protocol::map::{MachineAddress, REPLICA_COUNT};
 use folkring_protocol::sequencer::LOST_LOG_CONDITION;
-use folkring_protocol::topology::{MAX_MACHINE_COUNT, TopologyError, TopologyOptions, plan_cluster};
+use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 use rustix::process::{Signal, kill_process, kill_process_group};
 
+use super::ports::allocate_addresses;
 use super::{LocalCluster, LocalClusterOptions};
 use crate::bundle::ClusterConfig;
 use crate::directory::ClusterDirectory;
 use crate::files::remove_file;
 use crate::machine::Machine;
 
-/// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped gateway.
-const CLIENT_PORTS: Range<u16> = 16_384..32_768;
 /// Covers the recovery of a large book on a slow disk.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a start waits for the remaining nodes once the cluster serves.
@@ -50,28 +46,6 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
     }
     let is_changed = options.fault_injection || !options.settings.is_empty();
     if is_changed && directory.read_map()?.is_local { bundle.write_config(&config) } else { Ok(()) }
-}
-
-/// Addresses with free client ports for `machine_count` machines, in addition to those in `existing`.
-pub fn allocate_addresses(existing: &[MachineAddress], machine_count: usize) -> Result<Vec<MachineAddress>> {
-    ensure!(machine_count <= MAX_MACHINE_COUNT, TopologyError::MachineCount(machine_count));
-    let mut used_ports: BTreeSet<u16> = existing.iter().map(|address| address.client_port).collect();
-    let free_ports = (CLIENT_PORTS.map(|_| rand::random_range(CLIENT_PORTS)))
-        .filter(|&port| used_ports.insert(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-    let build_address = |(index, client_port)| MachineAddress {
-        host: Ipv4Addr::LOCALHOST.to_string(),
-        // Local nodes open no TCP port, but the map identifies a machine by its host and base port.
-        base_port: client_port,
-        client_port,
-        failure_domain: format!("zone-{}", index % REPLICA_COUNT),
-    };
-    let addresses: Vec<_> =
-        (existing.len()..).zip(free_ports.take(machine_count)).map(build_address).collect();
-    ensure!(
-        addresses.len() == machine_count,
-        "fewer than {machine_count} ports in {CLIENT_PORTS:?} are free"
-    );
-    Ok(addresses)
 }
 
 impl LocalCluster {

@@ -14,6 +14,7 @@
 mod faults;
 mod guard;
 mod lifecycle;
+mod ports;
 mod usage;
 
 use std::path::PathBuf;
@@ -21,12 +22,13 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::net::TcpSocket;
 
 pub(crate) use self::faults::ActiveFaults;
 pub use self::faults::Fault;
 use self::guard::CleanupGuard;
 pub use self::guard::run_cleanup_guard;
-pub use self::lifecycle::allocate_addresses;
+pub use self::ports::allocate_addresses;
 pub use self::usage::NodeUsage;
 use crate::directory::{ClientAccess, ClusterDirectory};
 use crate::status::{ClusterStatus, fetch_cluster_status};
@@ -65,6 +67,7 @@ pub struct LocalCluster {
     directory: ClusterDirectory,
     executable: PathBuf,
     faults: Mutex<ActiveFaults>,
+    _port_reservations: Vec<TcpSocket>,
     /// Present for a temporary cluster.
     _guard: Option<CleanupGuard>,
 }
@@ -75,7 +78,11 @@ impl LocalCluster {
     pub fn start(directory: ClusterDirectory, options: &LocalClusterOptions) -> Result<Self> {
         let _lock = directory.acquire_lock()?;
         lifecycle::prepare_directory(&directory, options)?;
-        let cluster = Self { executable: options.executable.clone(), ..Self::open(directory)? };
+        let cluster = Self {
+            executable: options.executable.clone(),
+            _port_reservations: ports::reserve_ports(&*directory.read_map()?),
+            ..Self::open(directory)?
+        };
         StopRecord::remove_unneeded_records(&cluster.directory)?;
         cluster.start_machines()?;
         Ok(cluster)
@@ -96,7 +103,13 @@ impl LocalCluster {
             directory.path().display()
         );
         let executable = LocalClusterOptions::default().executable;
-        Ok(Self { directory, executable, faults: Mutex::default(), _guard: None })
+        Ok(Self {
+            directory,
+            executable,
+            faults: Mutex::default(),
+            _port_reservations: Vec::new(),
+            _guard: None,
+        })
     }
 
     pub fn directory(&self) -> &ClusterDirectory {
