@@ -76,13 +76,14 @@ The fix has two parts:
 - An unexplained transaction that changes exactly the offers of an unresolved request, one of them without an
   initial state, is unverified instead of a violation. The check still fails.
 
-`crates/folkring-bench/tests/reused_book.rs` runs the real recorder on three generators, and fails without the
+`crates/folkring-bench/src/run/tests/generators.rs` runs the real recorder on three generators, and fails without the
 first part.
 
 ## Known limits
 
 - Memory is 56 bytes per attempt recorded on that machine, plus its share of the book with closed offers.
-- Feeds of two machines are compared in chunks of 16,384 revisions; partial chunks with different ends are not.
+- Feeds of two machines are compared in chunks of 16,384 revisions. Partial chunks with different ends are not comparable and
+  count as unverified, so the generators stop their feeds, agree on the highest revision, and continue to exactly that.
 - Without all writers in the history, a foreign loop is checked for quantities and closure but not for price,
   because the feed does not say who gave to whom.
 - A cancel-all may take several transactions, so it explains any cancel of its member's offers from when it was

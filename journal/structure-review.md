@@ -66,7 +66,19 @@ with one search per round, finds the same 18,681 loops.
 - The checker and the serial reference each implement the clearing rules again. That independence is their purpose.
 - The generator's Bloom filter, timer queue and sharded map are hand-written for their cache behaviour and the
   absence of pauses; their headers say how.
-- Machines compare feed digests only for equal ranges of revisions. They stop at different revisions, so the last
-  chunk, up to 16,384 revisions, is checked on each machine but not compared between them.
-- If the only generator's first snapshot fails halfway while another client writes, its replica can keep an offer that
-  closed before the retry. That lowers the measured efficiency and hides no violation.
+
+## Interrupted snapshots
+
+The review left two gaps in the generator, and their tests showed a third:
+
+- Generators stopped their feeds at different revisions, so the last chunk was not compared (`history-checker.md`).
+- If the first snapshot failed halfway, the workers kept its offers, including those that closed before the retry. A
+  restart is now an event that every consumer must match.
+- The checker reported that attempt's pages as unverified, because they precede the feed, and so failed a correct run.
+
+We read the other consumers for the same fault and found none. The client, and through it export, the solver and
+Python, starts each attempt from a new state. A backup reads pages at one revision and writes its manifest last. A stream that
+ends without a status is an error in tonic 0.14.11.
+
+The generator's tests of efficiency, retries and recovery ran in real time, and failed when the process stalled for a second. They now
+run in virtual time, with exact values.

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+const VIRTUAL_START_US: u64 = 1_800_000_000_000_000;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Clock {
     Real { origin: Instant, origin_us: u64 },
@@ -15,6 +17,17 @@ impl Clock {
     pub fn start_real() -> Self {
         let origin_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Self::Real { origin: Instant::now(), origin_us }
+    }
+
+    pub fn start_virtual() -> Self {
+        Self::Virtual(Arc::new(AtomicU64::new(VIRTUAL_START_US)))
+    }
+
+    /// # Panics
+    /// If the clock is real.
+    pub fn advance_time(&self, duration_us: u64) {
+        let Self::Virtual(time_us) = self else { panic!("a real clock cannot advance by {duration_us} us") };
+        time_us.fetch_add(duration_us, Ordering::Relaxed);
     }
 
     pub fn get_time_us(&self) -> u64 {

@@ -85,7 +85,8 @@ impl MatchKey {
 struct Replay<'a> {
     input: ReplayInput<'a>,
     book: Book,
-    has_started: bool,
+    /// The revision before the feed's first transaction, once that is applied.
+    initial_revision: Option<u64>,
     remaining_writes: Peekable<std::vec::IntoIter<&'a AcknowledgedWrite>>,
     remaining_reads: &'a [(u64, Location)],
     unresolved_indices: FxHashMap<MatchKey, Vec<usize>>,
@@ -117,7 +118,7 @@ impl<'a> Replay<'a> {
         Self {
             input,
             book,
-            has_started: false,
+            initial_revision: None,
             remaining_writes: writes.into_iter().peekable(),
             remaining_reads: &input.reads.reads,
             unresolved_indices,
@@ -127,7 +128,8 @@ impl<'a> Replay<'a> {
 
     fn apply_transaction(&mut self, transaction: &Transaction) {
         let revision = transaction.revision;
-        if !std::mem::replace(&mut self.has_started, true) {
+        if self.initial_revision.is_none() {
+            self.initial_revision = Some(revision - 1);
             self.book.has_whole_feed = revision == 1;
             self.check_reads_at(revision - 1);
         }
@@ -162,12 +164,20 @@ impl<'a> Replay<'a> {
 
     fn skip_reads(&mut self, last_revision: u64) {
         for &(revision, location) in self.take_reads(last_revision) {
-            let is_empty_book =
-                || revision == 0 && self.input.recording.decode_event::<Read>(location).offers.is_empty();
-            if self.book.share.thread_index == 0 && !is_empty_book() {
+            if self.book.share.thread_index == 0
+                && self.needs_feed(&self.input.recording.decode_event(location))
+            {
                 self.report_missing_revision("a read", revision);
             }
         }
+    }
+
+    /// A snapshot from before the feed counts by its last page, because a client discards an interrupted one.
+    fn needs_feed(&self, read: &Read) -> bool {
+        let is_empty_book = read.revision == 0 && read.offers.is_empty();
+        let is_early_page = self.initial_revision.is_some_and(|revision| read.revision < revision)
+            && read.snapshot.is_some_and(|page| !page.is_last);
+        !is_empty_book && !is_early_page
     }
 
     fn report_missing_revision(&mut self, subject: &str, revision: u64) {

@@ -113,6 +113,7 @@ pub fn merge_summaries(summaries: Vec<Summary>) -> Result<Report, Error> {
     let has_all_writes = summaries.iter().all(|summary| summary.has_all_writes);
     let (mut report, mut causes, mut timeline) = (Report::default(), Causes::default(), Timeline::default());
     let (mut indices, mut chunk_digests) = (BTreeSet::new(), ChunkDigests::new());
+    let mut feed_ranges = BTreeSet::new();
     for summary in summaries {
         let Partition { index, count } = summary.partition;
         if count != partition_count || !indices.insert(index) {
@@ -123,6 +124,8 @@ pub fn merge_summaries(summaries: Vec<Summary>) -> Result<Report, Error> {
         causes.merge_causes(summary.causes);
         timeline.merge_timeline(summary.timeline);
         timeline.compact_points();
+        let outer_chunks = summary.chunk_digests.first().zip(summary.chunk_digests.last());
+        feed_ranges.extend(outer_chunks.map(|(&((first, _), _), &((_, last), _))| (first, last)));
         for ((first, last), digest) in summary.chunk_digests {
             if *chunk_digests.entry((first, last)).or_insert(digest) != digest {
                 let message =
@@ -130,6 +133,12 @@ pub fn merge_summaries(summaries: Vec<Summary>) -> Result<Report, Error> {
                 report.add_violation(ViolationKind::FeedFork, message);
             }
         }
+    }
+    if let [(first, last), .., (other_first, other_last)] = Vec::from_iter(feed_ranges)[..] {
+        report.add_unverified(format!(
+            "partitions recorded revisions {first} to {last} and {other_first} to {other_last}, so the ends of \
+             their feeds are not compared"
+        ));
     }
     timeline.check_order(&mut report);
     let unexplained_revisions = causes.find_unexplained_revisions(&mut report);

@@ -39,6 +39,13 @@ pub(crate) struct Worker {
     records: Records,
     loader: Option<Loader>,
     sources: Option<RequestSources>,
+    /// `sources` have generated every request that is scheduled up to this time.
+    generated_until_us: u64,
+}
+
+fn create_replica(context: &Context, worker_index: usize) -> Replica {
+    let partition = WorkerPartition { index: worker_index as u64, count: context.partition_count };
+    Replica::new(&context.market, partition, ms_to_us(context.workload.traders.recent_window_ms))
 }
 
 impl Worker {
@@ -52,18 +59,22 @@ impl Worker {
         let workload = &context.workload;
         let responses = ResponseSender::new(context.clock.clone(), index);
         let router = Router::open(&context, system, responses.clone())?;
-        let partition = WorkerPartition { index: index as u64, count: context.partition_count };
         Ok(Self {
             index,
             schedule: Arc::new(Schedule::new(workload, u64::MAX / 2)),
-            replica: Replica::new(&context.market, partition, ms_to_us(workload.traders.recent_window_ms)),
+            replica: create_replica(&context, index),
             dispatcher: Dispatcher::new(Arc::clone(&context), index, router, history),
             responses,
             records: Records::new(),
             loader: None,
             sources: None,
+            generated_until_us: 0,
             context,
         })
+    }
+
+    pub fn clear_replica(&mut self) {
+        self.replica = create_replica(&self.context, self.index);
     }
 
     pub fn apply_batch(&mut self, batch: &ChangeBatch) {
@@ -100,7 +111,7 @@ impl Worker {
     pub fn is_idle(&self) -> bool {
         self.dispatcher.count_requests() == 0
             && self.loader.as_ref().is_none_or(Loader::is_finished)
-            && (self.sources.is_none() || self.context.clock.get_time_us() > self.schedule.measured_us.end)
+            && (self.sources.is_none() || self.generated_until_us > self.schedule.measured_us.end)
     }
 
     /// Generates and sends the requests that are due. Returns whether there were any.
@@ -157,6 +168,7 @@ impl Worker {
         }
         traders.advance_time(now_us, repost_count, replica, dispatcher);
         fleets.advance_time(now_us, replica, dispatcher);
+        self.generated_until_us = now_us;
     }
 
     /// The reasons for which attempts have failed so far, for an error message.

@@ -20,6 +20,7 @@ const LOAD_STALL_TIMEOUT_US: u64 = 30_000_000;
 
 pub(super) enum Input {
     Changes(ChangeBatch),
+    ClearReplica,
     Load { existing_count: u64 },
     Start(Arc<Schedule>),
     Finish,
@@ -112,6 +113,7 @@ impl Driver {
             let input = self.inputs.lock().pop_front();
             match input {
                 Some(Input::Changes(batch)) => self.worker.apply_batch(&batch),
+                Some(Input::ClearReplica) => self.worker.clear_replica(),
                 Some(Input::Load { existing_count }) => {
                     self.worker.start_loading(existing_count);
                     self.set_stage(Stage::Loading {

@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 
 use super::coordination::Generators;
 use super::exchange::Message;
-use super::snapshots::{SnapshotRecorder, SnapshotRequest, download_snapshot};
+use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
 use crate::generator::Context;
 use crate::history_file::History;
 use crate::system::{Reader, SnapshotChunk, System};
@@ -45,7 +45,7 @@ impl SharedDownload<'_> {
             );
         }
         let (messages, offer_count) = self.address_offers(&chunks)?;
-        chunks.into_iter().for_each(|chunk| recorder.record_chunk(0, chunk));
+        chunks.into_iter().for_each(|chunk| recorder.record_event(SnapshotEvent::Chunk(chunk)));
         recorder.finish(revision);
         let offer_count = self.generators.agree_on_sum(offer_count)?;
         if offer_count == 0 {
@@ -71,20 +71,16 @@ impl SharedDownload<'_> {
     }
 
     fn download_partition(&self, revision: Option<u64>) -> Result<(u64, Vec<SnapshotChunk>)> {
-        let (mut chunks, mut current_attempt) = (Vec::new(), 0);
+        let mut chunks = Vec::new();
         let request = SnapshotRequest::Part { partition: self.partition, revision };
-        let revision = self.runtime.block_on(download_snapshot(
-            self.system,
-            self.reader,
-            request,
-            |attempt_index, mut chunk| {
-                if std::mem::replace(&mut current_attempt, attempt_index) != attempt_index {
-                    chunks.clear();
-                }
+        let download = download_snapshot(self.system, self.reader, request, |event| match event {
+            SnapshotEvent::Chunk(mut chunk) => {
                 chunk.offers.shrink_to_fit();
                 chunks.push(chunk);
-            },
-        ))?;
+            }
+            SnapshotEvent::Restart => chunks.clear(),
+        });
+        let revision = self.runtime.block_on(download)?;
         Ok((revision, chunks))
     }
 

@@ -15,6 +15,8 @@ mod results;
 mod snapshots;
 mod stages;
 mod subscriber;
+#[cfg(test)]
+mod tests;
 mod workers;
 
 use std::fs::File;

@@ -25,16 +25,21 @@ pub(super) enum SnapshotRequest {
     Part { partition: Partition, revision: Option<u64> },
 }
 
-/// Returns the snapshot's revision. `handle_chunk` also receives the index of the attempt, which changes when
-/// a download fails and starts again.
+pub(super) enum SnapshotEvent {
+    Chunk(SnapshotChunk),
+    /// The download has failed and starts again, possibly at another revision. Discard all earlier chunks.
+    Restart,
+}
+
+/// Returns the snapshot's revision.
 pub(super) async fn download_snapshot(
     system: &dyn System,
     mut reader: Reader,
     request: SnapshotRequest,
-    mut handle_chunk: impl FnMut(u64, SnapshotChunk),
+    mut handle_event: impl FnMut(SnapshotEvent),
 ) -> Result<u64> {
     let mut first_failure = None;
-    let mut attempt_index = 0;
+    let mut attempt_index = 0_u32;
     loop {
         let (mut chunks, partition, timeout) = match request {
             SnapshotRequest::Whole { minimum_revision } => {
@@ -49,7 +54,7 @@ pub(super) async fn download_snapshot(
             while let Some(mut chunk) = tokio::time::timeout(timeout, chunks.try_next()).await?? {
                 revision = Some(chunk.revision);
                 chunk.offers.retain(|offer| partition.contains_offer(offer.offer_id));
-                handle_chunk(attempt_index, chunk);
+                handle_event(SnapshotEvent::Chunk(chunk));
             }
             revision.context("the snapshot has no chunk")
         };
@@ -57,6 +62,7 @@ pub(super) async fn download_snapshot(
             Err(_) if first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT => {}
             result => return result.context("cannot download a snapshot"),
         }
+        handle_event(SnapshotEvent::Restart);
         attempt_index += 1;
         // The first attempt on a server can fail only because that server had yet to connect to the shards.
         if attempt_index.is_multiple_of(2) {
@@ -79,9 +85,11 @@ impl<'a> SnapshotRecorder<'a> {
         Self { history, clock, sent_at_us: clock.get_time_us(), attempt_index: 0 }
     }
 
-    pub fn record_chunk(&mut self, attempt_index: u64, chunk: SnapshotChunk) {
-        self.attempt_index = attempt_index;
-        self.record_page(chunk, false);
+    pub fn record_event(&mut self, event: SnapshotEvent) {
+        match event {
+            SnapshotEvent::Chunk(chunk) => self.record_page(chunk, false),
+            SnapshotEvent::Restart => self.attempt_index += 1,
+        }
     }
 
     /// Marks the latest attempt as complete.

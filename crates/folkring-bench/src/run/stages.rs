@@ -18,17 +18,16 @@ use super::faults::inject_fault;
 use super::host::measure_load;
 use super::initial_book::SharedDownload;
 use super::results::GeneratorResult;
-use super::snapshots::{SnapshotRecorder, SnapshotRequest, download_snapshot};
-use super::subscriber::{Feeds, Subscriber};
-use super::workers::WorkerThreads;
+use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
+use super::subscriber::{FeedEnd, Feeds, Subscriber};
+use super::workers::{ChangeSender, WorkerThreads};
 use crate::clock::seconds_to_us;
 use crate::generator::Context;
 use crate::history_file::{History, create_history};
-use crate::measurements::Measurements;
 use crate::report::{RunData, UsageMonitor};
 use crate::schedule::{Schedule, ScheduledEvent};
 use crate::servers::Servers;
-use crate::system::{Reader, SnapshotChunk, System};
+use crate::system::{Reader, System};
 use crate::workload::EventKind;
 
 /// Bounds the drift between the clocks of two generators during a run.
@@ -49,7 +48,8 @@ pub(super) struct Stages<'a> {
     /// The indexes of this generator's feed streams among those of all generators.
     fleet_indexes: Range<usize>,
     feed_count: usize,
-    subscribers: Vec<JoinHandle<Measurements>>,
+    /// The first one decodes its frames.
+    subscribers: Vec<JoinHandle<Subscriber>>,
     workers: WorkerThreads,
     /// The decoded feed and the other feeds run on separate threads, so that neither delays the other.
     replica_runtime: Runtime,
@@ -134,10 +134,7 @@ impl<'a> Stages<'a> {
             result.errors.push(format!("the final book is unverified: {error:#}"));
             acknowledged_revision
         });
-        self.feeds.end.get_or_init(|| (revision, self.context.clock.get_time_us() + FEED_DRAIN_TIMEOUT_US));
-        for subscriber in self.subscribers {
-            result.measurements += self.feed_runtime.block_on(subscriber)?;
-        }
+        self.finish_subscribers(revision, &mut result)?;
         result.measurements += self.workers.finish()?;
         result
             .errors
@@ -145,11 +142,32 @@ impl<'a> Stages<'a> {
         Ok((schedule, result))
     }
 
+    /// Every feed reaches `revision`. The decoded feeds of all generators then continue to exactly one revision,
+    /// because their digests are comparable only over equal ranges.
+    fn finish_subscribers(&mut self, revision: u64, result: &mut GeneratorResult) -> Result<()> {
+        let create_end = |revision| FeedEnd {
+            revision,
+            deadline_us: self.context.clock.get_time_us() + FEED_DRAIN_TIMEOUT_US,
+        };
+        // The feeds run during this wait for the other generators' snapshots, so that no position expires.
+        let revision = self.generators.agree_on_maximum(revision)?;
+        self.feeds.end.get_or_init(|| create_end(revision));
+        for (index, task) in self.subscribers.drain(..).enumerate() {
+            let mut subscriber = self.feed_runtime.block_on(task)?;
+            if index == 0 {
+                let end = create_end(self.generators.agree_on_maximum(subscriber.revision())?);
+                self.replica_runtime.block_on(subscriber.extend_feed(end));
+            }
+            result.measurements += subscriber.into_measurements();
+        }
+        Ok(())
+    }
+
     /// Returns the revision of the final book, once the workers have been sent the feed up to it.
     fn read_final_book(&mut self, result: &mut GeneratorResult) -> Result<u64> {
         self.context.options.print_progress("reading the final book");
         let started_at = Instant::now();
-        let (revision, offer_count) = self.read_partition(|_| {})?;
+        let (revision, offer_count) = self.read_partition(None)?;
         (result.final_offer_count, result.snapshot_s) = (offer_count, started_at.elapsed().as_secs_f64());
         self.wait_for_feed(revision)?;
         Ok(revision)
@@ -163,22 +181,27 @@ impl<'a> Stages<'a> {
     }
 
     /// Records a snapshot of this generator's partition, and returns its revision and number of synthetic offers.
-    fn read_partition(&mut self, mut handle_chunk: impl FnMut(&SnapshotChunk)) -> Result<(u64, u64)> {
+    fn read_partition(&mut self, mut workers: Option<&mut ChangeSender>) -> Result<(u64, u64)> {
         let reader = self.create_reader(self.fleet_indexes.start, true);
         let request = match self.feeds.partition {
             Partition::WHOLE => SnapshotRequest::Whole { minimum_revision: None },
             partition => SnapshotRequest::Part { partition, revision: None },
         };
         let mut recorder = SnapshotRecorder::new(&mut self.history, &self.context.clock);
-        let (mut counted_attempt, mut offer_count) = (0, 0);
-        let download = download_snapshot(&*self.feeds.system, reader, request, |attempt_index, chunk| {
-            if std::mem::replace(&mut counted_attempt, attempt_index) != attempt_index {
-                offer_count = 0;
+        let mut offer_count = 0;
+        let download = download_snapshot(&*self.feeds.system, reader, request, |event| {
+            match &event {
+                SnapshotEvent::Chunk(chunk) => {
+                    let changes = chunk.offers.iter().map(|offer| self.context.market.parse_offer(offer));
+                    offer_count += changes.filter(|change| change.template.is_some()).count() as u64;
+                    workers.iter_mut().for_each(|workers| workers.send_snapshot_chunk(chunk));
+                }
+                SnapshotEvent::Restart => {
+                    offer_count = 0;
+                    workers.iter().for_each(|workers| workers.clear_replicas());
+                }
             }
-            let changes = chunk.offers.iter().map(|offer| self.context.market.parse_offer(offer));
-            offer_count += changes.filter(|change| change.template.is_some()).count() as u64;
-            handle_chunk(&chunk);
-            recorder.record_chunk(attempt_index, chunk);
+            recorder.record_event(event);
         });
         let revision = self.replica_runtime.block_on(download)?;
         recorder.finish(revision);
@@ -186,10 +209,10 @@ impl<'a> Stages<'a> {
     }
 
     /// Returns the revision and the number of synthetic offers of the book that exists before the run.
-    fn read_initial_book(&mut self, handle_chunk: impl FnMut(&SnapshotChunk)) -> Result<(u64, u64)> {
+    fn read_initial_book(&mut self, workers: &mut ChangeSender) -> Result<(u64, u64)> {
         self.context.options.print_progress("reading the initial book");
         if self.feeds.partition == Partition::WHOLE {
-            return self.read_partition(handle_chunk);
+            return self.read_partition(Some(workers));
         }
         let download = SharedDownload {
             context: &self.context,
@@ -199,15 +222,12 @@ impl<'a> Stages<'a> {
             reader: self.create_reader(self.fleet_indexes.start, true),
             partition: self.feeds.partition,
         };
-        download.download_replica(&mut self.history, handle_chunk)
+        download.download_replica(&mut self.history, |chunk| workers.send_snapshot_chunk(chunk))
     }
 
     fn load_book(&mut self, run_data: &mut RunData) -> Result<()> {
         let mut workers = self.workers.create_change_sender(&self.context);
-        let (revision, existing_count) = self.read_initial_book(|chunk| {
-            chunk.offers.iter().for_each(|offer| _ = workers.distributor.add_entry(offer));
-            workers.send_changes(chunk.revision, true);
-        })?;
+        let (revision, existing_count) = self.read_initial_book(&mut workers)?;
         self.feeds.forwarded_revision.store(revision, Ordering::Release);
         let reader = self.create_reader(self.fleet_indexes.start, true);
         let subscriber =
@@ -258,27 +278,12 @@ impl<'a> Stages<'a> {
     }
 
     fn agree_on_schedule(&self, run_data: &mut RunData) -> Result<Arc<Schedule>> {
-        let Context { options, workload, clock, .. } = &*self.context;
+        let Context { options, clock, .. } = &*self.context;
         // The times of generator 0 apply to all, because their measurements are merged by the second.
         let (earliest_us, measure_at_unix_s) = self
             .generators
             .agree_on_value((), |_| (clock.get_time_us() + START_DELAY_US, options.measure_at_unix_s))?;
-        let mut schedule = Schedule::new(workload, earliest_us);
-        // External faults keep their wall-clock times, so a late start shortens the warmup.
-        if let Some(origin_us) = measure_at_unix_s.map(seconds_to_us) {
-            let late_s = earliest_us.saturating_sub(origin_us) as f64 / 1e6;
-            ensure!(
-                late_s == 0.0,
-                "the book was loaded {late_s:.1} s after --measure-at-unix-s; another run will reuse it"
-            );
-            schedule = Schedule::new(workload, origin_us - seconds_to_us(workload.warmup_s));
-            schedule.start_us = schedule.start_us.max(earliest_us);
-        }
-        schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
-        run_data.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
-        run_data.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
-        options.print_progress(format_args!("warmup ends at Unix time {:.3}", run_data.measured_from_unix_s));
-        Ok(Arc::new(schedule))
+        create_schedule(&self.context, earliest_us, measure_at_unix_s, run_data)
     }
 
     fn start_subscribers(&mut self, schedule: &Schedule) {
@@ -332,6 +337,32 @@ impl<'a> Stages<'a> {
             Ok(())
         })
     }
+}
+
+/// Also notes the schedule's times in `run_data`.
+pub(super) fn create_schedule(
+    context: &Context,
+    earliest_us: u64,
+    measure_at_unix_s: Option<f64>,
+    run_data: &mut RunData,
+) -> Result<Arc<Schedule>> {
+    let Context { options, workload, .. } = context;
+    let mut schedule = Schedule::new(workload, earliest_us);
+    // External faults keep their wall-clock times, so a late start shortens the warmup.
+    if let Some(origin_us) = measure_at_unix_s.map(seconds_to_us) {
+        let late_s = earliest_us.saturating_sub(origin_us) as f64 / 1e6;
+        ensure!(
+            late_s == 0.0,
+            "the book was loaded {late_s:.1} s after --measure-at-unix-s; another run will reuse it"
+        );
+        schedule = Schedule::new(workload, origin_us - seconds_to_us(workload.warmup_s));
+        schedule.start_us = schedule.start_us.max(earliest_us);
+    }
+    schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
+    run_data.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
+    run_data.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
+    options.print_progress(format_args!("warmup ends at Unix time {:.3}", run_data.measured_from_unix_s));
+    Ok(Arc::new(schedule))
 }
 
 fn print_workload_progress(context: &Context, schedule: &Schedule) {

@@ -43,9 +43,16 @@ pub(super) struct Feeds {
     pub schedule: OnceLock<Arc<Schedule>>,
     /// The last revision that was forwarded to the workers.
     pub forwarded_revision: AtomicU64,
-    /// Subscribers stop at this revision, or at this time if they do not reach it.
-    pub end: OnceLock<(u64, u64)>,
+    /// A subscriber may be past this already, or pass it with its last frame.
+    pub end: OnceLock<FeedEnd>,
     pub last_error: Mutex<String>,
+}
+
+/// A subscriber stops at `revision`, or at `deadline_us` if it does not reach it.
+#[derive(Clone, Copy)]
+pub(super) struct FeedEnd {
+    pub revision: u64,
+    pub deadline_us: u64,
 }
 
 /// A fleet that is catching up after a stall or a snapshot request.
@@ -64,6 +71,8 @@ pub(super) struct Subscriber {
     revision: u64,
     /// Revisions after this one have arrived but are not yet recorded as a range.
     recorded_revision: u64,
+    /// Replaces [`Feeds::end`], and cuts the frame that passes it.
+    exact_end: Option<FeedEnd>,
     /// This fleet's events, the latest first.
     events: Vec<ScheduledEvent>,
     recovery: Option<Recovery>,
@@ -94,6 +103,7 @@ impl Subscriber {
             history,
             revision,
             recorded_revision: revision,
+            exact_end: None,
             events,
             recovery: None,
             behind_since_us: None,
@@ -105,8 +115,35 @@ impl Subscriber {
         }
     }
 
-    pub async fn run(mut self) -> Measurements {
+    /// The last revision that has arrived.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Follows the feed until [`Feeds::end`].
+    pub async fn run(mut self) -> Self {
         self.set_position(self.revision);
+        self.follow_feed().await;
+        self.measure_lag(true);
+        if let Some(recovery) = self.recovery.take() {
+            let has_caught_up = self.feeds.end.get().is_some_and(|end| self.revision >= end.revision);
+            let duration_s = (self.get_time_us() - recovery.started_at_us) as f64 / 1e6;
+            self.measurements.record_resync(if has_caught_up { duration_s } else { f64::INFINITY });
+        }
+        self
+    }
+
+    /// Continues after [`Self::run`], and records nothing beyond `end`.
+    pub async fn extend_feed(&mut self, end: FeedEnd) {
+        self.exact_end = Some(end);
+        self.follow_feed().await;
+    }
+
+    pub fn into_measurements(self) -> Measurements {
+        self.measurements
+    }
+
+    async fn follow_feed(&mut self) {
         let mut frames = self.feeds.system.follow_feed(self.reader, self.revision);
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -139,14 +176,8 @@ impl Subscriber {
                 }
             }
         }
+        self.race = None;
         self.record_range();
-        self.measure_lag(true);
-        if let Some(recovery) = self.recovery {
-            let has_caught_up = self.feeds.end.get().is_some_and(|end| self.revision >= end.0);
-            let duration_s = (self.feeds.context.clock.get_time_us() - recovery.started_at_us) as f64 / 1e6;
-            self.measurements.record_resync(if has_caught_up { duration_s } else { f64::INFINITY });
-        }
-        self.measurements
     }
 
     fn get_time_us(&self) -> u64 {
@@ -154,10 +185,8 @@ impl Subscriber {
     }
 
     fn has_ended(&self) -> bool {
-        self.feeds
-            .end
-            .get()
-            .is_some_and(|&(revision, time_us)| self.revision >= revision || self.get_time_us() >= time_us)
+        let end = self.exact_end.or(self.feeds.end.get().copied());
+        end.is_some_and(|end| self.revision >= end.revision || self.get_time_us() >= end.deadline_us)
     }
 
     fn measure_lag(&mut self, is_final: bool) {
@@ -228,7 +257,7 @@ impl Subscriber {
         let (system, started_at_us) = (Arc::clone(&self.feeds.system), self.get_time_us());
         let minimum_revision = self.feeds.context.progress.get_acknowledged_revision().max(self.revision);
         let request = SnapshotRequest::Whole { minimum_revision: Some(minimum_revision) };
-        let mut download = pin!(download_snapshot(&*system, self.reader, request, |_, _| {}));
+        let mut download = pin!(download_snapshot(&*system, self.reader, request, drop));
         let revision = loop {
             tokio::select! {
                 result = &mut download => break result.ok(),
@@ -287,7 +316,11 @@ impl Subscriber {
         self.lag.exclusions_us.iter_mut().for_each(|range| range.end = range.end.min(now_us));
     }
 
-    fn handle_frame(&mut self, frame: FeedFrame) {
+    fn handle_frame(&mut self, mut frame: FeedFrame) {
+        if let Some(end) = self.exact_end.filter(|end| end.revision < frame.last_revision) {
+            frame.last_revision = end.revision;
+            frame.offers.retain(|offer| offer.version <= end.revision);
+        }
         let now_us = self.get_time_us();
         // Consecutive frames are recorded as one range. A discontinuity starts another for the checker to find.
         if frame.after_revision != self.revision {

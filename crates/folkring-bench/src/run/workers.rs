@@ -16,9 +16,15 @@ use super::driver::{Driver, Input, InputQueue};
 use crate::generator::{ChangeDistributor, Context, Worker};
 use crate::history_file::History;
 use crate::measurements::Measurements;
-use crate::system::System;
+use crate::system::{SnapshotChunk, System};
 
 const QUEUE_LENGTH: usize = 4096;
+
+/// A worker that has stopped gets nothing, and reports its error through `stage_results`.
+fn send_input(queues: &[Weak<InputQueue>], create_input: impl Fn() -> Input) {
+    queues.iter().filter_map(Weak::upgrade).for_each(|queue| queue.lock().push_back(create_input()));
+}
+
 /// Delivers the snapshot and the feed to the workers.
 pub(super) struct ChangeSender {
     pub distributor: ChangeDistributor,
@@ -26,6 +32,16 @@ pub(super) struct ChangeSender {
 }
 
 impl ChangeSender {
+    pub fn send_snapshot_chunk(&mut self, chunk: &SnapshotChunk) {
+        chunk.offers.iter().for_each(|offer| _ = self.distributor.add_entry(offer));
+        self.send_changes(chunk.revision, true);
+    }
+
+    /// Discards the chunks of an interrupted snapshot.
+    pub fn clear_replicas(&self) {
+        send_input(&self.queues, || Input::ClearReplica);
+    }
+
     /// Sends the entries that were added to `distributor`. It blocks while a running worker's queue is full.
     pub fn send_changes(&mut self, last_revision: u64, is_snapshot: bool) {
         for (queue, batches) in
@@ -107,14 +123,9 @@ impl WorkerThreads {
         ChangeSender { distributor: ChangeDistributor::new(Arc::clone(context)), queues: self.queues.clone() }
     }
 
-    /// A worker that has stopped gets nothing, and reports its error through `stage_results`.
-    fn send_input(&self, create_input: impl Fn() -> Input) {
-        self.queues.iter().filter_map(Weak::upgrade).for_each(|queue| queue.lock().push_back(create_input()));
-    }
-
     /// Starts a stage and waits until every worker has completed it, calling `show_progress` periodically.
     pub fn run_stage(&self, create_input: impl Fn() -> Input, mut show_progress: impl FnMut()) -> Result<()> {
-        self.send_input(create_input);
+        send_input(&self.queues, create_input);
         let mut remaining_count = self.threads.len();
         while remaining_count > 0 {
             match self.stage_results.recv_timeout(Duration::from_secs(5)) {
@@ -130,7 +141,7 @@ impl WorkerThreads {
     }
 
     pub fn finish(mut self) -> Result<Measurements> {
-        self.send_input(|| Input::Finish);
+        send_input(&self.queues, || Input::Finish);
         let mut total = Measurements::default();
         for thread in std::mem::take(&mut self.threads) {
             total += thread.join().map_err(|_| anyhow!("a worker thread panicked"))?;
@@ -141,6 +152,6 @@ impl WorkerThreads {
 
 impl Drop for WorkerThreads {
     fn drop(&mut self) {
-        self.send_input(|| Input::Finish);
+        send_input(&self.queues, || Input::Finish);
     }
 }

@@ -86,3 +86,13 @@ fn detects_entries_out_of_order() {
     let (report, _) = check_excerpts(&build_history().events, |_, offers| offers.swap(10, 11));
     assert!(list_kinds(&report).contains(&ViolationKind::VersionRegression), "{report}");
 }
+
+#[test]
+fn feeds_with_different_ends_are_unverified() {
+    let mut machine_events = split_events(&build_history().events);
+    let transaction =
+        Transaction { subscriber_id: 0, received_at_us: 1 << 40, revision: 32, offers: Default::default() };
+    machine_events[2].push(Event::Feed(FeedEvent::Transaction(transaction)));
+    let report = check_machines(&machine_events);
+    assert_eq!((report.violation_count, report.unverified_count), (0, 1), "{report}");
+}

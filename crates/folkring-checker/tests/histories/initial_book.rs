@@ -79,3 +79,19 @@ fn detects_missing_legs_without_initial_states() {
     builder.apply_operation(&builder.create_loop(1, &[1; 3], Exact));
     assert_eq!(check_partial_snapshots(&builder.events).violation_count, 1);
 }
+
+#[test]
+fn snapshot_before_the_feed_is_unverified_unless_it_was_interrupted() {
+    for is_last in [false, true] {
+        let mut builder = HistoryBuilder::with_offers(6);
+        builder.record_snapshot();
+        let Some(Event::Read(mut early_read)) = builder.events.pop() else { unreachable!() };
+        early_read.snapshot.as_mut().unwrap().is_last = is_last;
+        builder.commit_operation(builder.create_loop(1, &[1; 3], Exact));
+        builder.events = vec![Event::Read(early_read)];
+        builder.record_snapshot();
+        builder.commit_operation(builder.create_loop(4, &[1; 3], Exact));
+        let report = check_events(&Header::default(), &builder.events);
+        assert_eq!((report.violation_count, report.unverified_count), (0, is_last.into()), "{report}");
+    }
+}

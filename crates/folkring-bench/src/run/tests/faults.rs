@@ -1,0 +1,125 @@
+//! A run measures the recovery from each fault, whether it injects the fault or another program does.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use folkring_checker::event::Outcome;
+use parking_lot::Mutex;
+
+use super::system::{Action, create_system};
+use super::{assert_verified, create_options, create_workload, run_in_virtual_time};
+use crate::clock::Clock;
+use crate::servers::{FaultTargets, NodeSample};
+use crate::workload::Fault;
+use crate::{Report, RunOptions, Servers, run_benchmark};
+
+#[derive(Default)]
+struct RecordingServers {
+    calls: Mutex<Vec<(&'static str, Vec<u32>)>>,
+}
+
+impl Servers for RecordingServers {
+    fn sample_nodes(&self) -> Result<Vec<NodeSample>> {
+        Ok(vec![NodeSample { resident_bytes: 5 << 20, ..NodeSample::default() }])
+    }
+
+    fn can_inject_faults(&self) -> bool {
+        true
+    }
+
+    fn select_targets(&self, _: &Fault, _: u64) -> Result<FaultTargets> {
+        Ok(FaultTargets { machine_ids: vec![4], offer_filter: None })
+    }
+
+    fn start_fault(&self, _: &Fault, machine_ids: &[u32]) -> Result<()> {
+        self.calls.lock().push(("start", machine_ids.into()));
+        Ok(())
+    }
+
+    fn end_fault(&self, machine_ids: &[u32]) -> Result<()> {
+        self.calls.lock().push(("end", machine_ids.into()));
+        Ok(())
+    }
+}
+
+const PAUSE: &str = "faults=[{kind='pause', start_s=1, duration_s=2, target='all', recovery_origin='start', max_recovery_ms=500}]";
+
+#[test]
+fn injects_each_fault_and_samples_the_servers() {
+    let (servers, system) = (Arc::new(RecordingServers::default()), create_system(|_, _| Action::Execute));
+    let workload = create_workload(&["duration_s=4", PAUSE, "pass.max_memory_mib=4"]);
+    let report = run_benchmark(&workload, &create_options(), system, Some(servers.clone())).unwrap();
+    assert_verified(&report);
+    assert_eq!(*servers.calls.lock(), [("start", vec![4]), ("end", vec![4])]);
+    assert_eq!(report.faults[0].machine_ids, [4]);
+    assert!(report.failures.contains(&"max_memory_mib".to_owned()), "{report}");
+}
+
+/// Runs with an external fault that refuses every request during `outage_s`. With `fault_times`, that file reports
+/// a start 0.25 s earlier.
+fn run_with_outage(overrides: &[&str], outage_s: Range<f64>, fault_times: Option<&Path>) -> Report {
+    let clock = Clock::start_virtual();
+    let (origin_s, system_clock) = (clock.get_time_us() as f64 / 1e6 + 1.0, clock.clone());
+    fault_times
+        .inspect(|path| std::fs::write(path, format!("{}\n", origin_s + outage_s.start - 0.25)).unwrap());
+    let system = create_system(move |_, _| {
+        let time_s = system_clock.get_time_us() as f64 / 1e6 - origin_s;
+        if outage_s.contains(&time_s) { Action::Answer(Outcome::Refused) } else { Action::Execute }
+    });
+    let options = RunOptions {
+        external_faults: true,
+        measure_at_unix_s: Some(origin_s),
+        fault_times: fault_times.map(Path::to_owned),
+        ..create_options()
+    };
+    run_in_virtual_time(&create_workload(overrides), &options, system, clock)
+}
+
+#[test]
+fn outage_longer_than_its_deadline_fails_the_run() {
+    let report =
+        run_with_outage(&["name=<script>", "duration_s=5", PAUSE, "pass.cleared_p99_ms=50"], 1.0..3.0, None);
+    assert_eq!(report.faults[0].recovery_ms, Some(2000.0), "{report}");
+    assert!(matches!(report.clearing_gaps[..], [gap] if (2000..2100).contains(&gap.duration_ms)), "{report}");
+    assert!(report.failures.contains(&"max_recovery_ms of pause at 1 s".to_owned()), "{report}");
+    let page = report.render_html();
+    assert!(page.contains("&lt;script&gt;") && !page.contains("<script>") && page.contains(">pause</text>"));
+}
+
+/// The fault is planned at 1 s, but lasts from 3 s to 4.5 s.
+fn run_with_late_fault(fault_times: Option<&Path>) -> Report {
+    let overrides = [
+        "duration_s=7",
+        PAUSE,
+        "faults.0.max_recovery_ms=3000",
+        "retries.max_attempts=1",
+        "pass.max_refused_share=0",
+    ];
+    let report = run_with_outage(&overrides, 3.0..4.5, fault_times);
+    let fault = &report.faults[0];
+    assert_eq!((fault.start_s * 1e3 + fault.recovery_ms.unwrap()).round(), 4500.0, "{report}");
+    assert_eq!(report.measured["max_refused_share"], Some(0.0), "the real fault must be excluded: {report}");
+    report
+}
+
+#[test]
+fn late_external_fault_counts_from_its_first_effect() {
+    let report = run_with_late_fault(None);
+    assert!((2.95..=3.0).contains(&report.faults[0].start_s), "{report}");
+}
+
+#[test]
+fn late_external_fault_counts_from_its_reported_time() {
+    let report = run_with_late_fault(Some(tempfile::NamedTempFile::new().unwrap().path()));
+    assert_eq!(report.faults[0].start_s, 2.75, "{report}");
+}
+
+#[test]
+fn faults_that_nobody_injects_are_listed_as_ignored() {
+    let system = create_system(|_, _| Action::Execute);
+    let report = run_benchmark(&create_workload(&[PAUSE]), &create_options(), system, None).unwrap();
+    assert_eq!(report.ignored_keys, ["faults"]);
+    assert!(report.faults.is_empty());
+}
