@@ -44,23 +44,24 @@ pub struct BudgetRun {
 impl BudgetRun {
     /// Starts a cluster with the production topology and intervals, and posts a book.
     pub fn new(machine_count: usize, scale: f64) -> Self {
-        let settings = Settings { stale_filter_entries: 0, ..Settings::for_network(machine_count) };
-        let config = SimulationConfig {
+        Self::from_simulation(Simulation::new(Self::build_config(machine_count)), scale)
+    }
+
+    pub fn build_config(machine_count: usize) -> SimulationConfig {
+        SimulationConfig {
             topology: TopologyOptions::default(),
-            settings,
+            settings: Settings { stale_filter_entries: 0, ..Settings::for_network(machine_count) },
             counts_traffic: true,
             ..SimulationConfig::new(0, machine_count, 1)
-        };
-        let mut run = Self {
-            simulation: Simulation::new(config),
-            scale,
-            offer_ids: Vec::new(),
-            indexed_transaction_count: 0,
-        };
+        }
+    }
+
+    pub fn from_simulation(simulation: Simulation, scale: f64) -> Self {
+        let mut run = Self { simulation, scale, offer_ids: Vec::new(), indexed_transaction_count: 0 };
         run.simulation.wait_until_healthy();
         run.submit_load(500 * MILLISECOND, Self::generate_post);
         run.simulation.run_for(200 * MILLISECOND);
-        run.submit_load(50 * MILLISECOND, Self::generate_operation);
+        run.submit_requests(50 * MILLISECOND);
         run
     }
 
@@ -83,7 +84,7 @@ impl BudgetRun {
     pub fn measure_traffic(&mut self, duration: Microseconds) -> TrafficReport {
         self.simulation.cluster.network.traffic.clear();
         let first_revision = self.simulation.cluster.log.get_last_revision();
-        self.submit_load(duration, Self::generate_operation);
+        self.submit_requests(duration);
         let cluster = &self.simulation.cluster;
         let convert_to_rate = |count: u64| count * SECOND / duration;
         // A storage machine's shards have higher node ids than its relay.
@@ -122,6 +123,10 @@ impl BudgetRun {
             latencies,
             transactions_per_second: convert_to_rate(cluster.log.get_last_revision().0 - first_revision.0),
         }
+    }
+
+    pub(crate) fn submit_requests(&mut self, duration: Microseconds) {
+        self.submit_load(duration, Self::generate_operation);
     }
 
     fn submit_load(&mut self, duration: Microseconds, generate: fn(&mut Self) -> Operation) {

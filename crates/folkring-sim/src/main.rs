@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
-use folkring_sim::{BudgetRun, FaultKind, RunOptions, SECOND, SeedFailure, Summary, run_seed, run_seeds};
+use folkring_sim::{
+    BudgetRun, FailoverOptions, FailureSignal, FaultKind, MILLISECOND, RunOptions, SECOND, SeedFailure,
+    Simulation, SimulationConfig, Summary, measure_failover, run_seed, run_seeds,
+};
 
 /// Runs the cluster in a deterministic simulation with random faults.
 #[derive(Parser)]
@@ -16,7 +19,7 @@ struct Arguments {
     /// Fault kinds to skip, separated by commas.
     #[arg(long, global = true, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
-    /// Uses the production topology of this size. By default a seed selects 3 to 54 machines, and `budget` has 100.
+    /// Uses the production topology of this size. By default a seed selects 3 to 54 machines, and other commands have 100.
     #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(3..=2_000))]
     machines: Option<u16>,
 }
@@ -45,7 +48,39 @@ enum Command {
     Budget {
         #[arg(long, default_value_t = 1.0)]
         scale: f64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
     },
+    /// Prints the time of each stage of the recovery from the same failures.
+    Failover {
+        signal: FailureSignal,
+        #[arg(long, default_value_t = 0.2)]
+        scale: f64,
+        #[arg(long, default_value_t = 20)]
+        seed_count: u64,
+        /// The time to open a connection, or to use one that was idle for 30 s.
+        #[arg(long, default_value_t = 0)]
+        connection_delay_ms: u16,
+    },
+}
+
+fn print_failovers(options: FailoverOptions, seed_count: u64) {
+    let (mut stage_times, mut counters) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for report in (0..seed_count).map(|seed| measure_failover(seed, options)) {
+        for (stage, time) in report.stage_times {
+            stage_times.entry(stage).or_default().push(time / MILLISECOND);
+        }
+        report.counters.into_iter().for_each(|(name, value)| counters.entry(name).or_default().push(value));
+    }
+    println!("{:28} {:>7} {:>7} {:>7} {:>7}", "", "minimum", "median", "maximum", "seeds");
+    let stage_rows = stage_times.into_iter().map(|(stage, times)| (format!("{stage:?} (ms)"), times));
+    for (name, mut values) in
+        stage_rows.chain(counters.into_iter().map(|(name, values)| (name.into(), values)))
+    {
+        values.sort_unstable();
+        let count = values.len();
+        println!("{name:28} {:7} {:7} {:7} {count:7}", values[0], values[count / 2], values[count - 1]);
+    }
 }
 
 fn print_failures(summary: &Summary) {
@@ -74,13 +109,20 @@ fn main() -> ExitCode {
         excluded_faults,
         machine_count: machines.map(usize::from),
     };
+    let machine_count = options.machine_count.unwrap_or(100);
     match command {
         Command::Replay { seed } => {
             println!("passed: {:?}", run_seed(seed, &RunOptions { is_traced: true, ..options }));
             ExitCode::SUCCESS
         }
-        Command::Budget { scale } => {
-            let mut run = BudgetRun::new(options.machine_count.unwrap_or(100), scale);
+        Command::Failover { signal, scale, seed_count, connection_delay_ms } => {
+            let connection_delay = u64::from(connection_delay_ms) * MILLISECOND;
+            print_failovers(FailoverOptions { machine_count, scale, signal, connection_delay }, seed_count);
+            ExitCode::SUCCESS
+        }
+        Command::Budget { scale, seed } => {
+            let config = SimulationConfig { seed, ..BudgetRun::build_config(machine_count) };
+            let mut run = BudgetRun::from_simulation(Simulation::new(config), scale);
             println!("steady state: {}", run.measure_traffic(SECOND));
             run.crash_machines();
             println!("first second after the failures: {}", run.measure_traffic(SECOND));

@@ -23,7 +23,9 @@ use folkring_storage::MemoryFileSystem;
 use rand::SeedableRng;
 
 pub use self::inspection::add_counters;
-pub use self::network::{Envelope, MessageFate, Network, Traffic, generate_long_delay};
+pub use self::network::{
+    CONNECTION_IDLE_TIMEOUT, Envelope, MessageFate, Network, Traffic, generate_long_delay,
+};
 pub use self::supervisor::CrashKind;
 use crate::{
     MILLISECOND, Microseconds, Random, SimulationConfig, committed_log::CommittedLog, queue::EventQueue,

@@ -8,7 +8,10 @@ use std::{
 use folkring_protocol::{Channel, MachineId, Message, NodeId, codec::encode_value};
 use rand::RngExt;
 
-use crate::{Microseconds, Random};
+use crate::{Microseconds, Random, SECOND};
+
+/// A tunnelled network forgets a path that has carried nothing for this long.
+pub const CONNECTION_IDLE_TIMEOUT: Microseconds = 30 * SECOND;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -52,13 +55,15 @@ pub struct Network {
     pub blocked_connections: BTreeSet<(NodeId, NodeId)>,
     /// Added to each message that a machine sends to another, as the backlog of a slow machine is.
     pub machine_delays: BTreeMap<MachineId, Microseconds>,
-    /// Added to the first message of each connection.
+    /// The time to open a connection, which serves both directions, or to use one that was idle for 30 s.
     pub connection_delay: Microseconds,
     /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
     filter: Option<MessageFilter>,
     held_messages: Vec<Envelope>,
     last_arrivals: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
+    /// When each connection is open, and when it was last used. The lower node id is first.
+    connection_times: BTreeMap<(NodeId, NodeId, Channel), (Microseconds, Microseconds)>,
     last_writes: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
     /// By the first byte of the encoding.
     variant_names: BTreeMap<u8, Arc<str>>,
@@ -113,10 +118,15 @@ impl Network {
         if random.random_bool(self.reordering_probability) {
             return earliest_time + generate_long_delay(random);
         }
-        let connection = (envelope.from, envelope.to, envelope.message.channel());
-        let last_arrival =
-            self.last_arrivals.entry(connection).or_insert(earliest_time + self.connection_delay);
-        *last_arrival = earliest_time.max(*last_arrival);
+        let (from, to, channel) = (envelope.from, envelope.to, envelope.message.channel());
+        let opened_at = earliest_time + self.connection_delay;
+        let times = self.connection_times.entry((from.min(to), from.max(to), channel));
+        let (open_time, last_use_time) = times.or_insert((opened_at, earliest_time));
+        if earliest_time > std::mem::replace(last_use_time, earliest_time) + CONNECTION_IDLE_TIMEOUT {
+            *open_time = opened_at;
+        }
+        let last_arrival = self.last_arrivals.entry((from, to, channel)).or_default();
+        *last_arrival = earliest_time.max(*last_arrival).max(*open_time);
         *last_arrival
     }
 

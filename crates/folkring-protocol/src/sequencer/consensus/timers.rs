@@ -82,6 +82,7 @@ impl Consensus {
             self.timers.failed_election_count += u32::from(self.raft.state == StateRole::Candidate);
             // A pre-vote disturbs nobody, so it is repeated sooner than an election.
             self.raft.election_elapsed = ELECTION_TICKS / 2;
+            context.count_event("sequencer_campaigns");
             self.recovery.start_campaign();
             self.step_message(context, build_local_message(MessageType::MsgHup, self.raft.id));
         }
