@@ -8,7 +8,7 @@ use std::time::Duration;
 use folkring_book::UnixMillis;
 
 use crate::map::NodeSpec;
-use crate::pacing::ClusterClock;
+use crate::time::RemoteClock;
 use crate::{ClusterMap, Instant, Message, NodeId, Settings};
 
 /// Jobs on one lane run in submission order. Lanes run concurrently.
@@ -49,7 +49,8 @@ pub struct Context {
     /// May jump in either direction.
     pub wall_clock: UnixMillis,
     pub settings: Arc<Settings>,
-    pub(crate) cluster_clock: ClusterClock,
+    /// The clock of the ticks. It spreads from the leader with the log.
+    pub(crate) cluster_clock: RemoteClock,
     map: Arc<ClusterMap>,
     counters: BTreeMap<&'static str, u64>,
     pub(crate) actions: Vec<Action>,
@@ -64,7 +65,7 @@ impl Context {
             now: Instant::default(),
             wall_clock: 0,
             settings,
-            cluster_clock: ClusterClock::default(),
+            cluster_clock: RemoteClock::default(),
             map,
             counters: BTreeMap::new(),
             actions: Vec::new(),

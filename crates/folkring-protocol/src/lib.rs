@@ -5,10 +5,12 @@
 
 pub mod admin;
 pub mod batch;
+mod catch_up;
 pub mod certification;
 pub mod codec;
 mod context;
 pub mod gateway;
+mod keepalive;
 pub mod map;
 pub mod message;
 mod node;

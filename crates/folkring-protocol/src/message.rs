@@ -71,7 +71,7 @@ pub enum Message {
     Verdicts(VerdictBatch),
     /// To any sequencer, which replies with `Leader` if it knows one.
     FindLeader,
-    /// Sent by a new leader to proxies and to its subscribers in the map, and by another sequencer in reply
+    /// Sent by a new leader to its subscribers in the map, and by another sequencer in reply
     /// to a message that only the leader handles.
     Leader {
         term: u64,
@@ -141,7 +141,7 @@ pub enum Message {
         incarnation: u64,
     },
 
-    /// Gateway to proxy, on the path of a `Submit`. A proxy that hears the leader replies with `PathProbed`.
+    /// Gateway to proxy, on the path of a `Submit`. The proxy replies with `PathProbed`.
     ProbePath {
         origin: Origin,
         tag: u64,
@@ -149,6 +149,8 @@ pub enum Message {
     PathProbed {
         origin: Origin,
         tag: u64,
+        /// The proxy knows a leader, and no reply of that leader is overdue.
+        has_leader: bool,
     },
     /// Subscriber to a relay, which replies with the last index that it has received.
     GetLogIndex {
@@ -158,6 +160,16 @@ pub enum Message {
         tag: u64,
         index: u64,
     },
+
+    /// A new leader to each proxy. It repeats any validation from before `revision`, which is committed.
+    TermStarted {
+        term: u64,
+        revision: Revision,
+    },
+    /// Relay to gateway: the relay's connection to its proxy was closed or refused.
+    PathDown,
+    /// Only opens the connection, or keeps it in use.
+    Keepalive,
 }
 
 impl Message {

@@ -1,4 +1,4 @@
-//! One process: a role, plus the health reports and map updates that all roles share.
+//! One process: a role, plus the health reports, keepalives and map updates that all roles share.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use folkring_storage::{FileSystem, StorageError};
 use thiserror::Error;
 
 use crate::gateway::Gateway;
+use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
 use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
@@ -64,6 +65,7 @@ pub struct Node {
     pub context: Context,
     role: Box<dyn RoleMachine>,
     health_pacer: Pacer,
+    keepalive_pacer: Pacer,
 }
 
 impl Node {
@@ -79,7 +81,7 @@ impl Node {
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
             Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),
         };
-        Ok(Self { context, role, health_pacer: Pacer::default() })
+        Ok(Self { context, role, health_pacer: Pacer::default(), keepalive_pacer: Pacer::default() })
     }
 
     pub fn set_time(&mut self, now: Instant, wall_clock: UnixMillis) {
@@ -89,6 +91,7 @@ impl Node {
 
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         match &message {
+            Message::Keepalive => return,
             Message::Map(map) => return self.context.update_map(map),
             Message::Health { map_version, .. } if *map_version < self.context.map().version => {
                 self.context.send_message(from, Message::Map(self.context.map().clone()));
@@ -112,6 +115,9 @@ impl Node {
         if self.health_pacer.poll_periodic(&mut self.context, health_interval) {
             self.report_health();
         }
+        if self.keepalive_pacer.poll_periodic(&mut self.context, KEEPALIVE_INTERVAL) {
+            self.send_keepalives();
+        }
         std::mem::replace(&mut self.context.next_poll, Instant::NEVER)
     }
 
@@ -130,6 +136,14 @@ impl Node {
             map_version: self.context.map().version,
             role: self.role.get_status(&self.context),
             counters: self.context.counters().iter().map(|(&name, &value)| (name.into(), value)).collect(),
+        }
+    }
+
+    fn send_keepalives(&mut self) {
+        let (map, node_id) = (self.context.map().clone(), self.context.node_id);
+        let Some(spec) = map.nodes.get(&node_id).filter(|_| !map.is_local) else { return };
+        for peer in list_standby_peers(&map, node_id, spec) {
+            self.context.send_message(peer, Message::Keepalive);
         }
     }
 

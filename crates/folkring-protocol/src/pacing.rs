@@ -13,8 +13,6 @@ use rustc_hash::FxHashMap;
 use crate::batch::CommittedBatch;
 use crate::{Context, Instant, NodeId, Pacer};
 
-/// The clock takes the sample with the least network delay in each period of this length.
-const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// A tick up to this far behind the last released one is late. Any other difference is a clock change.
 const MAX_LATE_TICKS: u64 = 8;
 /// A barrier waits the whole `gather_timeout` only for a source that has delivered this many consecutive ticks, and a
@@ -22,28 +20,6 @@ const MAX_LATE_TICKS: u64 = 8;
 const MIN_CONSECUTIVE_TICKS: u64 = 10;
 /// A tick's high bits count its extra intervals, because proxies do not see the log from which its length derives.
 const EXTRA_INTERVAL_SHIFT: u32 = 56;
-
-/// An estimate of the leader's monotonic clock.
-#[derive(Default)]
-pub struct ClusterClock {
-    offset_us: i64,
-    max_sample_us: Option<i64>,
-    period_end: Instant,
-}
-
-impl ClusterClock {
-    pub fn read_us(&self, now: Instant) -> u64 {
-        now.0.wrapping_add_signed(self.offset_us)
-    }
-
-    pub fn record_sample(&mut self, now: Instant, sender_clock_us: u64) {
-        let sample_us = sender_clock_us.wrapping_sub(now.0) as i64;
-        self.max_sample_us = self.max_sample_us.max(Some(sample_us));
-        if let Some(offset_us) = self.max_sample_us.take_if(|_| now >= self.period_end) {
-            (self.offset_us, self.period_end) = (offset_us, now + CLOCK_PERIOD);
-        }
-    }
-}
 
 /// Allows a gateway one batch per tick.
 #[derive(Default)]
@@ -287,16 +263,5 @@ mod tests {
                 pacer.try_acquire(context)
             });
         assert_eq!(ticks, [Some(20), Some(10 | (1 << EXTRA_INTERVAL_SHIFT)), Some(20)]);
-    }
-
-    #[test]
-    fn clock_ignores_delayed_samples_and_follows_a_new_leader() {
-        let mut clock = ClusterClock::default();
-        for (now_us, sender_clock_us) in [(0, 900_000), (100_000, 1_100_000), (500_000, 1_450_000)] {
-            clock.record_sample(Instant(now_us), sender_clock_us);
-        }
-        assert_eq!(clock.read_us(Instant(600_000)), 1_600_000);
-        clock.record_sample(Instant(1_000_000), 7);
-        assert_eq!(clock.read_us(Instant(1_000_001)), 8);
     }
 }

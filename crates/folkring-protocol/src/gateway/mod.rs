@@ -6,6 +6,7 @@
 mod admission;
 mod calls;
 mod pages;
+mod paths;
 mod proxy_link;
 mod read_plan;
 mod reads;
@@ -142,7 +143,7 @@ impl Gateway {
             }
         }
         if has_reached_leader {
-            self.proxy_link.record_progress(context, from);
+            self.proxy_link.paths.record_progress(context, from);
         }
     }
 
@@ -238,9 +239,10 @@ impl RoleMachine for Gateway {
             {
                 self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
             }
-            Message::PathProbed { origin, tag } if origin.incarnation == context.incarnation => {
-                self.proxy_link.handle_probe_reply(context, from, tag);
+            Message::PathProbed { origin, tag, has_leader } if origin.incarnation == context.incarnation => {
+                self.proxy_link.handle_probe_reply(context, from, tag, has_leader);
             }
+            Message::PathDown => self.proxy_link.handle_link_down(context, from),
             Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {
                 self.pages.handle_query(context, from, tag, PageKey { revision, scan });
             }
@@ -277,7 +279,7 @@ impl RoleMachine for Gateway {
         }
         self.admit_queued_writes(context);
         self.proxy_link.send_due_batch(context);
-        self.proxy_link.compare_paths(context);
+        self.proxy_link.probe_paths(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);
     }

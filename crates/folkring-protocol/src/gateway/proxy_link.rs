@@ -1,7 +1,6 @@
 //! The gateway's tasks in flight: paced batches to one proxy, and resends of those that get no response.
 //!
-//! A path that is silent or closed is left at once, and used again as soon as it reaches the leader. A path that is
-//! only slow is left by the [`RouteSelector`], without resending.
+//! Tasks are resent when [`Paths`] leaves a silent or closed path, but not when it leaves a slow one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,29 +9,21 @@ use bytes::Bytes;
 use folkring_book::{UnknownCause, WriteResult};
 use rustc_hash::FxHashMap;
 
+use super::paths::{Paths, get_origin};
 use crate::codec::append_value;
-use crate::message::Origin;
 use crate::pacing::TickPacer;
 use crate::proxy::{Response, Task};
-use crate::route::RouteSelector;
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Without any sign of a loss, a task is resent after this many `proxy_timeout`s.
 const LOSS_TIMEOUT_COUNT: u32 = 5;
-const REQUIRED_VOTE_COUNT: u32 = 4;
 
 /// Who receives a task's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Caller {
-    Write {
-        ticket: u64,
-    },
-    Read {
-        read_id: u64,
-    },
-    /// Tests whether the preferred proxy is back.
-    Probe,
+    Write { ticket: u64 },
+    Read { read_id: u64 },
 }
 
 pub(super) struct Completion {
@@ -59,8 +50,6 @@ struct SentTask {
 
 #[derive(Default)]
 struct Target {
-    /// When it last returned a response that required the leader.
-    last_progress: Option<Instant>,
     /// The proxy process behind it.
     proxy_incarnation: Option<u64>,
     response_sequence: u64,
@@ -74,30 +63,15 @@ pub(super) struct ProxyLink {
     in_flight_weight: usize,
     last_task_id: u64,
     last_sequence: u64,
-    route_selector: RouteSelector,
-    /// How many of the node's `request_targets` are skipped after the selected one, because they were silent.
-    failover_count: usize,
+    pub(super) paths: Paths,
     targets: FxHashMap<NodeId, Target>,
     pub(super) send_pacer: TickPacer,
     /// The tick of the last paced batch.
     tick: u64,
     timeout_pacer: Pacer,
-    probe_pacer: Pacer,
-}
-
-fn get_origin(context: &Context) -> Origin {
-    Origin { gateway: context.node_id, incarnation: context.incarnation }
 }
 
 impl ProxyLink {
-    fn get_target(&self, context: &Context, failover_count: usize) -> Option<NodeId> {
-        let targets = &context.get_own_spec()?.request_targets;
-        Some(
-            targets[(self.route_selector.get_current_index(targets) + failover_count)
-                .checked_rem(targets.len())?],
-        )
-    }
-
     pub(super) fn in_flight_weight(&self) -> usize {
         self.in_flight_weight
     }
@@ -115,15 +89,15 @@ impl ProxyLink {
     fn add_unsent(&mut self, context: &mut Context, task_id: u64, start: usize, state: TaskState) {
         self.unsent.push((task_id, start..self.buffer.len(), state));
         if self.buffer.len() >= MAX_MESSAGE_BYTES {
-            self.send_batch(context, self.failover_count);
+            self.send_batch(context);
         }
     }
 
-    fn send_batch(&mut self, context: &mut Context, failover_count: usize) {
+    fn send_batch(&mut self, context: &mut Context) {
         let submissions = Bytes::copy_from_slice(&self.buffer);
         self.buffer.clear();
         // A gateway that was removed from the map has no target, and its tasks time out.
-        let target = self.get_target(context, failover_count);
+        let target = self.paths.get_current_target(context);
         for (task_id, range, state) in self.unsent.drain(..) {
             let (submission, target) = (submissions.slice(range), target.unwrap_or_default());
             self.sent.insert(
@@ -163,16 +137,9 @@ impl ProxyLink {
 
     /// Acts once per period of progress, so a target that refuses connections causes no loop.
     pub(super) fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
-        if self.targets.get_mut(&peer).and_then(|target| target.last_progress.take()).is_some() {
-            self.leave_target(context, peer);
+        if self.paths.take_progress(peer) {
+            self.paths.leave_target(context, peer);
             self.resend_tasks_of(context, peer, true);
-        }
-    }
-
-    fn leave_target(&mut self, context: &mut Context, target: NodeId) {
-        if self.get_target(context, self.failover_count) == Some(target) {
-            context.count_event("gateway_proxy_switches");
-            self.failover_count += 1;
         }
     }
 
@@ -185,28 +152,22 @@ impl ProxyLink {
         }
     }
 
-    pub(super) fn handle_probe_reply(&mut self, context: &Context, target: NodeId, tag: u64) {
-        if tag == self.route_selector.tag() {
-            self.route_selector.record_arrival(context.now, target);
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        context: &Context,
+        target: NodeId,
+        tag: u64,
+        has_leader: bool,
+    ) {
+        self.paths.handle_probe_reply(context, target, tag, has_leader);
+        // The target may hear the leader and still fail these tasks, so they first go to the other one.
+        if has_leader && !self.unsent.iter().any(|(.., state)| state.was_resent) {
+            self.paths.return_to_target(context, target);
         }
     }
 
-    /// An idle gateway sends no probe.
-    pub(super) fn compare_paths(&mut self, context: &mut Context) {
-        let map = context.map().clone();
-        let Some(spec) = map.nodes.get(&context.node_id).filter(|_| !self.sent.is_empty()) else { return };
-        let (selector, targets) = (&mut self.route_selector, &spec.request_targets);
-        let previous_index = selector.get_current_index(targets);
-        selector.evaluate_probe(context, targets, REQUIRED_VOTE_COUNT, "gateway_slow_path_switches");
-        if selector.get_current_index(targets) != previous_index {
-            self.failover_count = 0;
-        }
-        for target in selector.start_probe(context.now, targets).into_iter().flatten() {
-            context.send_message(
-                target,
-                Message::ProbePath { origin: get_origin(context), tag: selector.tag() },
-            );
-        }
+    pub(super) fn probe_paths(&mut self, context: &mut Context) {
+        self.paths.poll(context, self.sent.is_empty());
     }
 
     fn resend_tasks_of(&mut self, context: &mut Context, target: NodeId, may_have_run: bool) {
@@ -214,14 +175,6 @@ impl ProxyLink {
             self.sent.iter().filter(|(_, task)| task.target == target).map(|(&task_id, _)| task_id).collect();
         task_ids.sort_unstable();
         task_ids.into_iter().for_each(|task_id| self.resend_task(context, task_id, may_have_run));
-    }
-
-    /// Records that `target` reaches the leader, and returns to it if it is the selected one.
-    pub(super) fn record_progress(&mut self, context: &Context, target: NodeId) {
-        self.targets.entry(target).or_default().last_progress = Some(context.now);
-        if self.get_target(context, 0) == Some(target) {
-            self.failover_count = 0;
-        }
     }
 
     /// Returns `None` for a task that is already complete.
@@ -252,28 +205,29 @@ impl ProxyLink {
         if self.sent.is_empty() || !self.timeout_pacer.poll_periodic(context, timeout / 8) {
             return Vec::new();
         }
-        let (now, current_target) = (context.now, self.get_target(context, self.failover_count));
-        let overdue = self.sent.iter().filter(|(_, task)| now >= task.sent_at + timeout);
+        let (now, current_target) = (context.now, self.paths.get_current_target(context));
+        let overdue = self.sent.iter().filter(|(_, task)| now >= task.sent_at + timeout / 2);
         let mut task_ids: Vec<_> = overdue.map(|(&task_id, _)| task_id).collect();
         task_ids.sort_unstable();
         let mut completions = Vec::new();
         for task_id in task_ids {
-            let task = &self.sent[&task_id];
-            let last_progress = self.targets.get(&task.target).and_then(|target| target.last_progress);
-            let is_silent = last_progress.is_none_or(|time| now >= time + timeout);
-            if task.state.caller == Caller::Probe
-                || now >= task.state.started_at + context.settings.request_timeout()
-            {
+            let Some(task) = self.sent.get(&task_id) else { continue };
+            let silence = now.duration_since(self.paths.get_silence_start(task.target, task.sent_at));
+            let loss_timeout = timeout * if task.may_be_lost { 1 } else { LOSS_TIMEOUT_COUNT };
+            if now >= task.state.started_at + context.settings.request_timeout() {
                 let response = Response::Write(WriteResult::Unknown(UnknownCause::Timeout));
                 completions.extend(self.complete_task(context, task_id, response));
-            } else if is_silent {
-                if Some(task.target) == current_target {
-                    self.leave_target(context, task.target);
+            } else if silence >= timeout {
+                let target = task.target;
+                if Some(target) == current_target {
+                    self.paths.leave_target(context, target);
                 }
-                self.resend_task(context, task_id, true);
-            } else if task.may_be_lost || now >= task.sent_at + timeout * LOSS_TIMEOUT_COUNT {
+                self.resend_tasks_of(context, target, true);
+            } else if now >= task.sent_at + loss_timeout {
                 context.count_event("gateway_overdue_resends");
                 self.resend_task(context, task_id, true);
+            } else if silence >= timeout / 2 {
+                self.paths.start_search();
             }
         }
         completions
@@ -297,12 +251,7 @@ impl ProxyLink {
         }
         let Some(tick) = self.send_pacer.try_acquire(context) else { return };
         self.tick = tick;
-        self.send_batch(context, self.failover_count);
-        context.request_poll(context.now + context.settings.proxy_timeout());
-        if self.failover_count != 0 && self.probe_pacer.try_acquire(context, context.settings.proxy_timeout())
-        {
-            self.submit_task(context, Caller::Probe, &Task::ReadRevision);
-            self.send_batch(context, 0);
-        }
+        self.send_batch(context);
+        context.request_poll(context.now + context.settings.proxy_timeout() / 2);
     }
 }

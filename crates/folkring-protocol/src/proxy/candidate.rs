@@ -6,11 +6,12 @@ use folkring_book::{
 };
 
 use super::request::{Observation, RequestState, Task};
-use crate::Settings;
 use crate::batch::{LoopBody, LoopLeg, Spend};
 use crate::certification::{CandidateKind, CandidateOffer, CandidateWriter, Patch};
 use crate::codec::{append_value, decode_value};
-use crate::validation::Answer;
+use crate::gateway::PreparedWrite;
+use crate::validation::{Answer, Check};
+use crate::{Instant, Settings};
 
 impl Observation {
     fn get_state(&self) -> Option<OfferState> {
@@ -133,13 +134,29 @@ impl RequestState {
 
 /// Encodes candidates one after another.
 #[derive(Default)]
-pub(super) struct CandidateEncoder {
-    pub(super) candidates: CandidateWriter,
+pub struct CandidateEncoder {
+    pub candidates: CandidateWriter,
     /// Scratch space for the parts that the certifier does not decode.
     body: Vec<u8>,
 }
 
 impl CandidateEncoder {
+    /// For load generators: encodes `write` as if a replica had answered its checks at `revision` and `log_time`.
+    /// The answers must show that its id is absent and that its offers exist.
+    pub fn append_write(
+        &mut self,
+        settings: &Settings,
+        write: PreparedWrite,
+        (revision, log_time): (Revision, UnixMillis),
+        mut answer_check: impl FnMut(Check) -> Answer,
+    ) {
+        let mut request = RequestState::new(Task::Write(write), None, Instant::NEVER);
+        request.task.visit_checks(settings, |check| {
+            request.observations.push(Observation { answer: answer_check(check), revision, log_time });
+        });
+        self.append_request(settings, &request);
+    }
+
     pub(super) fn append_rejection(
         &mut self,
         settings: &Settings,

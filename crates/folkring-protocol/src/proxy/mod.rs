@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 
 use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
 
+pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::request::{ReplyRoute, Request, RequestState};
 pub use self::request::{Response, Submission, Task};
@@ -83,16 +84,9 @@ impl Proxy {
         let is_cancel = matches!(&task, Task::Write(write) if write.request.operation.is_cancel());
         let capacity = context.settings.max_proxy_requests * if is_cancel { 2 } else { 1 };
         self.started_count += 1;
-        let request = Box::new(RequestState {
-            task,
-            reply_to,
-            // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
-            deadline: context.now + context.settings.request_timeout() / 2,
-            may_have_committed: false,
-            min_revision: Revision(0),
-            read_revision: None,
-            observations: Vec::new(),
-        });
+        // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
+        let deadline = context.now + context.settings.request_timeout() / 2;
+        let request = Box::new(RequestState::new(task, reply_to, deadline));
         if self.started_count - self.responder.finished_count > capacity {
             context.count_event("proxy_overload_refusals");
             return self.refuse_request(context, request, Refusal::Overloaded);
@@ -142,6 +136,14 @@ impl Proxy {
                 context.count_event("proxy_lagging_validations");
                 self.revalidate_request(context, request, min_revision);
             }
+        }
+    }
+
+    /// The replicas may still lack the entries that `leader` inherited, and it would return the whole backlog.
+    fn handle_term_start(&mut self, context: &mut Context, leader: NodeId, term: u64, revision: Revision) {
+        self.submitter.observe_leader(context, leader, term, leader);
+        for request in self.submitter.abandoned.iter_mut().flat_map(|batch| &mut batch.writers) {
+            request.min_revision = request.min_revision.max(revision);
         }
     }
 
@@ -222,8 +224,9 @@ impl RoleMachine for Proxy {
                 self.validator.barrier.record_arrival(context, from, tick);
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
             }
-            Message::ProbePath { origin, tag } if self.submitter.get_responsive_leader(context).is_some() => {
-                context.send_message(from, Message::PathProbed { origin, tag });
+            Message::ProbePath { origin, tag } => {
+                let has_leader = self.submitter.has_prompt_leader(context);
+                context.send_message(from, Message::PathProbed { origin, tag, has_leader });
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
@@ -242,6 +245,7 @@ impl RoleMachine for Proxy {
                 }
             }
             Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::TermStarted { term, revision } => self.handle_term_start(context, from, term, revision),
             Message::Leader { term, leader } => self.submitter.observe_leader(context, from, term, leader),
             _ => {}
         }
@@ -249,6 +253,7 @@ impl RoleMachine for Proxy {
 
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.validator.handle_link_down(context, peer);
+        self.submitter.handle_link_down(peer);
     }
 
     fn poll(&mut self, context: &mut Context) {

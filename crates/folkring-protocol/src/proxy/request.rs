@@ -68,6 +68,19 @@ pub(super) struct RequestState {
 pub(super) type Request = Box<RequestState>;
 
 impl RequestState {
+    #[inline]
+    pub(super) fn new(task: Task, reply_to: Option<(ReplyRoute, u64)>, deadline: Instant) -> Self {
+        Self {
+            task,
+            reply_to,
+            deadline,
+            may_have_committed: false,
+            min_revision: Revision(0),
+            read_revision: None,
+            observations: Vec::new(),
+        }
+    }
+
     pub(super) fn build_refusal(&self, refusal: Refusal) -> Response {
         Response::Write(match self.may_have_committed {
             true => WriteResult::Unknown(UnknownCause::Timeout),

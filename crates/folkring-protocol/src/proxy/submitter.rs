@@ -27,6 +27,8 @@ pub(super) struct Batch {
 pub(super) struct Submitter {
     leader: LeaderTracker,
     last_heard: Option<Instant>,
+    /// When the first batch after `last_heard` was sent.
+    awaited_since: Option<Instant>,
     encoder: CandidateEncoder,
     open_batch: Option<Batch>,
     sent_batches: BTreeMap<BatchName, Batch>,
@@ -43,6 +45,17 @@ impl Submitter {
         self.leader.leader().filter(|_| {
             self.last_heard.is_some_and(|time| context.now < time + context.settings.health_timeout())
         })
+    }
+
+    /// The limit is below the silence after which a gateway probes its paths.
+    pub(super) fn has_prompt_leader(&self, context: &Context) -> bool {
+        self.get_responsive_leader(context).is_some()
+            && self.awaited_since.is_none_or(|time| context.now < time + context.settings.proxy_timeout() / 3)
+    }
+
+    /// The resulting search makes the followers test their own connections to the leader.
+    pub(super) fn handle_link_down(&mut self, peer: NodeId) {
+        self.last_heard.take_if(|_| self.leader.leader() == Some(peer));
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -89,6 +102,7 @@ impl Submitter {
                 },
             );
         }
+        self.awaited_since.get_or_insert(context.now);
         self.sent_batches.insert(name, Batch { time: context.now, ..batch });
     }
 
@@ -100,7 +114,7 @@ impl Submitter {
             }
         }
         if self.leader.leader() == Some(from) {
-            self.last_heard = Some(context.now);
+            (self.last_heard, self.awaited_since) = (Some(context.now), None);
         }
     }
 

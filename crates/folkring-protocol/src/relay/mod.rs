@@ -3,7 +3,7 @@
 mod reports;
 mod scatter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::Revision;
 
@@ -27,6 +27,8 @@ pub struct Relay {
     scatter: ValidationScatter,
     submits: Vec<Message>,
     submit_barrier: TickBarrier,
+    /// The gateways that have submitted since the last failure of the link to the proxy.
+    gateways: BTreeSet<NodeId>,
     health: BTreeMap<NodeId, NodeHealth>,
     health_pacer: Pacer,
 }
@@ -42,6 +44,7 @@ impl Relay {
             scatter: ValidationScatter::default(),
             submits: Vec::new(),
             submit_barrier: TickBarrier::default(),
+            gateways: BTreeSet::new(),
             health: BTreeMap::new(),
             health_pacer: Pacer::default(),
         }
@@ -83,16 +86,20 @@ impl Relay {
         }
     }
 
-    /// A relay uses only its preferred proxy. If that fails, its gateways switch to other relays.
     fn forward_submits(&mut self, context: &mut Context) {
         if !self.submit_barrier.try_release(context, !self.submits.is_empty()) {
             return;
         }
         let submits = std::mem::take(&mut self.submits);
-        if let Some(&proxy) = context.get_own_spec().and_then(|spec| spec.request_targets.first()) {
+        if let Some(proxy) = get_proxy(context) {
             submits.into_iter().for_each(|message| context.send_message(proxy, message));
         }
     }
+}
+
+/// A relay uses only its preferred proxy. If that fails, its gateways switch to other relays.
+fn get_proxy(context: &Context) -> Option<NodeId> {
+    context.get_own_spec()?.request_targets.first().copied()
 }
 
 impl RoleMachine for Relay {
@@ -108,6 +115,7 @@ impl RoleMachine for Relay {
             Message::Validated { round, replies } => self.scatter.add_replies(context, round, replies),
             Message::Submit { tick, .. } => {
                 self.submit_barrier.record_arrival(context, from, tick);
+                self.gateways.insert(from);
                 self.submits.push(message);
             }
             Message::ProbePath { .. } => self.submits.push(message),
@@ -121,8 +129,13 @@ impl RoleMachine for Relay {
         }
     }
 
-    fn handle_link_down(&mut self, _context: &mut Context, peer: NodeId) {
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
+        if get_proxy(context) == Some(peer) {
+            for gateway in std::mem::take(&mut self.gateways) {
+                context.send_message(gateway, Message::PathDown);
+            }
+        }
     }
 
     fn poll(&mut self, context: &mut Context) {

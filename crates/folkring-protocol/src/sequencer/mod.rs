@@ -123,6 +123,17 @@ impl Sequencer {
         }
     }
 
+    fn handle_leader_search(&mut self, context: &mut Context, from: NodeId) {
+        self.announce_leader(context, from);
+        let Some(leader) = self.consensus.get_leader().filter(|&leader| leader != context.node_id) else {
+            return;
+        };
+        self.consensus.probe_leader(context, leader);
+        if self.reachability.record_search(context, self.consensus.term(), from) {
+            self.consensus.request_leadership(context, leader);
+        }
+    }
+
     fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match (&mut self.leader, message) {
             (Some(_), Message::FromSubscriber(message)) => {
@@ -179,14 +190,7 @@ impl RoleMachine for Sequencer {
             }
             Message::RequestCommitNotices => self.publication.handle_notice_request(context, from),
             Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
-            Message::FindLeader => {
-                self.announce_leader(context, from);
-                if let Some(leader) = self.consensus.get_leader().filter(|&leader| leader != context.node_id)
-                    && self.reachability.record_search(context, self.consensus.term(), from)
-                {
-                    self.consensus.request_leadership(context, leader);
-                }
-            }
+            Message::FindLeader => self.handle_leader_search(context, from),
             Message::FetchLog { tag, request } => {
                 // A subscriber that knows the leader fetches from it last.
                 if self.leader.is_some() && matches!(request, FetchRequest::AfterIndex { .. }) {

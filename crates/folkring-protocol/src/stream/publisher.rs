@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use super::{PublisherMessage, SubscriberMessage};
 use crate::batch::{CommittedBatch, Position, SliceIndex, project_for_gateways};
+use crate::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use crate::map::SlotSet;
-use crate::{Context, Instant, Message, NodeId, Pacer};
+use crate::{Context, Instant, Message, NodeId};
 
 /// Log bytes per subscriber and poll, which bounds the delay that one catching-up subscriber causes.
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 /// A subscription ends after this many `stream_timeout`s without an acknowledgement.
 const EXPIRY_TIMEOUT_COUNT: u32 = 8;
 const MAX_DEPTH: u8 = 8;
-const CATCH_UP_INTERVAL: Duration = Duration::from_millis(10);
-/// A new subscription starts with this many intervals of the catch-up budget, to bridge a failover at once.
-const INITIAL_INTERVAL_COUNT: i64 = 8;
+/// A new subscription starts with the catch-up budget of this time, to bridge a failover at once.
+const INITIAL_CREDIT_DURATION: Duration = Duration::from_millis(80);
 
 struct BufferedBatch {
     batch: CommittedBatch,
@@ -66,8 +66,7 @@ struct Subscription {
     last_heard: Instant,
     needs_heartbeat: bool,
     last_batch_at: Option<Instant>,
-    /// Log bytes that may be sent now. The last batch can overdraw it.
-    credit_bytes: i64,
+    credit: Credit,
 }
 
 #[derive(Default)]
@@ -76,7 +75,7 @@ pub struct Publisher {
     slots: Option<Arc<SlotSet>>,
     subscriptions: BTreeMap<NodeId, Subscription>,
     depth: u8,
-    catch_up_pacer: Pacer,
+    catch_up_budget: CatchUpBudget,
 }
 
 #[derive(Default)]
@@ -126,7 +125,7 @@ impl Publisher {
             self.reset_position(batch.previous);
         }
         for subscription in self.subscriptions.values_mut() {
-            subscription.credit_bytes += batch.count_bytes() as i64;
+            subscription.credit.add_bytes(batch.count_bytes());
         }
         let buffer = &mut self.buffer;
         let min_byte_offset =
@@ -184,7 +183,7 @@ impl Publisher {
                     last_heard: context.now,
                     needs_heartbeat: false,
                     last_batch_at: None,
-                    credit_bytes: compute_interval_budget(context) * INITIAL_INTERVAL_COUNT,
+                    credit: Credit::new(compute_budget_bytes(context, INITIAL_CREDIT_DURATION)),
                 };
                 self.subscriptions.insert(from, subscription);
             }
@@ -218,25 +217,9 @@ impl Publisher {
             }
             !is_too_old && context.now < subscription.last_heard + expiry
         });
-        self.share_catch_up_budget(context, end);
+        let waiting = self.subscriptions.values_mut().filter(|entry| entry.sent_index < Some(end.index));
+        self.catch_up_budget.refill_credits(context, waiting.map(|entry| &mut entry.credit));
     }
-
-    fn share_catch_up_budget(&mut self, context: &mut Context, end: Position) {
-        let is_throttled =
-            |entry: &Subscription| entry.credit_bytes <= 0 && entry.sent_index < Some(end.index);
-        let throttled_count = self.subscriptions.values().filter(|entry| is_throttled(entry)).count() as i64;
-        if throttled_count == 0 || !self.catch_up_pacer.try_acquire(context, CATCH_UP_INTERVAL) {
-            return;
-        }
-        for subscription in self.subscriptions.values_mut().filter(|entry| is_throttled(entry)) {
-            subscription.credit_bytes += compute_interval_budget(context) / throttled_count + 1;
-        }
-        context.request_poll(context.now);
-    }
-}
-
-fn compute_interval_budget(context: &Context) -> i64 {
-    (context.settings.catch_up_bytes_per_s as f64 * CATCH_UP_INTERVAL.as_secs_f64()) as i64
 }
 
 impl Subscription {
@@ -263,7 +246,7 @@ impl Subscription {
         let message_end = buffer.get_byte_offset(*sent_index) + MAX_MESSAGE_BYTES;
         let mut batches = Vec::new();
         while let Some(next) = get_batch_after(*sent_index).filter(|next| next.byte_offset < window_end) {
-            if self.credit_bytes <= 0 {
+            if self.credit.is_exhausted() {
                 break;
             }
             if next.byte_offset >= message_end {
@@ -281,10 +264,10 @@ impl Subscription {
                 None => next.batch.clone(),
             };
             // Even a small slice costs the decoding of its whole batch.
-            self.credit_bytes -= batch.count_bytes().max(next.batch.count_bytes() / 4) as i64;
+            self.credit.spend_bytes(batch.count_bytes().max(next.batch.count_bytes() / 4));
             batches.push(batch);
         }
-        self.credit_bytes = self.credit_bytes.min(context.settings.stream_window_bytes as i64);
+        self.credit.limit_bytes(context.settings.stream_window_bytes);
         // Under load the batches serve as heartbeats.
         let is_quiet = self
             .last_batch_at

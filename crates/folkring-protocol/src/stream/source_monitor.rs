@@ -1,14 +1,12 @@
 //! Finds out whether an alternate relay has the log earlier than a subscriber's source delivers it.
 //!
-//! The alternate reports its last index, and the monitor measures how long the source takes to deliver that one. The
-//! same messages open the connection before a failover needs it, which can take seconds on a large network.
+//! The alternate reports its last index, and the monitor measures how long the source takes to deliver that one.
 
 use std::time::Duration;
 
 use crate::route::RouteSelector;
-use crate::{Context, Instant, Message, NodeId, Pacer};
+use crate::{Context, Instant, Message, NodeId};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Comparisons stop when the log has not grown for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each tier needs this many more votes than the one above, so that only the children of a slow relay move.
@@ -29,7 +27,6 @@ pub(super) struct SourceMonitor {
     /// What the alternate reported, until the source has delivered it.
     awaited_index: Option<u64>,
     previous_lag_entry_count: u64,
-    keepalive_pacer: Pacer,
 }
 
 impl SourceMonitor {
@@ -64,11 +61,6 @@ impl SourceMonitor {
     /// `own_index` is `None` for a subscriber that must keep its source.
     pub(super) fn poll(&mut self, context: &mut Context, own_index: Option<u64>) {
         self.update_relays(context);
-        if self.keepalive_pacer.poll_periodic(context, KEEPALIVE_INTERVAL) {
-            self.relays
-                .iter()
-                .for_each(|&relay| context.send_message(relay, Message::GetLogIndex { tag: 0 }));
-        }
         let Some((own_index, &source)) = own_index.zip(self.relays.get(self.get_source_index())) else {
             return self.selector.cancel_probe();
         };

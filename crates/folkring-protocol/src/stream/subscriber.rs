@@ -185,13 +185,26 @@ impl Subscriber {
                 let own_index = self.get_index();
                 self.source_monitor.handle_reply(context, from, tag, index, own_index);
             }
-            Message::Leader { term, leader } if self.leader.observe_leader(term, leader) => {
-                // A sequencer that leads again in a later term has dropped its subscriptions.
-                for link in &mut self.links {
-                    link.take_if(|link| link.source == leader);
-                }
-            }
+            Message::Leader { term, leader } => self.observe_leader(context, term, leader),
             _ => {}
+        }
+    }
+
+    fn observe_leader(&mut self, context: &Context, term: u64, leader: NodeId) {
+        let previous_leader = self.leader.leader();
+        if !self.leader.observe_leader(term, leader) {
+            return;
+        }
+        // A sequencer that leads again in a later term has dropped its subscriptions.
+        for link in &mut self.links {
+            link.take_if(|link| link.source == leader);
+        }
+        // The previous leader now ranks as a follower, but has probably failed.
+        if let Some(&LogSource::Follower(rank)) =
+            context.get_own_spec().and_then(|spec| spec.log_sources.first())
+            && previous_leader == Some(context.map().select_follower(rank, leader))
+        {
+            (self.preferred_heard_at, self.alternate_index) = (Instant::default(), 0);
         }
     }
 
@@ -352,15 +365,18 @@ impl Subscriber {
             }
         }
         let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
-        self.ensure_link(context, PREFERRED, preferred, is_preferred_silent);
+        let are_all_silent = is_preferred_silent && self.get_upstream(context).is_none();
+        // A lasting search makes the sequencers replace the leader, so one silent follower must not cause it.
+        let is_leader_silent =
+            if preferred == LogSource::Leader { is_preferred_silent } else { are_all_silent };
+        self.ensure_link(context, PREFERRED, preferred, is_leader_silent);
         if is_preferred_silent && sources.len() > 1 {
             let offset = 1 + self.alternate_index % (sources.len() - 1);
-            let is_silent = self.get_upstream(context).is_none();
             self.ensure_link(
                 context,
                 ALTERNATE,
                 sources[(preferred_index + offset) % sources.len()],
-                is_silent,
+                are_all_silent,
             );
         }
     }

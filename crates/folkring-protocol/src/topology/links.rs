@@ -177,10 +177,11 @@ fn list_top_sources(map: &ClusterMap, node_id: NodeId, tier_node_ids: &[NodeId])
     // Only a cluster that is sized for a fast log has this tier. A smaller one saves the two hops through a follower.
     let has_storage_groups = map.list_nodes(Role::Relay(StorageGroup)).next().is_some();
     let zone_index = usize::from(map.get_zone(node_id).expect("node_id is in the map"));
-    // Followers 0 and 1 usually forward appends to followers 2 and 3.
+    // Followers 0 and 1 forward appends, and follower 2 does too in a single chain. So follower 3 serves the third
+    // zone, and follower 2 only `FeedRoot` relays, which receive about half of the bytes.
     let ranks = match role {
-        Role::Relay(Zone) if has_storage_groups => [zone_index, 3],
-        Role::Relay(FeedRoot) => [3 - zone_index % 2, 2 + zone_index % 2],
+        Role::Relay(Zone) if has_storage_groups => [[0, 1, 3][zone_index], 2],
+        Role::Relay(FeedRoot) => [2 + zone_index % 2, 3 - zone_index % 2],
         _ => return [LogSource::Leader].into_iter().chain(peers).collect(),
     };
     ranks.into_iter().map(LogSource::Follower).chain(peers).chain([LogSource::Leader]).collect()

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::{Role, ShardId};
-use folkring_sim::{BudgetRun, MILLISECOND, SECOND, TrafficReport};
+use folkring_protocol::{Role, ShardId, map::RelayTier};
+use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
 const BYTE_BUDGET: u64 = 100_000_000;
 
+fn verify_report(report: &TrafficReport) {
+    for load in report.loads.values() {
+        assert!(load.messages_per_second <= MESSAGE_BUDGET, "{report}");
+        assert!(load.bytes_per_second <= BYTE_BUDGET, "{report}");
+    }
+}
+
 fn run_with_failures(machine_count: usize, scale: f64) {
-    let verify_report = |report: &TrafficReport| {
-        for load in report.loads.values() {
-            assert!(load.messages_per_second <= MESSAGE_BUDGET, "{report}");
-            assert!(load.bytes_per_second <= BYTE_BUDGET, "{report}");
-        }
-    };
     let mut run = BudgetRun::new(machine_count, scale);
     let report = run.measure_traffic(250 * MILLISECOND);
     assert!(report.transactions_per_second as f64 > 25_000.0 * scale, "{report}");
@@ -38,6 +39,15 @@ fn traffic_is_bounded_on_a_thousand_machines_at_scale_ten() {
 #[test]
 fn traffic_is_bounded_on_a_thousand_machines() {
     run_with_failures(1_000, 0.1);
+}
+
+#[test]
+fn relays_that_replace_a_failed_storage_group_relay_stay_within_the_budget() {
+    let mut run = BudgetRun::new(1_000, 1.0);
+    let cluster = &mut run.simulation.cluster;
+    cluster.crash_node(cluster.list_nodes(Role::Relay(RelayTier::StorageGroup))[0], CrashKind::PowerLoss);
+    run.measure_traffic(300 * MILLISECOND);
+    verify_report(&run.measure_traffic(300 * MILLISECOND));
 }
 
 /// 320 machines have every tier of relays.

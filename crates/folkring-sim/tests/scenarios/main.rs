@@ -8,6 +8,7 @@ mod consensus;
 mod corruption;
 mod disks;
 mod elasticity;
+mod failover;
 mod feeds;
 mod fixed_seeds;
 mod fixture;

@@ -20,7 +20,7 @@ fn delay_node(run: &mut BudgetRun, node_id: NodeId) {
     cluster.network.machine_delays.insert(cluster.hosts[&node_id].machine_id, MACHINE_DELAY);
 }
 
-fn get_counter(run: &BudgetRun, name: &str) -> usize {
+pub fn get_counter(run: &BudgetRun, name: &str) -> usize {
     run.simulation.cluster.collect_counters().get(name).map_or(0, |&count| count as usize)
 }
 

@@ -135,7 +135,7 @@ impl Consensus {
         let entry = Entry { context: encode_value(&header).into(), data: transactions, ..Entry::default() };
         self.chain_switch.record_entry(context, entry.data.len());
         for peer in self.peers.values_mut() {
-            peer.paced_appends.credit_bytes += (entry.context.len() + entry.data.len()) as i64;
+            peer.paced_appends.credit.add_bytes(entry.context.len() + entry.data.len());
         }
         let message = raft::eraftpb::Message {
             entries: vec![entry].into(),
@@ -312,6 +312,7 @@ impl Consensus {
                 is_recovering: self.is_recovering(),
                 log_end: self.get_log_end(),
                 wall_clock: context.wall_clock,
+                cluster_clock_us: context.cluster_clock.read_us(context.now),
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             route: Route::default(),

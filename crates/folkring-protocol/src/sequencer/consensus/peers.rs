@@ -7,33 +7,14 @@ use super::catch_up::PacedAppends;
 use super::timers::ELECTION_TICKS;
 use super::wire::Sender;
 use super::{Consensus, MAX_INFLIGHT_APPEND_COUNT};
+use crate::Context;
 use crate::sequencer::membership::{LiveSequencer, RaftId};
-use crate::{Context, Instant};
-
-/// After this time a lower reading replaces a higher one, because the peer's clock may have been set back.
-const CLOCK_READING_TICKS: usize = 4 * ELECTION_TICKS;
-/// Readings are whole milliseconds, so two with equal delays can differ by this much.
-const CLOCK_RESOLUTION_MS: u64 = 1;
-
-/// A peer's wall clock in one message, which is behind by the delay of that message.
-#[derive(Clone, Copy)]
-struct ClockReading {
-    wall_clock: UnixMillis,
-    received_at: Instant,
-    received_tick: usize,
-}
-
-impl ClockReading {
-    fn estimate_wall_clock(&self, now: Instant) -> UnixMillis {
-        self.wall_clock.saturating_add(now.duration_since(self.received_at).as_millis() as u64)
-    }
-}
+use crate::time::RemoteClock;
 
 pub(super) struct Peer {
     /// From the peer's last message.
     pub sender: Sender,
-    /// The recent reading with the least delay.
-    clock: ClockReading,
+    wall_clock: RemoteClock,
     /// Liveness counts ticks rather than time, so that a pause of this process makes no peer look dead.
     heard_tick: usize,
     /// The peer's flag in its last response to this leader.
@@ -49,31 +30,25 @@ pub(super) struct Peer {
 impl Consensus {
     pub(super) fn observe_peer(&mut self, context: &mut Context, sender: Sender) {
         let heard_tick = self.timers.tick_count;
-        let clock = ClockReading {
-            wall_clock: sender.wall_clock,
-            received_at: context.now,
-            received_tick: heard_tick,
-        };
+        if self.raft.leader_id == sender.raft_id.0 {
+            context.cluster_clock.record_sample(context.now, sender.cluster_clock_us);
+        }
+        let wall_clock_us = sender.wall_clock.saturating_mul(1_000);
         let known = self.peers.get_mut(&sender.raft_id.node_id());
         if let Some(peer) = known.filter(|peer| peer.sender.incarnation == sender.incarnation) {
             (peer.sender, peer.heard_tick) = (sender, heard_tick);
-            let extra_delay_ms =
-                peer.clock.estimate_wall_clock(context.now).saturating_sub(sender.wall_clock);
-            if extra_delay_ms == 0 || heard_tick > peer.clock.received_tick + CLOCK_READING_TICKS {
-                peer.clock = clock;
-            } else if extra_delay_ms <= CLOCK_RESOLUTION_MS {
-                peer.clock.received_tick = heard_tick;
-            }
-            return;
+            return peer.wall_clock.record_sample(context.now, wall_clock_us);
         }
+        let mut wall_clock = RemoteClock::default();
+        wall_clock.record_sample(context.now, wall_clock_us);
         let peer = Peer {
             sender,
-            clock,
+            wall_clock,
             heard_tick,
             is_response_recovering: true,
             response_tick: heard_tick,
             is_loading_entries: false,
-            paced_appends: PacedAppends::default(),
+            paced_appends: PacedAppends::new(context),
             direct_until_tick: 0,
         };
         self.peers.insert(sender.raft_id.node_id(), peer);
@@ -111,7 +86,7 @@ impl Consensus {
     /// The latest time that the clocks of a majority of voters have reached. One fast clock cannot raise it.
     pub fn compute_majority_time(&self, context: &Context) -> UnixMillis {
         self.membership.compute_majority_value(|raft_id| match self.get_live_peer(raft_id) {
-            Some(peer) => peer.clock.estimate_wall_clock(context.now),
+            Some(peer) => peer.wall_clock.read_us(context.now) / 1_000,
             None if raft_id == self.raft_id() => context.wall_clock,
             None => 0,
         })

@@ -33,6 +33,7 @@ pub(super) struct Timers {
     /// Consecutive ticks at which this leader's disk was stalled, or lacked what was committed a tick earlier.
     disk_lag_ticks: usize,
     handover_tick: Option<usize>,
+    leader_probe_tick: usize,
 }
 
 impl Consensus {
@@ -55,6 +56,16 @@ impl Consensus {
     pub fn handle_link_down(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
             self.expire_lease();
+        }
+    }
+
+    /// A machine that has rebooted resets a connection only when it receives data, and a follower otherwise only
+    /// replies. Call it when another node suspects the leader. It sends at most one message per tick.
+    pub fn probe_leader(&mut self, context: &mut Context, leader: NodeId) {
+        if std::mem::replace(&mut self.timers.leader_probe_tick, self.timers.tick_count)
+            != self.timers.tick_count
+        {
+            self.send_hello(context, leader);
         }
     }
 
@@ -102,12 +113,13 @@ impl Consensus {
     fn send_hellos(&self, context: &mut Context) {
         for node_id in context.map().clone().list_nodes(Role::Sequencer) {
             if node_id != context.node_id {
-                context.send_message(
-                    node_id,
-                    Message::Sequencer(self.build_message(context, node_id, Body::Hello)),
-                );
+                self.send_hello(context, node_id);
             }
         }
+    }
+
+    fn send_hello(&self, context: &mut Context, to: NodeId) {
+        context.send_message(to, Message::Sequencer(self.build_message(context, to, Body::Hello)));
     }
 
     fn tick_leader(&mut self, context: &mut Context) {

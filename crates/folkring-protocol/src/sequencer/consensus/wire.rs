@@ -68,6 +68,8 @@ pub(super) struct Sender {
     /// The term and index of the last entry, if the sender is a voter in its own membership.
     pub log_end: Option<(u64, u64)>,
     pub wall_clock: UnixMillis,
+    /// Followers adopt the leader's, so that the ticks continue after an election.
+    pub cluster_clock_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

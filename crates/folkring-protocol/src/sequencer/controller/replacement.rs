@@ -6,7 +6,7 @@ use super::Assessment;
 use super::placement::{Placement, STORAGE_RELAY};
 use crate::map::REPLICA_COUNT;
 use crate::topology::DEDICATED_MACHINE_COUNT;
-use crate::{ClusterMap, MachineId, NodeId, Role};
+use crate::{ClusterMap, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
 const MACHINES_PER_RECEIVER: usize = 8;
@@ -29,10 +29,14 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
         let role = placement.map.nodes[&node_id].role;
         let is_leaving = must_leave(placement.map, assessment, node_id);
         let peer_counts = placement.count_peers(role, Some(node_id));
-        // Selecting a host visits every machine, which is too slow to repeat for every node in every run.
-        if (is_leaving || is_misplaced(placement, node_id, peer_counts))
+        let should_move = |zone_index, is_host_empty| {
+            is_leaving || is_better_host(placement, node_id, peer_counts, zone_index, is_host_empty)
+        };
+        // Selecting a host visits every machine, so the best conceivable host is tested first.
+        let best_zone_index = (0..REPLICA_COUNT).min_by_key(|&index| peer_counts[index]).unwrap_or(0);
+        if should_move(best_zone_index, true)
             && let Some(host) = placement.select_host(role, Some(node_id))
-            && (is_leaving || is_better_host(placement, node_id, host, peer_counts))
+            && should_move(placement.get_zone_index(host), placement.hosts[&host].is_empty())
             && (receivers.len() < max_receiver_count || receivers.contains(&host))
         {
             receivers.insert(host);
@@ -52,25 +56,15 @@ fn is_movable(map: &ClusterMap, node_id: NodeId) -> bool {
 fn is_better_host(
     placement: &Placement,
     node_id: NodeId,
-    host: MachineId,
     peer_counts: [usize; REPLICA_COUNT],
+    zone_index: usize,
+    is_host_empty: bool,
 ) -> bool {
-    let (map, spec) = (&*placement.map, &placement.map.nodes[&node_id]);
-    if !placement.hosts.contains_key(&spec.machine_id) {
-        return false;
-    }
-
-    let [new_count, old_count] =
-        [host, spec.machine_id].map(|machine_id| peer_counts[placement.get_zone_index(machine_id)]);
-    let gains_own_machine = placement.hosts[&host].is_empty() && needs_own_machine(map, node_id);
-    new_count < old_count || (new_count == old_count && gains_own_machine)
-}
-
-fn is_misplaced(placement: &Placement, node_id: NodeId, peer_counts: [usize; REPLICA_COUNT]) -> bool {
-    let spec = &placement.map.nodes[&node_id];
-
-    let own_count = peer_counts[placement.get_zone_index(spec.machine_id)];
-    peer_counts.iter().any(|&count| count < own_count) || needs_own_machine(placement.map, node_id)
+    let machine_id = placement.map.nodes[&node_id].machine_id;
+    let (new_count, old_count) = (peer_counts[zone_index], peer_counts[placement.get_zone_index(machine_id)]);
+    placement.hosts.contains_key(&machine_id)
+        && (new_count < old_count
+            || (new_count == old_count && is_host_empty && needs_own_machine(placement.map, node_id)))
 }
 
 fn needs_own_machine(map: &ClusterMap, node_id: NodeId) -> bool {

@@ -46,7 +46,10 @@ impl Leader {
         tracing::info!(term, index = state.index(), "this sequencer is the leader");
         context.count_event("sequencer_elections_won");
         for (&node_id, spec) in &state.map.nodes {
-            if spec.role == Role::Proxy || spec.log_sources.contains(&LogSource::Leader) {
+            if spec.role == Role::Proxy {
+                context
+                    .send_message(node_id, Message::TermStarted { term, revision: state.position.revision });
+            } else if spec.log_sources.contains(&LogSource::Leader) {
                 context.send_message(node_id, Message::Leader { term, leader: context.node_id });
             }
         }

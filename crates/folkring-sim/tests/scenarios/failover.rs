@@ -1,0 +1,86 @@
+//! The time and the repeated work that a leader's loss costs a cluster with production intervals.
+
+use folkring_protocol::{
+    NodeId, Role,
+    map::{LogSource, RelayTier},
+};
+use folkring_sim::FailoverStage::{AllFeedsResumed, FirstAcknowledgement, LastSlowResult};
+use folkring_sim::{
+    BudgetRun, CrashKind, FailoverOptions, FailureSignal, MILLISECOND, Microseconds, SECOND, measure_failover,
+};
+
+use crate::slow_nodes::get_counter;
+
+fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Microseconds) {
+    // A gateway notices a silent path only with a request in flight, so the rate per gateway must not fall.
+    let scale = machine_count as f64 / 1_000.0;
+    for (signal, max_pause_ms, max_recovery_ms) in
+        [(FailureSignal::Reset, 200, 400), (FailureSignal::Silence, 600, 700)]
+    {
+        for seed in 0..seed_count {
+            let report =
+                measure_failover(seed, FailoverOptions { machine_count, scale, signal, connection_delay });
+            for (stage, limit_ms) in [
+                (FirstAcknowledgement, max_pause_ms),
+                (AllFeedsResumed, max_recovery_ms),
+                (LastSlowResult, max_recovery_ms),
+            ] {
+                assert!(
+                    report.stage_times[&stage] < limit_ms * MILLISECOND,
+                    "seed {seed}, {signal:?}: {report:?}"
+                );
+            }
+            let counters = &report.counters;
+            assert!(
+                counters["sequencer_revalidations"] * 50 < counters["sequencer_candidates"],
+                "{report:?}"
+            );
+        }
+    }
+}
+
+fn crash_node(run: &mut BudgetRun, node_id: NodeId) {
+    run.simulation.cluster.crash_node(node_id, CrashKind::PowerLoss);
+}
+
+#[test]
+fn clearing_is_back_within_a_second_on_100_machines_although_new_connections_are_slow() {
+    verify_failovers(100, 2, 2 * SECOND);
+}
+
+#[test]
+fn clearing_is_back_within_a_second_on_650_machines() {
+    verify_failovers(650, 1, 0);
+}
+
+#[test]
+fn gateways_resend_nothing_during_an_election() {
+    let mut run = BudgetRun::new(40, 0.1);
+    let leader = run.simulation.cluster.find_leader().unwrap();
+    crash_node(&mut run, leader);
+    assert!(*run.measure_traffic(SECOND).latencies.last().unwrap() > 400 * MILLISECOND);
+    assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
+}
+
+#[test]
+fn failed_follower_with_several_subscribers_does_not_depose_the_leader() {
+    let mut run = BudgetRun::new(450, 0.02);
+    let (map, leader) = (run.simulation.cluster.map.clone(), run.simulation.cluster.find_leader().unwrap());
+    let subscribers =
+        map.nodes.values().filter(|spec| spec.log_sources.first() == Some(&LogSource::Follower(2)));
+    assert!(subscribers.count() >= 2);
+    crash_node(&mut run, map.select_follower(2, leader));
+    run.simulation.run_for(6 * SECOND);
+    assert_eq!(get_counter(&run, "sequencer_elections_won"), 1);
+}
+
+#[test]
+fn relay_tells_its_gateways_that_its_proxy_has_closed_the_connection() {
+    let mut run = BudgetRun::new(450, 0.1);
+    let cluster = &mut run.simulation.cluster;
+    cluster.config.link_down_probability = 1.0;
+    let proxy = cluster.map.nodes[&cluster.list_nodes(Role::Relay(RelayTier::Feed))[0]].request_targets[0];
+    crash_node(&mut run, proxy);
+    let report = run.measure_traffic(500 * MILLISECOND);
+    assert!(*report.latencies.last().unwrap() < 150 * MILLISECOND, "{report}");
+}
