@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use folkring_protocol::sequencer::COMMIT_INDEX_GAUGE;
@@ -17,7 +19,11 @@ use serde::{Deserialize, Serialize};
 use crate::directory::ClusterDirectory;
 use crate::files::{read_json, remove_file, write_json};
 use crate::machine::Machine;
-use crate::operator::Operator;
+use crate::operator::{NodeReport, Operator};
+
+/// How long a stop waits for an election or a catch-up to end.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Every write, copy or replacement changes the inode's change time, which no system call can set.
 #[derive(PartialEq, Deserialize, Serialize)]
@@ -52,12 +58,10 @@ impl StopRecord {
     }
 
     /// The records to write once the cluster has stopped, each with its commit index. A sequencer that is still
-    /// catching up gets none.
+    /// catching up after `HEALTH_TIMEOUT` gets none.
     pub fn list_for_healthy_sequencers(directory: &ClusterDirectory) -> Result<Vec<(Self, u64)>> {
         let map = directory.read_map()?;
-        let operator = Operator::new(&directory.get_bundle(), map.clone())?;
-        let mut reports = operator.fetch_reports(map.list_nodes(Role::Sequencer))?;
-        reports.retain(|_, report| report.status.role.is_healthy);
+        let reports = fetch_healthy_reports(directory, &map)?;
         let records = reports.into_iter().filter_map(|(node_id, report)| {
             let (_, index) = report.status.counters.iter().find(|(name, _)| name == COMMIT_INDEX_GAUGE)?;
             Some((Self::for_node(directory, &map, node_id), *index))
@@ -100,5 +104,28 @@ impl StopRecord {
             versions.insert(entry.file_name().to_string_lossy().into_owned(), version);
         }
         Ok(versions)
+    }
+}
+
+/// The reports of the healthy sequencers. It waits for the others, unless the machine of one is stopped.
+fn fetch_healthy_reports(
+    directory: &ClusterDirectory,
+    map: &Arc<ClusterMap>,
+) -> Result<BTreeMap<NodeId, NodeReport>> {
+    let operator = Operator::new(&directory.get_bundle(), map.clone())?;
+    let sequencers: Vec<_> = map.list_nodes(Role::Sequencer).collect();
+    let is_stopped =
+        |node_id| directory.get_machine(map.nodes[node_id].machine_id).find_supervisor().is_none();
+    let deadline = Instant::now() + HEALTH_TIMEOUT;
+    loop {
+        let mut reports = operator.fetch_reports(sequencers.iter().copied())?;
+        reports.retain(|_, report| report.status.role.is_healthy);
+        if reports.len() == sequencers.len()
+            || Instant::now() >= deadline
+            || sequencers.iter().any(is_stopped)
+        {
+            return Ok(reports);
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -119,6 +119,18 @@ fn recovers_machine_that_was_emptied_while_the_cluster_was_stopped() {
 }
 
 #[test]
+fn recovers_emptied_machine_after_a_stop_that_began_without_a_leader() {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    cluster.inject_fault(ALL_MACHINES, Fault::Kill).unwrap();
+    cluster.recover_machines(ALL_MACHINES).unwrap();
+    cluster.stop().unwrap();
+    empty_directory(&cluster.directory().get_machine(MachineId(0)).data_directory);
+    run_command(cluster.directory(), "cluster start").unwrap();
+    workload.verify_results();
+}
+
+#[test]
 fn refuses_start_with_one_emptied_and_one_rolled_back_machine() {
     let cluster = start_cluster();
     let workload = Workload::start(cluster.directory());
