@@ -53,8 +53,8 @@ for 3 s" in percent, over 40 s; in the first three rows the second value is over
 | The chosen rule with other seeds and other slow gateways | 0.2, 0.4 | 0.2, 1.0 | 0.2, 2.4 | 8.2, 7.6 | 57, 47 |
 
 We tried about 80 combinations. Twelve gateways were slightly better than eight, but each connection costs result packets, which the
-model omits. **Gateways that are 80% busy still gain nothing from moving clients, and at 90% they lose much.** Clients would have
-to learn which gateways are idle, which is not built.
+model omits. Gateways that were 80% busy still gained nothing from moving clients, and at 90% they lost much; the next
+section changes that.
 
 Hedging a write after 200 ms would hide more, but the workload prescribes a timeout of 1 s.
 
@@ -64,6 +64,47 @@ all feeds below a slow zone relay before the relays could bypass it. The generat
 overtakes it, because a first packet on that network can take seconds. The client library cannot cut an encoded frame, so it
 closes first. We have measured no gain of either. Two local pairs of runs with a paused machine, on a contended host, had a feed
 lag p99 of 7 and 54 ms before (release build) and 9 and 116 ms after (dev build, 0.4 s), which shows only that failover still works.
+
+## Leaving only when it helps
+
+At scale 10 the leader was the limit, and each client changed its gateway about 20 times. The model reproduces that (10 times in
+40 s) with a saturated leader, which adds a random delay with a mean of 20 to 400 ms to every batch. It now also has a tick of jitter, and
+counts batches that wait 50 ms at their gateway. It showed three causes:
+
+- A trial has three samples, and among widely varying latencies the quick ones return first.
+- A client that saw a timeout gave half of its load to its spare, which has a client of its own.
+- A gateway's own client left because of visitors, and a visitor without a faster spare never left.
+
+Each row adds one change, at seed 0. Cells give late batches in percent, and in parentheses the departures of all 350 clients.
+
+| Change | Saturated leader, 80% busy | 5% slow, 90% busy | 25% slow for 3 s, 90% busy |
+|---|---|---|---|
+| Before | 37 (3,615) | 58 | 45 |
+| No second gateway on overload; a spare counts with its recent peak if that is 250 ms or more | 20 (1,188) | 63 | 73 |
+| Return once three replacements are slower than the spare was | 0.01 (451) | 15 | 16 |
+| Stay while the latency falls | 0.01 (382) | 15 | 15 |
+| Wait 2 s unless the gateway is 2.5 times slower | 0 (178) | 7.0 | 8.6 |
+| That return only in the first 3 s; stay 4 to 32 s, doubling, instead of 15; small changes of limits | 0 (116) | 6.6 | 7.9 |
+| Never moving | 0 | 5.7 | 7.9 |
+
+The last change keeps a later burst from tying a client to a gateway that is really slow. *Rejected:* confirming with the second
+spare slowed the escape (0.36% against 0.23%) and stopped no cascade. Requiring a difference of 1.5 standard deviations removed all
+departures under the saturated leader, but by its design would keep a client on a gateway that stalls now and then.
+
+The result with a seed that was not used for tuning, before and after
+(`cargo test --release -p folkring-client-core --test many_clients -- --ignored --nocapture`):
+
+| Scenario | 55% busy | 80% | 90% | Never moving |
+|---|---|---|---|---|
+| 5% slow | 0.23, 0.28 | 6.0, 0.46 | 61, **7.3** | 5.7 |
+| 25% slow for 3 s | 0.57, 1.3 | 9.7, 4.7 | 52, 7.8 | 3.4, 5.0, 7.9 |
+| Saturated leader | 8.8, 0 | 37, 0 | 57, 0.01 | 0 |
+| 5% slow, and the leader saturated every tenth second | 4.6, 2.0 | 30, **6.7** | 56, **12** | 5.7 |
+| Client library, 5% slow | 1.7, 2.1 | 43, 39 | 62, **60** | 19, 53, 53 |
+| Client library, saturated leader | 12, 5.2 | 41, 33 | 59, 40 | 15, 49, 50 |
+
+The bold cases are still worse than never moving, and three cases at 55% became slightly worse. The client library starts at
+three random gateways, so it must move to balance them; of these rules it has only the spare's peak. None of this ran on real machines.
 
 ## Leaving a slow relay or proxy
 

@@ -44,10 +44,15 @@ impl Router {
             _ => required_count.min(endpoint_count.div_ceil(worker_count).max(2)),
         });
         let first_endpoint = responses.worker_index() * endpoint_count / worker_count;
-        let min_share = if endpoint_count > SMALL_CLUSTER_GATEWAY_COUNT { 2 } else { 1 };
+        // If nearly every server has a worker of its own, a second server would only pass an overload on.
+        let max_active_count = match endpoint_count * 2 / worker_count {
+            ..3 => 1,
+            _ => endpoint_count.div_ceil(worker_count).min(MAX_ACTIVE_COUNT),
+        };
         let seed = responses.worker_index() as u64;
         let selector = GatewaySelector::new(endpoint_count, first_endpoint, active_count, seed)
-            .with_max_active_count(endpoint_count.div_ceil(worker_count).clamp(min_share, MAX_ACTIVE_COUNT));
+            .with_max_active_count(max_active_count)
+            .with_load_division();
         let mut router =
             Self { selector, system, responses, links: Vec::new(), connected_endpoints: Vec::new() };
         router.update_links(context.clock.get_time_us())?;

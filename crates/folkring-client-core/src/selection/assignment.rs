@@ -1,13 +1,20 @@
 //! The gateway with which a client starts. Clients start evenly spread, so each tries to get back to its own.
 //!
 //! A client that leaves it adds load to gateways whose own clients may then leave too. If its replacements are slow
-//! as well, the gateways lack capacity, and it stops that cascade by returning and staying for a while.
+//! as well, the gateways lack capacity, and it stops that cascade by returning and staying, twice as long each time.
+
+use super::candidate::{Candidate, Threshold};
 
 /// The time after which a client tries its gateway again. It doubles with each departure.
 const TRIAL_DELAY_US: u64 = 10_000_000;
 const MAX_DELAY_EXPONENT: u32 = 5;
-const MAX_SLOW_REPLACEMENT_COUNT: u32 = 3;
-const PIN_DURATION_US: u64 = 15_000_000;
+const MAX_SLOW_REPLACEMENT_COUNT: u32 = 4;
+/// The time for which a client stays after a departure that did not help. It doubles with each consecutive one.
+const PIN_DURATION_US: u64 = 4_000_000;
+const MAX_PIN_EXPONENT: u32 = 3;
+/// A departure has not helped if, within this time, a quarter of the replacements are slower than the spare was.
+const EVALUATION_DURATION_US: u64 = 3_000_000;
+const SLOW_REPLACEMENT: Threshold = Threshold { sample_count: 3, factor: 1.5, margin_us: 1_000.0 };
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Assignment {
@@ -16,6 +23,10 @@ pub(super) struct Assignment {
     next_trial_us: Option<u64>,
     departure_count: u32,
     slow_replacement_count: u32,
+    /// After a departure for latency, the spare's latency and the end of the evaluation.
+    expected_latency_us: Option<(f64, u64)>,
+    /// Consecutive departures that did not help.
+    failure_count: u32,
     pinned_until_us: u64,
 }
 
@@ -38,14 +49,35 @@ impl Assignment {
         self.schedule_trial(now_us);
     }
 
-    pub(super) fn record_return(&mut self) {
-        self.next_trial_us = None;
+    pub(super) fn expect_latency(&mut self, latency_us: f64, now_us: u64) {
+        self.expected_latency_us =
+            self.is_replaced().then_some((latency_us, now_us + EVALUATION_DURATION_US));
     }
 
-    pub(super) fn record_slow_replacement(&mut self, now_us: u64) {
+    pub(super) fn record_slow_replacement(&mut self) {
         self.slow_replacement_count += 1;
-        if self.slow_replacement_count >= MAX_SLOW_REPLACEMENT_COUNT {
-            self.pinned_until_us = now_us + PIN_DURATION_US;
+    }
+
+    /// Whether `replacements` lack capacity too.
+    pub(super) fn has_departure_failed(&self, replacements: &[Candidate], now_us: u64) -> bool {
+        let has_many_slow = |(latency_us, end_us)| {
+            let slow = replacements
+                .iter()
+                .filter(|candidate| candidate.is_slower_than(latency_us, &SLOW_REPLACEMENT));
+            now_us < end_us && slow.count() * 4 >= replacements.len()
+        };
+        self.is_replaced()
+            && (self.slow_replacement_count >= MAX_SLOW_REPLACEMENT_COUNT
+                || self.expected_latency_us.is_some_and(has_many_slow))
+    }
+
+    pub(super) fn record_return(&mut self, has_departure_failed: bool, now_us: u64) {
+        (self.next_trial_us, self.expected_latency_us) = (None, None);
+        if has_departure_failed {
+            self.pinned_until_us = now_us + (PIN_DURATION_US << self.failure_count.min(MAX_PIN_EXPONENT));
+            self.failure_count += 1;
+        } else {
+            self.failure_count = 0;
         }
     }
 

@@ -8,11 +8,13 @@
 //! Only commits count: a gateway that is cut off from its cluster still rejects stale proposals, and quickly.
 //!
 //! Hundreds of clients see the same events, so no event may lead them to the same gateway: even their trials would
-//! saturate it. Every later choice is therefore random. A client that leaves its only active gateway divides its load
-//! among several others, and returns when that gateway has recovered. See `journal/slow-nodes.md`.
+//! saturate it. Every later choice is therefore random. A client that leaves its only active gateway can divide its
+//! load among several others, and returns when that gateway has recovered or the others are slow too.
+//! See `journal/slow-nodes.md`.
 
 mod assignment;
 mod candidate;
+mod trial;
 
 use std::cmp::Ordering;
 
@@ -21,6 +23,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::assignment::Assignment;
 use self::candidate::{Candidate, Threshold, UNRESPONSIVE_AFTER_US};
+use self::trial::{Trial, TrialResult};
 
 /// In a cluster with at most this many gateways, latency moves no client: that would only overload another gateway.
 pub const SMALL_CLUSTER_GATEWAY_COUNT: usize = 4;
@@ -30,13 +33,14 @@ const REPLACEMENT_DELAY_US: u64 = 5_000_000;
 /// Under overload one more gateway becomes active per interval. Afterwards one is released per longer interval.
 const EXPANSION_INTERVAL_US: u64 = 250_000;
 const RELEASE_INTERVAL_US: u64 = 3_000_000;
-/// Two trial batches are at least this many batches and this much time apart.
-const TRIAL_INTERVAL_BATCH_COUNT: u32 = 32;
-const TRIAL_INTERVAL_US: u64 = 50_000;
-/// A smaller difference is noise, or due to the load that the client itself puts on its active gateway.
-const FULL_TRIAL: Threshold = Threshold { sample_count: 20, factor: 1.25, margin_us: 1_000.0 };
-/// A large difference ends a trial early.
-const SHORT_TRIAL: Threshold = Threshold { sample_count: 3, factor: 1.5, margin_us: 30_000.0 };
+/// A spare's overload is remembered for one to two of these.
+const PEAK_PERIOD_US: u64 = 2_000_000;
+/// Displaced clients cause a small delay, and remove it by leaving. So before it divides its own load, a client waits
+/// this long unless its gateway exceeds `SEVERE_SLOWDOWN`.
+const DEPARTURE_DELAY_US: u64 = 2_000_000;
+const SEVERE_SLOWDOWN: Threshold = Threshold { sample_count: 3, factor: 2.5, margin_us: 0.0 };
+/// A gateway whose latency falls to this share between two trials is draining its queue, and is not left.
+const RECOVERY_FACTOR: f64 = 0.99;
 /// The load of one gateway is divided among this many when it is left, because each has clients of its own.
 const FAILOVER_ACTIVE_COUNT: usize = 8;
 
@@ -62,6 +66,7 @@ pub struct GatewaySelector {
     active_count: usize,
     requested_active_count: usize,
     max_active_count: usize,
+    can_divide_load: bool,
     /// The time of the last reaction to overload, or of the last release.
     resized_at_us: u64,
     gateway_count: usize,
@@ -69,11 +74,8 @@ pub struct GatewaySelector {
     departure_count: u32,
     random: SmallRng,
     rotation: usize,
-    batches_since_trial: u32,
-    last_trial_us: u64,
-    trial_count: u32,
-    /// The spare's latency relative to the slowest active gateway in its previous trial.
-    previous_result: Ordering,
+    trial: Trial,
+    peak_period_end_us: u64,
 }
 
 impl GatewaySelector {
@@ -87,16 +89,15 @@ impl GatewaySelector {
             active_count: 0,
             requested_active_count: active_count.max(1),
             max_active_count: active_count,
+            can_divide_load: false,
             resized_at_us: 0,
             gateway_count,
             assignment: Assignment::new(first_gateway % gateway_count),
             departure_count: 0,
             random: SmallRng::seed_from_u64(seed),
             rotation: 0,
-            batches_since_trial: 0,
-            last_trial_us: 0,
-            trial_count: 0,
-            previous_result: Ordering::Equal,
+            trial: Trial::default(),
+            peak_period_end_us: 0,
         };
         let gateways =
             (0..active_count.min(gateway_count)).map(|offset| (first_gateway + offset) % gateway_count);
@@ -112,6 +113,12 @@ impl GatewaySelector {
     /// Lets [`Self::handle_overload`] raise the number of active gateways up to `max_active_count`.
     pub fn with_max_active_count(self, max_active_count: usize) -> Self {
         Self { max_active_count, ..self }
+    }
+
+    /// For clients that start evenly spread, each with a large share of one gateway's capacity. One that leaves its only
+    /// active gateway then uses several others, and returns later.
+    pub fn with_load_division(self) -> Self {
+        Self { can_divide_load: self.requested_active_count == 1, ..self }
     }
 
     /// The gateways to which the client needs a connection.
@@ -134,8 +141,10 @@ impl GatewaySelector {
     pub fn set_gateway_count(&mut self, gateway_count: usize) {
         if gateway_count > self.gateway_count {
             let previous_count = std::mem::replace(&mut self.gateway_count, gateway_count);
-            let mut gateways = (0..self.candidates.len()).map(|_| self.random.random_range(0..gateway_count));
-            if let Some(gateway) = gateways.find(|&gateway| gateway >= previous_count) {
+            if self.random.random_range(0..gateway_count)
+                < (gateway_count - previous_count) * self.candidates.len()
+            {
+                let gateway = self.random.random_range(previous_count..gateway_count);
                 self.start_trial_of(gateway);
             }
             self.add_candidates();
@@ -158,7 +167,13 @@ impl GatewaySelector {
             (self.active_count, self.resized_at_us) = (self.active_count - 1, now_us);
             self.candidates.truncate(self.active_count + SPARE_COUNT);
         }
-        if self.assignment.poll_trial(now_us) {
+        if now_us >= self.peak_period_end_us {
+            self.peak_period_end_us = now_us + PEAK_PERIOD_US;
+            self.candidates.iter_mut().for_each(Candidate::start_peak_period);
+        }
+        if self.assignment.has_departure_failed(&self.candidates[..self.active_count], now_us) {
+            self.return_to_assigned_gateway(true, now_us);
+        } else if self.assignment.poll_trial(now_us) {
             self.start_trial_of(self.assignment.gateway);
         }
         let responsive_index = self.candidates.iter().rposition(|candidate| candidate.is_responsive(now_us));
@@ -185,43 +200,53 @@ impl GatewaySelector {
 
     /// Once the trial has a result, returns the slowest active candidate's index and the spare's relative latency.
     fn evaluate_trial(&self) -> Option<(usize, Ordering)> {
-        let (active, spare) = (&self.candidates[..self.active_count], &self.candidates[self.active_count]);
-        let sample_count = self.trial_count.min(spare.sample_count);
-        let threshold =
-            [FULL_TRIAL, SHORT_TRIAL].into_iter().find(|trial| sample_count >= trial.sample_count)?;
+        let active = self.candidates[..self.active_count].iter().enumerate();
         let (slowest_index, slowest) =
-            active.iter().enumerate().max_by_key(|(_, candidate)| candidate.get_latency_us() as u64)?;
-        let result =
-            spare.is_slower_than(slowest, &threshold).cmp(&slowest.is_slower_than(spare, &threshold));
-        (result.is_ne() || sample_count >= FULL_TRIAL.sample_count).then_some((slowest_index, result))
+            active.max_by_key(|(_, candidate)| candidate.get_latency_us() as u64)?;
+        Some((slowest_index, self.trial.compare_latencies(&self.candidates[self.active_count], slowest)?))
     }
 
     /// One stall of the cluster can cause any result, so a change needs the same one twice. A client that has left
     /// its assigned gateway needs it only once, so that it leaves a shared gateway before that one's own client does.
     fn finish_trial(&mut self, slowest_index: usize, result: Ordering, now_us: u64) {
-        let is_assigned = self.candidates[self.active_count].gateway == self.assignment.gateway;
+        let spare = &self.candidates[self.active_count];
+        let (is_assigned, spare_latency_us) =
+            (spare.gateway == self.assignment.gateway, spare.get_latency_us());
+        let slowest = &self.candidates[slowest_index];
+        let previous = self.trial.previous_result.filter(|previous| previous.ordering == result);
+        let (since_us, active_latency_us) =
+            (previous.map_or(now_us, |previous| previous.since_us), slowest.get_latency_us());
+        let should_wait = |previous: TrialResult| {
+            active_latency_us < previous.active_latency_us * RECOVERY_FACTOR
+                || now_us < since_us + DEPARTURE_DELAY_US
+                    && !slowest.is_slower_than(spare_latency_us, &SEVERE_SLOWDOWN)
+        };
         match result {
             Ordering::Less | Ordering::Equal if is_assigned && self.assignment.is_replaced() => {
-                self.return_to_assigned_gateway()
+                self.return_to_assigned_gateway(false, now_us)
             }
             Ordering::Less if self.assignment.is_replaced() => {
                 self.replace_candidate(slowest_index, now_us);
-                self.assignment.record_slow_replacement(now_us);
-                if self.assignment.is_pinned(now_us) {
-                    self.return_to_assigned_gateway();
-                }
+                self.assignment.record_slow_replacement();
             }
             Ordering::Less if self.assignment.is_pinned(now_us) => self.start_next_trial(),
             Ordering::Equal => self.start_next_trial(),
-            _ if result != self.previous_result => self.restart_trial(result),
-            Ordering::Less => self.replace_candidate(slowest_index, now_us),
+            _ if previous
+                .is_none_or(|previous| result.is_lt() && self.can_divide_load && should_wait(previous)) =>
+            {
+                self.restart_trial(Some(TrialResult { ordering: result, since_us, active_latency_us }))
+            }
+            Ordering::Less => {
+                self.replace_candidate(slowest_index, now_us);
+                self.assignment.expect_latency(spare_latency_us, now_us);
+            }
             Ordering::Greater => self.replace_candidate(self.active_count, now_us),
         }
     }
 
-    fn return_to_assigned_gateway(&mut self) {
+    fn return_to_assigned_gateway(&mut self, has_departure_failed: bool, now_us: u64) {
         let gateway = self.assignment.gateway;
-        self.assignment.record_return();
+        self.assignment.record_return(has_departure_failed, now_us);
         self.active_count = self.requested_active_count;
         self.candidates.retain(|candidate| candidate.gateway != gateway);
         self.insert_candidate(0, gateway);
@@ -231,7 +256,7 @@ impl GatewaySelector {
     fn insert_candidate(&mut self, index: usize, gateway: usize) {
         self.candidates.insert(index, Candidate { gateway, ..Candidate::default() });
         self.candidates.truncate(self.active_count + SPARE_COUNT);
-        self.restart_trial(Ordering::Equal);
+        self.restart_trial(None);
     }
 
     /// The later candidates move up, so the spare on trial succeeds an active gateway.
@@ -240,14 +265,13 @@ impl GatewaySelector {
         let removed = self.candidates.remove(index);
         if index < self.active_count {
             self.departure_count += 1;
-            let can_divide_load = self.requested_active_count == 1 && self.max_active_count > 1;
-            if can_divide_load && removed.gateway == self.assignment.gateway {
+            if self.can_divide_load && removed.gateway == self.assignment.gateway {
                 self.assignment.record_departure(now_us);
             }
         }
         self.candidates.push(replacement.unwrap_or(removed));
         self.add_candidates();
-        self.restart_trial(Ordering::Equal);
+        self.restart_trial(None);
     }
 
     /// Replaces the last spare, unless `gateway` is a candidate already.
@@ -259,11 +283,11 @@ impl GatewaySelector {
 
     fn start_next_trial(&mut self) {
         self.candidates[self.active_count..].rotate_left(1);
-        self.restart_trial(Ordering::Equal);
+        self.restart_trial(None);
     }
 
-    fn restart_trial(&mut self, previous_result: Ordering) {
-        (self.trial_count, self.previous_result) = (0, previous_result);
+    fn restart_trial(&mut self, previous_result: Option<TrialResult>) {
+        self.trial.restart(previous_result);
         for candidate in &mut self.candidates {
             (candidate.sample_count, candidate.squared_latency_sum) = (0, 0.0);
         }
@@ -298,17 +322,11 @@ impl GatewaySelector {
 
     /// Returns the gateway for the next batch. Only a batch that `expects_commit` can try a spare.
     pub fn select_gateway(&mut self, now_us: u64, expects_commit: bool) -> usize {
-        self.batches_since_trial = self.batches_since_trial.saturating_add(1);
-        if let Some(spare) = self.candidates.get(self.active_count)
-            && expects_commit
+        let can_use_spare = expects_commit
             && self.gateway_count > SMALL_CLUSTER_GATEWAY_COUNT
-            && spare.is_responsive(now_us)
-            && self.batches_since_trial >= TRIAL_INTERVAL_BATCH_COUNT
-            && now_us >= self.last_trial_us + TRIAL_INTERVAL_US
-        {
-            (self.batches_since_trial, self.last_trial_us) = (0, now_us);
-            self.trial_count += 1;
-            return spare.gateway;
+            && self.candidates.get(self.active_count).is_some_and(|spare| spare.is_responsive(now_us));
+        if self.trial.poll_batch(now_us, can_use_spare) {
+            return self.candidates[self.active_count].gateway;
         }
         self.rotation = self.find_best_candidate(now_us, None).expect("gateway_count is at least 1");
         self.candidates[self.rotation].gateway
