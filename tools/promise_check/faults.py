@@ -59,6 +59,15 @@ class LocalCluster:
             )
         send_signal(list_nodes(machines), signal.SIGURG)
 
+    def copy_disk(self, machine: Json) -> Path:
+        """Copies the machine's directory while its nodes are paused, so that no file changes meanwhile."""
+        send_signal(machine["nodes"], signal.SIGSTOP)
+        try:
+            time.sleep(0.1)
+            return Path(shutil.copytree(machine["directory"], self.directory / "old-disk"))
+        finally:
+            send_signal(machine["nodes"], signal.SIGCONT)
+
     def wait_until_healthy(self) -> list[Json]:
         """Returns the machines once every node is healthy."""
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
@@ -224,13 +233,7 @@ class FaultInjector:
 
     def roll_back_disk(self) -> None:
         machine = self.choose_machine()
-        copy_directory = self.cluster.directory / "old-disk"
-        send_signal(machine["nodes"], signal.SIGSTOP)
-        try:
-            time.sleep(0.1)
-            shutil.copytree(machine["directory"], copy_directory)
-        finally:
-            send_signal(machine["nodes"], signal.SIGCONT)
+        copy_directory = self.cluster.copy_disk(machine)
         time.sleep(3)
 
         def restore_copy() -> None:

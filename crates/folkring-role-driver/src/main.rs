@@ -1,5 +1,6 @@
 //! The command line of the role driver.
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use clap::Parser;
@@ -43,7 +44,10 @@ fn main() -> anyhow::Result<()> {
             &settings,
         ),
         Command::Run { directory, options } => {
-            run_steps(&ClusterDirectory::new(directory), &options, |step| print!("{step}"))
+            run_steps(&ClusterDirectory::new(directory), &options, |step| {
+                print!("{step}");
+                ControlFlow::Continue(())
+            })
         }
     }
 }

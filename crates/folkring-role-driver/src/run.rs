@@ -1,6 +1,7 @@
 //! One run: start the hosted nodes, load the stored shards, and measure each scale.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -54,11 +55,12 @@ pub(crate) struct Driver {
     pub has_leader: AtomicBool,
 }
 
-/// Passes the report of each scale to `handle_report`. The targets must be starting for the first time.
+/// Passes the report of each scale to `handle_report`, which can end the run. The targets must be starting for the
+/// first time.
 pub fn run_steps(
     directory: &ClusterDirectory,
     options: &RunOptions,
-    mut handle_report: impl FnMut(StepReport),
+    mut handle_report: impl FnMut(StepReport) -> ControlFlow<()>,
 ) -> Result<()> {
     if let Some(scale) = options.scales.iter().find(|scale| !SCALES.contains(scale)) {
         bail!("scale {scale} is outside the range {SCALES:?}");
@@ -69,7 +71,9 @@ pub fn run_steps(
         run.start_clients();
         run.post_initial_book(options.scales.iter().copied().fold(0.0, f64::max)).await?;
         for &scale in &options.scales {
-            handle_report(run.measure_scale(scale, options).await?);
+            if handle_report(run.measure_scale(scale, options).await?).is_break() {
+                break;
+            }
         }
         Ok(())
     })

@@ -46,7 +46,7 @@ class DurabilityTest(ClusterCase):
         proposal = build_proposal(self.post_ring())
         rolled_back, lagging, current = self.cluster.wait_until_healthy()
         self.kill_machines([lagging])
-        old_disk = shutil.copytree(rolled_back["directory"], self.cluster.directory / "old-disk")
+        old_disk = self.cluster.copy_disk(rolled_back)
         self.assertIn(200, self.collect_http_statuses(Request("propose", "/v1/proposals", {}, proposal), 60))
         self.kill_machines([rolled_back, current])
         shutil.rmtree(rolled_back["directory"])

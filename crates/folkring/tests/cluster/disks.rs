@@ -53,7 +53,8 @@ fn empty_directory(path: &Path) {
 }
 
 fn roll_back_directory(path: &Path) {
-    empty_directory(path);
+    // A recursive removal would fail if a running node created a file meanwhile.
+    fs::rename(path, path.with_extension("discarded")).unwrap();
     fs::rename(path.with_extension("old"), path).unwrap();
 }
 

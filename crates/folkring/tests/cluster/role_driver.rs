@@ -1,10 +1,12 @@
 //! The role driver, with real target processes on loopback addresses.
 
+use std::ops::ControlFlow;
 use std::process::{Child, Stdio};
 
 use folkring_role_driver::{RunOptions, StepReport, create_cluster_directory, run_steps};
 use folkring_server::directory::ClusterDirectory;
 
+use crate::api::TIMEOUT;
 use crate::support::*;
 
 const MACHINE_COUNT: u16 = 20;
@@ -18,8 +20,15 @@ impl Drop for Supervisor {
     }
 }
 
+/// Returns the first step that satisfies `is_complete`. One step is not enough, because a proxy avoids a slow replica
+/// and the leadership changes when the test host stalls.
+///
 /// Loopback addresses from `first_host_index` on keep the ports apart from those of concurrent tests.
-fn drive_roles(first_host_index: usize, role_names: &[&str]) -> StepReport {
+fn drive_roles(
+    first_host_index: usize,
+    role_names: &[&str],
+    is_complete: impl Fn(&StepReport) -> bool,
+) -> StepReport {
     let [.., high, low] = std::process::id().to_be_bytes();
     let format_host = |index| format!("127.{}.{low}.{}", high & !1 | 2, first_host_index + index);
     let temporary = tempfile::tempdir().unwrap();
@@ -35,37 +44,47 @@ fn drive_roles(first_host_index: usize, role_names: &[&str]) -> StepReport {
         Supervisor(command.arg("--directory").arg(directory.path()).stdout(Stdio::null()).spawn().unwrap())
     };
     let supervisors: Vec<_> = (1..=targets.len()).map(start_target).collect();
-    let mut steps = Vec::new();
-    let options = RunOptions { scales: vec![0.005], warmup_s: 0, duration_s: 3 };
-    run_steps(&directory, &options, |step| steps.push(step)).unwrap();
+    let mut last_step = None;
+    let options =
+        RunOptions { scales: vec![0.005; TIMEOUT.as_secs() as usize / 3], warmup_s: 0, duration_s: 3 };
+    let handle_report = |step| match is_complete(last_step.insert(step)) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    run_steps(&directory, &options, handle_report).unwrap();
     drop(supervisors);
     assert_no_panic(directory.path());
     // A storage target detects a transaction that does not follow from its offers.
     for path in list_files(directory.path()).iter().filter(|path| path.parent().unwrap().ends_with("logs")) {
         assert!(!std::fs::read_to_string(path).unwrap().contains("quarantined"), "{}", path.display());
     }
-    steps.pop().unwrap()
+    last_step.inspect(|step| assert!(is_complete(step), "{step}")).unwrap()
 }
 
 #[test]
 fn every_kind_of_target_does_its_share_of_the_work() {
-    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"]);
+    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"], |step| {
+        step.targets.iter().all(|target| {
+            let name = target.role_name.as_str();
+            target.usage.as_ref().is_some_and(|usage| usage.transactions_per_s > 0.0)
+                && (target.validation_parts.count_per_s > 0.0) == (name == "storage")
+                && (target.requests.count_per_s > 0.0 || ["storage", "zone-relay"].contains(&name))
+                && (target.log_lag.count_per_s > 0.0 || ["follower", "proxy"].contains(&name))
+        })
+    });
     assert_eq!(step.targets.len(), 5);
     for target in &step.targets {
-        let (name, usage) =
-            (target.role_name.as_str(), target.usage.as_ref().unwrap_or_else(|| panic!("{step}")));
-        assert!(usage.transactions_per_s > 0.0 && usage.resident_bytes > 0, "{step}");
-        assert_eq!(usage.open_offer_count > 0, name == "storage", "{step}");
-        assert_eq!(target.validation_parts.count_per_s > 0.0, name == "storage", "{step}");
-        assert!(target.requests.count_per_s > 0.0 || ["storage", "zone-relay"].contains(&name), "{step}");
-        assert!(target.log_lag.count_per_s > 0.0 || ["follower", "proxy"].contains(&name), "{step}");
+        let usage = target.usage.as_ref().unwrap();
+        assert!(usage.resident_bytes > 0, "{step}");
+        assert_eq!(usage.open_offer_count > 0, target.role_name == "storage", "{step}");
     }
 }
 
 #[test]
 fn leader_target_wins_the_election() {
-    let step = drive_roles(11, &["leader"]);
-    assert!(step.targets[0].usage.as_ref().unwrap().is_leader && step.transactions_per_s > 0.0, "{step}");
+    drive_roles(11, &["leader"], |step| {
+        step.targets[0].usage.as_ref().is_some_and(|usage| usage.is_leader) && step.transactions_per_s > 0.0
+    });
 }
 
 #[test]

@@ -100,9 +100,12 @@ pub fn send_sigkill(pid: u32) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
 }
 
-/// Every file below `directory`.
+/// Every file below `directory`, which has none if a running cluster has just removed it.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths = match directory.read_dir() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Vec::new(),
+        result => result.unwrap().map(|entry| entry.unwrap().path()),
+    };
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
 
