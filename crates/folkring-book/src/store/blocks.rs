@@ -9,15 +9,10 @@ use super::OfferRecord;
 
 const BLOCK_LENGTH: usize = 32;
 
+/// Prefetches into the level-1 cache. `address` need not be valid.
 #[inline]
 pub fn prefetch_address<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
+    branches::prefetch_read_data::<T, 0>(address);
 }
 
 /// Prefetches every cache line of a value of up to 128 bytes.

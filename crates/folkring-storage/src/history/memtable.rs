@@ -49,16 +49,7 @@ pub(super) fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
 fn prefetch_bytes(start: *const u8, length: usize) {
     let last_offset = length.clamp(1, MAXIMUM_PREFETCH_BYTES) - 1;
     for offset in [0, last_offset / 2, last_offset] {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 processor has SSE, and a prefetch does not fault on any address.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(
-                start.wrapping_add(offset).cast(),
-                std::arch::x86_64::_MM_HINT_T0,
-            );
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = (start, offset);
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
     }
 }
 
