@@ -7,7 +7,8 @@ use std::ops::{Index, IndexMut};
 
 use super::OfferRecord;
 
-const BLOCK_LENGTH: usize = 32;
+/// Allocators round a size up to their next size class, and a power of two is one in all of them.
+const BLOCK_LENGTH: usize = 2048 / size_of::<OfferRecord>();
 
 /// Prefetches into the level-1 cache. `address` need not be valid.
 #[inline]
@@ -36,10 +37,14 @@ impl RecordList {
 
     pub fn push(&mut self, record: OfferRecord) {
         if self.length.is_multiple_of(BLOCK_LENGTH) {
-            // The first block grows on demand, so that a small book stays small.
-            self.blocks.push(Vec::with_capacity(self.length.min(BLOCK_LENGTH)));
+            self.blocks.push(Vec::new());
         }
-        self.blocks[self.length / BLOCK_LENGTH].push(record);
+        let block = &mut self.blocks[self.length / BLOCK_LENGTH];
+        if block.len() == block.capacity() {
+            // The first block grows on demand, so that a small book stays small.
+            block.reserve_exact((2 * self.length + 1).min(BLOCK_LENGTH) - block.len());
+        }
+        block.push(record);
         self.length += 1;
     }
 
