@@ -2,6 +2,8 @@
 
 use bytes::{Buf, BufMut};
 
+use super::entry::HistoryKey;
+
 const BITS_PER_KEY: usize = 16;
 const HASHES_PER_CHUNK: usize = 4096;
 
@@ -48,6 +50,10 @@ impl Filter {
         self.blocks = Vec::new();
     }
 
+    pub fn is_evicted(&self) -> bool {
+        self.blocks.is_empty() && !self.get_time_range().is_empty()
+    }
+
     pub fn encode_time_range(&self, buffer: &mut Vec<u8>) {
         Self { blocks: Vec::new(), ..*self }.encode(buffer);
     }
@@ -73,15 +79,25 @@ pub(super) struct FilterBuilder {
     filter: Filter,
     /// In chunks, because a growing vector would briefly need three times the memory.
     hashes: Vec<Vec<u64>>,
+    omits_blocks: bool,
 }
 
 impl FilterBuilder {
-    pub fn add_key(&mut self, hash: u64, time_ms: u64) {
+    /// With `omits_blocks`, the filter has only a time range, and building it needs no memory per key.
+    pub fn new(omits_blocks: bool) -> Self {
+        Self { omits_blocks, ..Self::default() }
+    }
+
+    pub fn add_key(&mut self, key: HistoryKey, time_ms: u64) {
         let filter = &mut self.filter;
-        if self.hashes.is_empty() || time_ms < filter.minimum_time_ms {
+        if filter.get_time_range().is_empty() || time_ms < filter.minimum_time_ms {
             filter.minimum_time_ms = time_ms;
         }
         filter.end_time_ms = filter.end_time_ms.max(time_ms + 1);
+        if self.omits_blocks {
+            return;
+        }
+        let hash = key.compute_hash();
         match self.hashes.last_mut().filter(|chunk| chunk.len() < HASHES_PER_CHUNK) {
             Some(chunk) => chunk.push(hash),
             None => self.hashes.push(vec![hash]),

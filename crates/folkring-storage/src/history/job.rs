@@ -20,6 +20,8 @@ pub struct HistoryJob {
     pub(super) now_ms: u64,
     pub(super) input: HistoryView,
     pub(super) descriptor: RunDescriptor,
+    /// An input's Bloom filter has left the cache, so the output's larger one would not stay in it.
+    pub(super) is_past_filter_evicted: bool,
     pub(super) state: JobState,
 }
 
@@ -77,7 +79,12 @@ impl HistoryJob {
         let mut running = match state {
             JobState::Created => Box::new((
                 MergeCursor::for_all_entries(&self.input)?,
-                RunWriter::create(&*self.file_system, &self.descriptor, self.options.block_bytes)?,
+                RunWriter::create(
+                    &*self.file_system,
+                    &self.descriptor,
+                    self.options.block_bytes,
+                    self.is_past_filter_evicted,
+                )?,
             )),
             JobState::Running(running) => running,
             JobState::Succeeded(_) => return Ok(state),

@@ -264,7 +264,8 @@ impl HistoryStore {
         let flush_time_ms = inputs.iter().map(|run| run.descriptor.flush_time_ms).max()?;
         inputs.iter_mut().for_each(|run| run.is_marked_during_compaction = false);
         let input = build_view(inputs, [].iter());
-        let mut job = self.create_job(input, now_ms);
+        let is_past_filter_evicted = inputs.iter().any(|run| run.past_filter.is_evicted());
+        let mut job = HistoryJob { is_past_filter_evicted, ..self.create_job(input, now_ms) };
         (job.descriptor.flush_time_ms, job.descriptor.horizon_ms) = (flush_time_ms, retention_horizon_ms);
         self.compacting_range = Some(range);
         Some(job)
@@ -306,6 +307,7 @@ impl HistoryStore {
             now_ms,
             input,
             descriptor: RunDescriptor { number, flush_time_ms: now_ms, ..RunDescriptor::default() },
+            is_past_filter_evicted: false,
             state: JobState::Created,
         }
     }

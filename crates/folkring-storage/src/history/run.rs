@@ -134,6 +134,7 @@ impl RunWriter {
         file_system: &dyn FileSystem,
         descriptor: &RunDescriptor,
         block_bytes: usize,
+        is_past_filter_evicted: bool,
     ) -> Result<Self> {
         Ok(Self {
             writer: RecordWriter::create(file_system, &format_run_name(descriptor.number), MAGIC)?,
@@ -142,7 +143,7 @@ impl RunWriter {
             block: BlockEncoder::default(),
             last_key: HistoryKey::MIN,
             block_index: BlockEncoder::default(),
-            past_filter: FilterBuilder::default(),
+            past_filter: FilterBuilder::new(is_past_filter_evicted),
             future_filter: FilterBuilder::default(),
         })
     }
@@ -151,7 +152,7 @@ impl RunWriter {
     pub fn write_entry(&mut self, entry: HistoryEntry<'_>, now_ms: u64) -> Result<()> {
         if let Some(time_ms) = entry.indexing.get_time() {
             let filter = if time_ms <= now_ms { &mut self.past_filter } else { &mut self.future_filter };
-            filter.add_key(entry.key.compute_hash(), time_ms);
+            filter.add_key(entry.key, time_ms);
         }
         self.last_key = entry.key;
         self.block.encode_entry(entry);

@@ -171,6 +171,34 @@ fn new_keys_are_absent_without_a_read_despite_a_future_timestamp() {
 }
 
 #[test]
+fn compaction_builds_a_bloom_filter_only_if_its_input_has_one() {
+    for is_evicted in [false, true] {
+        let (_, file_system, _) = create_disk(0);
+        let open_store = |manifest| HistoryStore::open(&file_system, &manifest, HistoryOptions::default());
+        let mut store = open_store(HistoryManifest::default()).unwrap();
+        let build_key = |time_ms, low| HistoryKey::new(2, 0, time_ms, low);
+        for key in (1000..2000).map(|time_ms| build_key(time_ms, 0)) {
+            store.insert(key, get_indexing(key), b"result");
+        }
+        flush_store(&mut store, 2000).unwrap();
+        if is_evicted {
+            store = open_store(store.get_manifest()).unwrap();
+        }
+        store.request_rewrite();
+        let mut job = store.begin_compaction(2000, 0).unwrap();
+        job.run_all_steps(|_| true).unwrap();
+        store.finish_job(job);
+
+        let is_absent = |key| matches!(store.look_up_key(key, get_indexing(key)), Lookup::Absent);
+        assert!(is_absent(build_key(999, 0)) && is_absent(build_key(2000, 0)));
+        assert_eq!((1000..2000).any(|time_ms| is_absent(build_key(time_ms, 1))), !is_evicted);
+        for time_ms in [1000, 1500, 1999] {
+            assert_eq!(read_value(&store, build_key(time_ms, 0)).unwrap(), b"result");
+        }
+    }
+}
+
+#[test]
 fn rewrites_an_expired_run_once() {
     let (_, file_system, mut random) = create_disk(0);
     let (mut store, mut model) =
