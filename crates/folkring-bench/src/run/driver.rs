@@ -17,6 +17,7 @@ use crate::schedule::Schedule;
 /// How long requests may stay without a final result after the measured time and every fault have ended.
 const DRAIN_TIMEOUT_US: u64 = 15_000_000;
 const LOAD_STALL_TIMEOUT_US: u64 = 30_000_000;
+const MAX_REAL_TIME_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) enum Input {
     Changes(ChangeBatch),
@@ -47,6 +48,8 @@ pub(super) struct Driver {
     stage_results: mpsc::Sender<Result<()>>,
     stage: Stage,
     is_real_time: bool,
+    /// The worker has real-time priority only while it keeps its schedule.
+    is_demoted_when_late: bool,
     busy_time: Duration,
 }
 
@@ -64,6 +67,7 @@ impl Driver {
             stage_results,
             stage: Stage::Waiting,
             is_real_time: false,
+            is_demoted_when_late: false,
             busy_time: Duration::ZERO,
         }
     }
@@ -71,8 +75,10 @@ impl Driver {
     /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
     pub fn run(mut self) -> Measurements {
         let interval = Duration::from_micros(self.context.options.send_interval_us);
+        let mut slept_at = Instant::now();
         loop {
             let woken_at = Instant::now();
+            self.update_priority(woken_at > slept_at + interval + MAX_REAL_TIME_DELAY);
             if let result @ (Ok(true) | Err(_)) = self.run_step() {
                 self.set_stage(Stage::Waiting);
                 let _ = self.stage_results.send(result.map(drop));
@@ -87,7 +93,10 @@ impl Driver {
             {
                 self.busy_time += busy_time;
             }
-            std::thread::sleep(interval.saturating_sub(busy_time));
+            if busy_time < interval {
+                slept_at = woken_at + busy_time;
+                std::thread::sleep(interval - busy_time);
+            }
         }
         let mut measurements = self.worker.into_measurements();
         measurements[Counter::WorkerBusyUs] = self.busy_time.as_micros() as u64;
@@ -105,7 +114,16 @@ impl Driver {
         let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len();
         Handle::current().spawn(async move { set_real_time_priority(is_running && is_small_machine) });
         self.is_real_time = set_real_time_priority(is_running && (is_small_machine || is_busy));
+        self.is_demoted_when_late = self.is_real_time && !is_small_machine;
         self.stage = stage;
+    }
+
+    /// A late worker runs until it has caught up. With real-time priority it would stop the node that is pinned
+    /// to its core for that long.
+    fn update_priority(&mut self, is_late: bool) {
+        if self.is_demoted_when_late && self.is_real_time == is_late {
+            self.is_real_time = set_real_time_priority(!is_late);
+        }
     }
 
     fn apply_inputs(&mut self, deadline: Instant) -> ControlFlow<()> {
