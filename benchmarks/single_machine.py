@@ -11,6 +11,7 @@ import socket
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -250,16 +251,39 @@ def read_stolen_s() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
+@contextmanager
+def sample_stolen_cores() -> Iterator[list[float]]:
+    """Yield a list that receives, for each second, the mean number of cores that waited for the hypervisor."""
+    samples: list[float] = []
+    stop_event = threading.Event()
+
+    def collect_samples() -> None:
+        previous_s = read_stolen_s()
+        while not stop_event.wait(1):
+            stolen_s = read_stolen_s()
+            samples.append(stolen_s - previous_s)
+            previous_s = stolen_s
+
+    thread = threading.Thread(target=collect_samples)
+    thread.start()
+    try:
+        yield samples
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 def run_case(name: str, measure: Callable[[], str]) -> str:
     """Return the line for a case. An error is part of that line, so that later cases still run."""
-    start, initial_stolen_s = time.monotonic(), read_stolen_s()
-    try:
-        result = measure()
-    except (RuntimeError, subprocess.CalledProcessError) as error:
-        result = f"ERROR {error}"
-    elapsed_s = time.monotonic() - start
-    stolen_cores = (read_stolen_s() - initial_stolen_s) / elapsed_s
-    return f"{name} ({elapsed_s:.0f} s, {stolen_cores:.2f} cores stolen): {result}"
+    start = time.monotonic()
+    with sample_stolen_cores() as samples:
+        try:
+            result = measure()
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            result = f"ERROR {error}"
+    samples = samples or [0]
+    stolen = f"{statistics.mean(samples):.2f} cores stolen, {max(samples):.1f} in the worst second"
+    return f"{name} ({time.monotonic() - start:.0f} s, {stolen}): {result}"
 
 
 def main() -> None:
