@@ -16,7 +16,7 @@ use folkring_protocol::map::MachineAddress;
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
-use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Resource, Signal, getppid, getrlimit, set_parent_process_death_signal};
 
 use self::affinity::NodeAffinity;
 pub use self::affinity::run_outside_reserved_cores;
@@ -34,6 +34,8 @@ use crate::tls::MachineCredentials;
 use crate::transport::{Identity, Listener, Transport};
 
 const MAX_GATEWAY_WORKER_COUNT: usize = 6;
+/// Takes 128 KiB of kernel memory.
+const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
 
 /// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
 pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Result<()> {
@@ -57,6 +59,7 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
     // A killed predecessor holds this lock until its last write has returned.
     let directory_lock = File::open(&directory)?;
     directory_lock.lock()?;
+    grow_descriptor_table(&directory_lock);
     let volatile_file_system =
         config.fault_injection.then(|| Arc::new(VolatileFileSystem::new(real_file_system.clone())));
 
@@ -145,6 +148,13 @@ fn start_gateway_front_end(
         cluster: config.clone(),
         worker_thread_count: worker_thread_count.min(MAX_GATEWAY_WORKER_COUNT),
     })
+}
+
+/// Linux doubles a full descriptor table, and in a process with several threads each doubling blocks every `open`
+/// and `accept` for an RCU grace period. So this must run before a second thread exists. A failure only costs latency.
+fn grow_descriptor_table(file: &File) {
+    let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SIZE);
+    let _ = rustix::io::fcntl_dupfd_cloexec(file, descriptor_count as i32 - 1);
 }
 
 /// On one core, a node that is woken should not preempt the node that is still sending to its other peers.
