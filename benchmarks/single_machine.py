@@ -26,6 +26,7 @@ WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 # The result of `folkring bench folkring.toml --reference` at scale 1.
 IDEAL_CLEARED_PER_S = 8400
 SMALL_BOOK_OFFER_COUNT = 600_000
+SCALE_1_OFFER_COUNT = 6_000_000
 OVERLOAD_SERVER_CORE_COUNT = 2
 IDLE_SAMPLE_COUNT = 200
 
@@ -110,9 +111,9 @@ def format_report(report: Report) -> str:
     return " ".join([*fields, verdict])
 
 
-def build_small_book_options(scale: float) -> str:
-    """Return overrides that keep SMALL_BOOK_OFFER_COUNT offers, so that `scale` changes only the rates."""
-    offer_count = round(SMALL_BOOK_OFFER_COUNT / scale)
+def build_small_book_options(scale: float, total_offer_count: int = SMALL_BOOK_OFFER_COUNT) -> str:
+    """Return overrides that keep `total_offer_count` offers, so that `scale` changes only the rates."""
+    offer_count = round(total_offer_count / scale)
     sizes = f"--override book.offer_count={offer_count} --override book.member_count={offer_count // 2}"
     # IDEAL_CLEARED_PER_S does not apply to another book or workload.
     return f"{sizes} --override pass.min_ideal_ratio=0"
@@ -181,6 +182,11 @@ class Runner:
         # Snapshots reach their specified age only after a warmup of that length.
         options += f" --warmup-s {20 if name == 'old-snapshots' else 4} --duration-s 6"
         return format_report(self.run_bench(scale, f"{options} {build_small_book_options(scale)}"))
+
+    def measure_rates(self, scale: int) -> str:
+        """Run the rates of `scale` with the book of scale 1, until two bursts have passed."""
+        options = build_small_book_options(scale, SCALE_1_OFFER_COUNT)
+        return format_report(self.run_bench(scale, f"--warmup-s 3 --duration-s 47 {options}"))
 
     def run_on_restricted_servers(self, scale: float, options: str) -> Report:
         """Confine the servers to a few cores, so that a generator on the others can overload them."""
@@ -291,6 +297,7 @@ def main() -> None:
         **{name: partial(Runner.measure_full_book, name=name) for name in FULL_BOOK_CASES},
         **{name: partial(Runner.measure_small_book, name=name) for name in SMALL_BOOK_CASES},
         **{name: partial(Runner.measure_complete_workload, name=name) for name in COMPLETE_CASES},
+        **{f"rates-{scale}": partial(Runner.measure_rates, scale=scale) for scale in range(2, 11)},
         "overload": Runner.measure_overload,
         "idle": Runner.measure_idle_request,
     }
