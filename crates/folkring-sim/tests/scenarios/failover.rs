@@ -1,14 +1,19 @@
 //! The time and the repeated work that a leader's loss costs a cluster with production intervals.
 
+use std::{cell::Cell, rc::Rc};
+
 use folkring_protocol::{
-    NodeId, Role,
+    Message, NodeId, Role,
     map::{LogSource, RelayTier},
+    stream::PublisherMessage,
 };
 use folkring_sim::FailoverStage::{AllFeedsResumed, FirstAcknowledgement, LastSlowResult};
 use folkring_sim::{
-    BudgetRun, CrashKind, FailoverOptions, FailureSignal, MILLISECOND, Microseconds, SECOND, measure_failover,
+    BudgetRun, CrashKind, FailoverOptions, FailureSignal, MILLISECOND, MessageFate, Microseconds, SECOND,
+    measure_failover,
 };
 
+use crate::fixture::run_scenario;
 use crate::slow_nodes::get_counter;
 
 fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Microseconds) {
@@ -83,4 +88,29 @@ fn relay_tells_its_gateways_that_its_proxy_has_closed_the_connection() {
     crash_node(&mut run, proxy);
     let report = run.measure_traffic(500 * MILLISECOND);
     assert!(*report.latencies.last().unwrap() < 150 * MILLISECOND, "{report}");
+}
+
+#[test]
+fn new_leader_continues_the_clock_of_the_ticks() {
+    run_scenario(|fixture| {
+        for follower in fixture.list_sequencers().split_off(1) {
+            fixture.cycle_power([follower]);
+            fixture.run_for(SECOND);
+        }
+        let offsets = [0, 1].map(|_| {
+            let last_clock_us = Rc::new(Cell::new(0));
+            let observed_clock_us = last_clock_us.clone();
+            fixture.cluster.network.set_filter(move |envelope| {
+                if let Message::FromPublisher(PublisherMessage::Batches { clock_us, .. }) = envelope.message {
+                    observed_clock_us.set(clock_us);
+                }
+                MessageFate::Deliver
+            });
+            fixture.run_for(3 * SECOND);
+            let offset = fixture.cluster.now - last_clock_us.get();
+            fixture.change_leader();
+            offset
+        });
+        assert!(offsets.iter().all(|&offset| offset < 100 * MILLISECOND), "offsets are {offsets:?} us");
+    });
 }
