@@ -227,9 +227,15 @@ impl ClusterMap {
             }
             hop = relay;
         }
-        // A relay that is not on the replica's path has another map than the proxy. It must not forward upward.
-        let is_relay = self.nodes.get(&sender).is_none_or(|spec| matches!(spec.role, Role::Relay(_)));
-        if is_relay { replica } else { hop }
+        // A relay that is not on the replica's path must not forward upward. It stands in for a relay of another
+        // zone, or has another map than the proxy.
+        match self.nodes.get(&sender).map(|spec| spec.role) {
+            Some(Role::Relay(RelayTier::StorageGroup)) => {
+                self.nodes.get(&replica).and_then(|spec| spec.validation_relay).unwrap_or(replica)
+            }
+            Some(Role::Relay(_)) | None => replica,
+            Some(_) => hop,
+        }
     }
 }
 

@@ -132,9 +132,10 @@ impl Paths {
         if let Some(probed) = selector.start_probe(context.now, targets) {
             send_probes(context, probed, selector.tag());
         }
-        if let Some(Search { pacer, rounds: [replies, previous_round] }) = &mut self.search
-            && pacer.poll_periodic(context, context.settings.proxy_timeout() / 3)
-        {
+        let Some(Search { pacer, rounds: [replies, previous_round] }) = &mut self.search else { return };
+        // The first round must end before the path counts as silent, and a later one before its predecessor expires.
+        let interval = context.settings.proxy_timeout() / 3 * if replies.is_empty() { 1 } else { 2 };
+        if pacer.poll_periodic(context, interval) {
             // Judging a whole round makes the result independent of the order of its replies.
             if !replies.values().any(|&has_leader| has_leader) {
                 self.progress_times.extend(replies.keys().map(|&target| (target, context.now)));

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use folkring_book::Revision;
 
-use crate::map::REPLICA_COUNT;
-use crate::relay::send_parts;
+use crate::map::{REPLICA_COUNT, RelayTier};
+use crate::relay::{PartsByHop, group_parts, send_parts};
 use crate::validation::{BatchName, ValidationPart, ValidationReply};
-use crate::{Context, Instant, NodeId, Pacer, ShardId};
+use crate::{Context, Instant, NodeId, Pacer, Role, ShardId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Suspicion {
@@ -19,6 +19,30 @@ pub(super) enum Suspicion {
     Slow,
     /// No answer came within `validation_timeout`.
     Unresponsive,
+}
+
+/// Moves each part for another zone to the `StorageGroup` relay above the same shard in this zone, if the round uses that
+/// relay anyway. A failed storage machine then adds no message to the proxy or to any relay. A hedge must not do this,
+/// because that relay may be the slow node.
+pub(super) fn route_through_own_zone(context: &Context, parts_by_hop: &mut PartsByHop) {
+    let (map, zone) = (context.map(), context.map().get_zone(context.node_id));
+    let is_foreign = |&hop: &NodeId, _: &mut _| {
+        map.nodes.get(&hop).is_some_and(|spec| spec.role == Role::Relay(RelayTier::StorageGroup))
+            && map.get_zone(hop) != zone
+    };
+    for (foreign_hop, parts) in parts_by_hop.extract_if(.., is_foreign).collect::<Vec<_>>() {
+        for part in parts {
+            let Role::Shard(shard_id) = map.nodes[&part.replica].role else {
+                unreachable!("replica {} is not a shard node", part.replica)
+            };
+            let mut hops = map
+                .get_replicas(shard_id)
+                .iter()
+                .map(|&replica| map.get_validation_hop(context.node_id, replica));
+            let own_hop = hops.find(|hop| map.get_zone(*hop) == zone && parts_by_hop.contains_key(hop));
+            parts_by_hop.entry(own_hop.unwrap_or(foreign_hop)).or_default().push(part);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -78,7 +102,7 @@ impl ReplicaSelector {
             |&replica| ValidationPart { replica, min_revision: commit_revision, checks: Default::default() };
         let round = name(context);
         self.last_probe = Some((round, context.now));
-        send_parts(context, round, self.suspects.keys().map(build_part).collect());
+        send_parts(context, round, group_parts(context, self.suspects.keys().map(build_part).collect()));
     }
 
     /// Handles replies to anything but an open round.

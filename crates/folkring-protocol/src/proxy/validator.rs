@@ -7,12 +7,12 @@ use folkring_book::Revision;
 use smallvec::SmallVec;
 
 use super::allocate_batch_name;
-use super::replicas::{ReplicaSelector, Suspicion};
+use super::replicas::{ReplicaSelector, Suspicion, route_through_own_zone};
 use super::request::{Observation, Request};
 use crate::codec::{append_value, decode_values};
 use crate::map::REPLICA_COUNT;
 use crate::pacing::TickBarrier;
-use crate::relay::send_parts;
+use crate::relay::{group_parts, send_parts};
 use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
 use crate::{Context, Instant, NodeId, ShardId};
 
@@ -187,6 +187,7 @@ impl Validator {
 impl Round {
     fn send_due_parts(&mut self, context: &mut Context, name: BatchName, selector: &ReplicaSelector) {
         let mut due_parts = Vec::new();
+        let is_first_attempt = self.parts.iter().all(|part| part.attempt_count == 0);
         for part in &mut self.parts {
             if !context.is_due(part.next_attempt_at) {
                 continue;
@@ -205,7 +206,11 @@ impl Round {
             part.attempt_count += 1;
             context.request_poll(part.next_attempt_at);
         }
-        send_parts(context, name, due_parts);
+        let mut parts_by_hop = group_parts(context, due_parts);
+        if is_first_attempt {
+            route_through_own_zone(context, &mut parts_by_hop);
+        }
+        send_parts(context, name, parts_by_hop);
     }
 
     fn record_answers(&mut self, part: &Part, reply: &ValidationReply, validated: &mut Vec<Request>) {

@@ -9,7 +9,7 @@ use folkring_book::Revision;
 
 use self::reports::ReportAggregator;
 use self::scatter::ValidationScatter;
-pub(crate) use self::scatter::send_parts;
+pub(crate) use self::scatter::{PartsByHop, group_parts, send_parts};
 use crate::batch::Control;
 use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};

@@ -16,20 +16,23 @@ const PERIOD_INTERVAL_COUNT: u32 = 8;
 /// Above that limit, a round waits for others for `gather_timeout` divided by this.
 const DELAY_DIVISOR: u32 = 8;
 
-/// Sends one message to each next hop, and returns their number.
-pub(crate) fn send_parts(context: &mut Context, round: BatchName, parts: Vec<ValidationPart>) -> usize {
-    let mut parts_by_hop: BTreeMap<NodeId, Vec<ValidationPart>> = BTreeMap::new();
+pub(crate) type PartsByHop = BTreeMap<NodeId, Vec<ValidationPart>>;
+
+pub(crate) fn group_parts(context: &Context, parts: Vec<ValidationPart>) -> PartsByHop {
+    let mut parts_by_hop = PartsByHop::new();
     for part in parts {
         parts_by_hop
             .entry(context.map().get_validation_hop(context.node_id, part.replica))
             .or_default()
             .push(part);
     }
-    let hop_count = parts_by_hop.len();
+    parts_by_hop
+}
+
+pub(crate) fn send_parts(context: &mut Context, round: BatchName, parts_by_hop: PartsByHop) {
     for (hop, parts) in parts_by_hop {
         context.send_message(hop, Message::Validate { round, parts });
     }
-    hop_count
 }
 
 struct Gather {
@@ -77,7 +80,9 @@ impl ValidationScatter {
     }
 
     fn send_round(&mut self, context: &mut Context, round: BatchName, parts: Vec<ValidationPart>) {
-        let message_count = send_parts(context, round, parts);
+        let parts_by_hop = group_parts(context, parts);
+        let message_count = parts_by_hop.len();
+        send_parts(context, round, parts_by_hop);
         if context.get_own_spec().is_none_or(|spec| spec.role != Role::Relay(RelayTier::StorageGroup)) {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::{Role, ShardId, map::RelayTier};
+use folkring_protocol::{Role, ShardId, map::RelayTier, topology::SHARDS_PER_GROUP};
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
@@ -42,10 +42,17 @@ fn traffic_is_bounded_on_a_thousand_machines() {
 }
 
 #[test]
-fn relays_that_replace_a_failed_storage_group_relay_stay_within_the_budget() {
+fn traffic_is_bounded_when_a_zone_loses_a_storage_group_relay_and_a_third_of_its_storage() {
     let mut run = BudgetRun::new(1_000, 1.0);
     let cluster = &mut run.simulation.cluster;
-    cluster.crash_node(cluster.list_nodes(Role::Relay(RelayTier::StorageGroup))[0], CrashKind::PowerLoss);
+    let relays = cluster.list_nodes(Role::Relay(RelayTier::StorageGroup));
+    let relay = relays.into_iter().find(|&relay| cluster.map.get_zone(relay) == Some(0)).unwrap();
+    cluster.crash_node(relay, CrashKind::PowerLoss);
+    for shard in cluster.map.clone().shards.iter().step_by(3 * SHARDS_PER_GROUP) {
+        for node_id in cluster.list_machine_nodes(cluster.hosts[&shard.replicas[0]].machine_id) {
+            cluster.crash_node(node_id, CrashKind::PowerLoss);
+        }
+    }
     run.measure_traffic(300 * MILLISECOND);
     verify_report(&run.measure_traffic(300 * MILLISECOND));
 }
