@@ -259,7 +259,7 @@ def read_stolen_s() -> float:
 
 @contextmanager
 def sample_stolen_cores() -> Iterator[list[float]]:
-    """Yield a list that receives, for each second, the mean number of cores that waited for the hypervisor."""
+    """Yield a list that receives, for each second, how many cores waited for the hypervisor."""
     samples: list[float] = []
     stop_event = threading.Event()
 
