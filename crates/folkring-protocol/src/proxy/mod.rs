@@ -234,6 +234,7 @@ impl RoleMachine for Proxy {
                 }
             }
             Message::Validated { round, replies } => {
+                self.validator.selector.record_reply(context, from);
                 let completed_tick =
                     self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
                 for request in std::mem::take(&mut self.validator.validated) {

@@ -7,7 +7,7 @@ use folkring_book::Revision;
 use smallvec::SmallVec;
 
 use super::allocate_batch_name;
-use super::replicas::{ReplicaSelector, Suspicion, route_through_own_zone};
+use super::replicas::{ReplicaSelector, Suspicion};
 use super::request::{Observation, Request};
 use crate::codec::{append_value, decode_values};
 use crate::map::REPLICA_COUNT;
@@ -50,7 +50,7 @@ pub(super) struct Validator {
     pub(super) barrier: TickBarrier,
     rounds: BTreeMap<BatchName, Round>,
     last_sequence: u64,
-    selector: ReplicaSelector,
+    pub(super) selector: ReplicaSelector,
     /// Requests with all their observations.
     pub(super) validated: Vec<Request>,
     /// Requests that touch a shard of which no replica answers.
@@ -208,7 +208,7 @@ impl Round {
         }
         let mut parts_by_hop = group_parts(context, due_parts);
         if is_first_attempt {
-            route_through_own_zone(context, &mut parts_by_hop);
+            selector.route_through_own_zone(context, &mut parts_by_hop);
         }
         send_parts(context, name, parts_by_hop);
     }
