@@ -32,6 +32,25 @@ Every variant commits 40,000 requests/s in the overload.
   BBR drains its queue periodically for this reason, but one gateway of 65 cannot drain a shared queue. So all congested
   gateways halve their windows in the same quarter of a cycle, timed by the log's timestamps.
 
+## Whether the window keeps a leader saturated
+
+At scale 10 the leader stayed saturated for up to 40 s (`thousand-machines.md`). Simulated nodes take no CPU time, so we put the real
+window into a model of one gateway's share, which we did not keep: 950 commits/s, a delay of 115 ms, then the leader's queue. Candidates per
+transaction rise linearly from 1.1 at 115 ms to 1.3 at 211 ms, which joins two measurements of different clusters. The table gives the seconds from
+the start of the workload's burst until no commit takes more than 150 ms.
+
+| The leader's spare capacity | 5% | 10% | 15% | 25% |
+|---|---|---|---|---|
+| Present rules | Over 60 | Over 60 | Over 60 | 5.1 |
+| No retries | Over 60 | Over 60 | Over 60 | 5.1 |
+| `min_in_flight_requests` 64 instead of 256 | Over 60 | Over 60 | Over 60 | 5.0 |
+| Target 1.25 and floor 1.1 times the base latency | Over 60 | Over 60 | Over 60 | 4.9 |
+| Always 1.1 candidates | 9.4 | 4.9 | 3.2 | 2.0 |
+
+So in this model the losing candidates sustain the state. Retries only lengthen the tail (p99 2.1 s against 0.65 at 10%), and a
+window that keeps the leader busy also keeps a queue before it. The lower minimum slowed the recovery from a pause of 0.5 s below
+saturation, from 1.0 to 1.4 s. The lower target gained 1 to 2% of commits, too little to change untested on real machines. We changed nothing.
+
 ## Weaknesses
 
 A lasting rise of the delay is recognized only after one or two cycles of 16 periods. In the model, throughput was a

@@ -12,6 +12,7 @@ mod host;
 mod initial_book;
 mod lag;
 mod results;
+mod scheduling;
 mod snapshots;
 mod stages;
 mod subscriber;

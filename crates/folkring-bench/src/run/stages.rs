@@ -18,17 +18,16 @@ use super::faults::inject_fault;
 use super::host::measure_load;
 use super::initial_book::SharedDownload;
 use super::results::GeneratorResult;
+use super::scheduling::{create_schedule, list_fleet_events};
 use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::subscriber::{FeedEnd, Feeds, Subscriber};
 use super::workers::{ChangeSender, WorkerThreads};
-use crate::clock::seconds_to_us;
 use crate::generator::Context;
 use crate::history_file::{History, create_history};
 use crate::report::{RunData, UsageMonitor};
-use crate::schedule::{Schedule, ScheduledEvent};
+use crate::schedule::Schedule;
 use crate::servers::Servers;
 use crate::system::{Reader, System};
-use crate::workload::EventKind;
 
 /// Bounds the drift between the clocks of two generators during a run.
 const MAX_CLOCK_DRIFT_US: u64 = 100_000;
@@ -339,52 +338,8 @@ impl<'a> Stages<'a> {
     }
 }
 
-/// Also notes the schedule's times in `run_data`.
-pub(super) fn create_schedule(
-    context: &Context,
-    earliest_us: u64,
-    measure_at_unix_s: Option<f64>,
-    run_data: &mut RunData,
-) -> Result<Arc<Schedule>> {
-    let Context { options, workload, .. } = context;
-    let mut schedule = Schedule::new(workload, earliest_us);
-    // External faults keep their wall-clock times, so a late start shortens the warmup.
-    if let Some(origin_us) = measure_at_unix_s.map(seconds_to_us) {
-        let late_s = earliest_us.saturating_sub(origin_us) as f64 / 1e6;
-        ensure!(
-            late_s == 0.0,
-            "the book was loaded {late_s:.1} s after --measure-at-unix-s; another run will reuse it"
-        );
-        schedule = Schedule::new(workload, origin_us - seconds_to_us(workload.warmup_s));
-        schedule.start_us = schedule.start_us.max(earliest_us);
-    }
-    schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
-    run_data.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
-    run_data.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
-    options.print_progress(format_args!("warmup ends at Unix time {:.3}", run_data.measured_from_unix_s));
-    Ok(Arc::new(schedule))
-}
-
 fn print_workload_progress(context: &Context, schedule: &Schedule) {
     let elapsed_s = (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
     let (duration_s, revision) = (context.workload.duration_s, context.progress.get_acknowledged_revision());
     context.options.print_progress(format_args!("{elapsed_s:.0} of {duration_s} s, revision {revision}"));
-}
-
-/// Selects every `1 / fraction`-th fleet for each fleet event, and spreads resynchronizations over its duration.
-fn list_fleet_events(schedule: &Schedule, fleet_index: usize, feed_count: usize) -> Vec<ScheduledEvent> {
-    let count_selected = |fleet_count: usize, fraction: f64| (fleet_count as f64 * fraction - 1e-9).ceil();
-    let events = schedule.events.iter().filter(|event| {
-        event.kind.affects_fleets()
-            && count_selected(fleet_index + 1, event.fraction) > count_selected(fleet_index, event.fraction)
-    });
-    let adjust_times = |mut event: ScheduledEvent| {
-        let time_us = &mut event.time_us;
-        time_us.end = time_us.end.min(schedule.measured_us.end);
-        if event.kind == EventKind::FleetResync {
-            time_us.start += (time_us.end - time_us.start) * fleet_index as u64 / feed_count as u64;
-        }
-        event
-    };
-    events.cloned().map(adjust_times).collect()
 }

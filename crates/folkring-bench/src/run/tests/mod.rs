@@ -11,7 +11,7 @@ use folkring_checker::ReceivedFrame;
 use folkring_checker::event::{FeedEvent, Header, Partition};
 
 use self::system::DefectiveSystem;
-use super::stages::create_schedule;
+use super::scheduling::create_schedule;
 use super::*;
 use crate::clock::Clock;
 use crate::history_file::create_history;
