@@ -50,8 +50,8 @@ pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
     }
 }
 
-/// Like `From`, but omits the message of a proposal that lost a race. Most proposals do, and formatting the
-/// message would cost more than deciding the rejection.
+/// Like `From`, but omits the message of a proposal that lost a race and of a refusal for overload. These are the most
+/// frequent results, and their message would cost more than deciding them.
 pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
     let (outcome, reason) = classify_result(result);
     let mut encoded =
@@ -75,6 +75,7 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
                 encoded.message = rejection.to_string();
             }
         }
+        WriteResult::Refused(Refusal::Overloaded) => {}
         WriteResult::Refused(refusal) => {
             encoded.message = refusal.to_string();
             if let Refusal::FutureVersion { leg_index, .. } = refusal {
@@ -89,10 +90,11 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
 impl From<&WriteResult> for v1::WriteResult {
     fn from(result: &WriteResult) -> Self {
         let mut encoded = encode_compact_result(result);
-        if let WriteResult::Rejected(rejection) = result
-            && encoded.message.is_empty()
-        {
-            encoded.message = rejection.to_string();
+        match result {
+            _ if !encoded.message.is_empty() => {}
+            WriteResult::Rejected(rejection) => encoded.message = rejection.to_string(),
+            WriteResult::Refused(refusal) => encoded.message = refusal.to_string(),
+            _ => {}
         }
         encoded
     }

@@ -129,3 +129,10 @@ fn encodes_rejection_with_leg_zero_and_current_state() {
     assert_eq!(serde_json::to_value(encode_compact_result(&result)).unwrap(), expected);
     assert!(v1::WriteResult::from(&result).message.starts_with("legs[0]: version 3"));
 }
+
+#[test]
+fn only_a_compact_overload_refusal_lacks_its_message() {
+    let result = WriteResult::Refused(folkring_book::Refusal::Overloaded);
+    assert_eq!(encode_compact_result(&result).message, "");
+    assert!(v1::WriteResult::from(&result).message.contains("retry with the same id"));
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use folkring_api::v1::{self, Outcome, Reason};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
+use folkring_book::Refusal;
 use folkring_client_core::selection::GatewaySelector;
 use prost::Message;
 use rustc_hash::FxHashMap;
@@ -203,6 +204,9 @@ impl Writer {
                 && result.reason() == Reason::Timeout
             {
                 self.pool.mark_unhealthy(&gateway);
+            }
+            if result.reason() == Reason::Overloaded && result.message.is_empty() {
+                result.message = Refusal::Overloaded.to_string();
             }
             match write.retry.handle_failure(
                 &self.pool.policy,

@@ -49,8 +49,12 @@ impl Default for Fleet {
 impl Fleet {
     pub fn count_result(&self, kind: OperationKind, reason: Reason) {
         if kind == OperationKind::Propose {
-            self.proposal_counts[reason as usize].fetch_add(1, Relaxed);
+            self.count_proposals(reason, 1);
         }
+    }
+
+    pub fn count_proposals(&self, reason: Reason, proposal_count: u64) {
+        self.proposal_counts[reason as usize].fetch_add(proposal_count, Relaxed);
     }
 
     pub fn check_unread_results(&self) -> ApiResult<()> {

@@ -14,11 +14,13 @@ use bytes::Bytes;
 use folkring_api::v1::Reason;
 use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
 use folkring_protocol::gateway::WriteClass;
+use futures::FutureExt;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tokio::sync::Notify;
 
 use super::error::{ApiError, ApiResult};
 use super::fleets::{BufferReservation, Fleet};
+use super::grpc_framing::MessageReader;
 
 /// The number of `WriteBatch.writes` and of `WriteResultBatch.results`.
 pub const BATCH_FIELD_NUMBER: u32 = 1;
@@ -31,14 +33,22 @@ const MAX_SUBMITTED_WEIGHT: usize = 8 * MAX_GROUP_WEIGHT;
 const GUARANTEED_STREAM_WEIGHT: usize = MAX_GROUP_WEIGHT / 2;
 /// Beyond this the stream stops reading.
 const MAX_BACKLOG_WEIGHT: usize = 8 * MAX_REQUEST_BYTES / BYTES_PER_WEIGHT;
+/// A stream sends its results, and its token is checked again, at least once per this many messages.
+const MAX_MESSAGES_PER_READ: usize = 256;
+/// No further message is joined to this many bytes.
+const MAX_BYTES_PER_READ: usize = 64 << 10;
 
+/// A write's class, tag and range in its message.
+type EncodedWrite = (WriteClass, u64, Range<usize>);
+
+/// One `WriteBatch`, or the concatenation of several.
 struct ReceivedMessage {
     bytes: Bytes,
     arrival_time: Instant,
     _reservation: BufferReservation,
 }
 
-/// Encoded writes of one class from one `WriteBatch`.
+/// Encoded writes of one class from one [`ReceivedMessage`].
 pub struct WriteGroup {
     pub class: WriteClass,
     message: Arc<ReceivedMessage>,
@@ -110,9 +120,35 @@ impl Intake {
         self.backlog_weight >= MAX_BACKLOG_WEIGHT
     }
 
-    /// Adds the writes of an encoded `WriteBatch`: all of them, or none after an error.
-    pub fn add_message(&mut self, bytes: Bytes, fleet: &Arc<Fleet>) -> ApiResult<()> {
-        let writes = split_batch(&bytes)?;
+    /// Adds `first` and the messages that have already arrived after it as one, because a small message costs more than
+    /// refusing its writes. Returns the status of the input if it has ended. An invalid message adds no write.
+    pub fn add_arrived_messages(
+        &mut self,
+        first: Bytes,
+        reader: &mut MessageReader,
+        fleet: &Arc<Fleet>,
+    ) -> Option<ApiResult<()>> {
+        let (mut messages, mut writes, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let mut next_input = Some(Ok(Some(first)));
+        let input_status = loop {
+            let Some(Ok(Some(message))) = next_input else { break next_input.map(|end| end.map(drop)) };
+            let valid_count = writes.len();
+            if let Err(error) = split_batch(&message, byte_count, &mut writes) {
+                writes.truncate(valid_count);
+                break Some(Err(error));
+            }
+            byte_count += message.len();
+            messages.push(message);
+            if messages.len() == MAX_MESSAGES_PER_READ || byte_count >= MAX_BYTES_PER_READ {
+                break None;
+            }
+            next_input = reader.read_message().now_or_never();
+        };
+        let bytes = if messages.len() == 1 { messages.remove(0) } else { messages.concat().into() };
+        self.add_writes(bytes, writes, fleet).err().map(Err).or(input_status)
+    }
+
+    fn add_writes(&mut self, bytes: Bytes, writes: Vec<EncodedWrite>, fleet: &Arc<Fleet>) -> ApiResult<()> {
         let mut reservation = BufferReservation::new(fleet.clone());
         reservation.grow_to(BYTES_PER_WEIGHT + bytes.len() + size_of_val(&*writes))?;
         let message =
@@ -158,8 +194,10 @@ impl Intake {
 
 /// Splits a `WriteBatch` into its encoded writes. Decoding it whole would allocate a hundred times its size if it
 /// consisted of empty writes, before their count could be checked.
-fn split_batch(message: &[u8]) -> ApiResult<Vec<(WriteClass, u64, Range<usize>)>> {
-    let mut writes = Vec::with_capacity(MAX_BATCH_WRITE_COUNT.min(message.len() / 48));
+/// The ranges start at `offset`.
+fn split_batch(message: &[u8], offset: usize, writes: &mut Vec<EncodedWrite>) -> ApiResult<()> {
+    let max_count = writes.len() + MAX_BATCH_WRITE_COUNT;
+    writes.reserve(MAX_BATCH_WRITE_COUNT.min(message.len() / 48));
     let mut rest = message;
     while !rest.is_empty() {
         let (field_number, wire_type) = decode_key(&mut rest)?;
@@ -168,15 +206,15 @@ fn split_batch(message: &[u8]) -> ApiResult<Vec<(WriteClass, u64, Range<usize>)>
         if (field_number, wire_type) != (BATCH_FIELD_NUMBER, WireType::LengthDelimited) {
             continue;
         }
-        if writes.len() == MAX_BATCH_WRITE_COUNT {
+        if writes.len() == max_count {
             let message = format!("writes has more than {MAX_BATCH_WRITE_COUNT} entries");
             return Err(ApiError::new(Reason::RequestTooLarge, message));
         }
-        let (length, end) = (decode_varint(&mut field)? as usize, message.len() - rest.len());
+        let (length, end) = (decode_varint(&mut field)? as usize, offset + message.len() - rest.len());
         let (class, tag) = read_class_and_tag(&field[..length])?;
         writes.push((class, tag, end - length..end));
     }
-    Ok(writes)
+    Ok(())
 }
 
 /// Reads only the outer fields of a `TaggedWrite`. As in decoding, the last occurrence of a field counts.
@@ -203,7 +241,6 @@ fn read_class_and_tag(mut write: &[u8]) -> ApiResult<(WriteClass, u64)> {
 mod tests {
     use folkring_api::decode_write;
     use folkring_api::v1::{self, tagged_write::Operation};
-    use futures::FutureExt;
     use prost::Message;
 
     use super::*;
@@ -211,6 +248,14 @@ mod tests {
     fn encode_batch(operation: Operation, write_count: u64) -> Bytes {
         let writes = (0..write_count).map(|tag| v1::TaggedWrite { tag, operation: Some(operation.clone()) });
         v1::WriteBatch { writes: writes.collect() }.encode_to_vec().into()
+    }
+
+    fn add_batch(intake: &mut Intake, operation: Operation, write_count: u64, fleet: &Arc<Fleet>) {
+        let mut reader = MessageReader::new(Default::default(), BufferReservation::new(fleet.clone()));
+        intake
+            .add_arrived_messages(encode_batch(operation, write_count), &mut reader, fleet)
+            .unwrap()
+            .unwrap();
     }
 
     #[test]
@@ -223,8 +268,28 @@ mod tests {
             Operation::CancelAll(Default::default()),
             Operation::Propose(Default::default()),
         ] {
-            let (class, tag, _) = split_batch(&encode_batch(operation.clone(), 301)).unwrap()[300];
+            let mut writes = Vec::new();
+            split_batch(&encode_batch(operation.clone(), 301), 0, &mut writes).unwrap();
+            let (class, tag, _) = writes[300];
             assert_eq!((class, tag), (WriteClass::from(&decode_write(operation).unwrap().1), 300));
+        }
+    }
+
+    #[test]
+    fn joins_arrived_messages_until_the_end_or_an_error() {
+        let post = encode_batch(Operation::Post(Default::default()), 1);
+        let cancel = encode_batch(Operation::Cancel(Default::default()), 1);
+        let add_header = |message: &[u8]| [&[0, 0, 0, 0, message.len() as u8], message].concat();
+        let invalid_post = [&post[..], &[0xff]].concat();
+        for (third_message, expected_weight, is_valid) in [(&post[..], 4, true), (&invalid_post, 2, false)] {
+            let body = [&cancel, third_message, &post].map(add_header).concat();
+            let (mut intake, fleet) = (Intake::new(Arc::default()), Arc::default());
+            let mut reader = MessageReader::new(body.into(), BufferReservation::new(Arc::clone(&fleet)));
+            let status = intake.add_arrived_messages(post.clone(), &mut reader, &fleet).unwrap();
+            assert_eq!((intake.backlog_weight, status.is_ok()), (expected_weight, is_valid));
+            assert_eq!(intake.take_group().unwrap().group.class, WriteClass::Cancel);
+            let expected_writes = vec![(0, &post[2..]); expected_weight - 1];
+            assert!(intake.take_group().unwrap().group.list_writes().eq(expected_writes));
         }
     }
 
@@ -232,18 +297,18 @@ mod tests {
     fn cancel_passes_the_backlog_of_its_own_stream() {
         let (mut intake, fleet) = (Intake::new(Arc::default()), Arc::default());
         for operation in [Operation::Propose(Default::default()), Operation::Post(Default::default())] {
-            intake.add_message(encode_batch(operation, 4096), &fleet).unwrap();
+            add_batch(&mut intake, operation, 4096, &fleet);
         }
         let mut permits: Vec<_> = std::iter::from_fn(|| intake.take_group()).collect();
         assert_eq!(intake.backlog_weight, 2 * (4096 - MAX_SUBMITTED_WEIGHT));
         assert!(intake.wait_for_permit().now_or_never().is_none());
 
-        intake.add_message(encode_batch(Operation::Cancel(Default::default()), 1), &fleet).unwrap();
+        add_batch(&mut intake, Operation::Cancel(Default::default()), 1, &fleet);
         assert_eq!(intake.take_group().unwrap().group.class, WriteClass::Cancel);
         assert!(intake.take_group().is_none());
 
         let mut other_intake = Intake::new(intake.submitted.of_gateway.clone());
-        other_intake.add_message(encode_batch(Operation::Post(Default::default()), 4096), &fleet).unwrap();
+        add_batch(&mut other_intake, Operation::Post(Default::default()), 4096, &fleet);
         assert!(matches!((other_intake.take_group(), other_intake.take_group()), (Some(_), None)));
 
         permits.pop();

@@ -21,6 +21,25 @@ use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
 
+/// Has the encoding of a `TaggedResult`.
+#[derive(Message)]
+struct EncodedTaggedResult {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+    #[prost(bytes = "vec", tag = "2")]
+    result: Vec<u8>,
+}
+
+/// With retries, an overloaded gateway refuses ten times as many writes as it serves, so the result is encoded once.
+fn push_overload_refusals(writer: &mut RepeatedFieldWriter, tags: impl Iterator<Item = u64>) {
+    let result = encode_compact_result(&WriteResult::Refused(Refusal::Overloaded)).encode_to_vec();
+    let mut refusal = EncodedTaggedResult { tag: 0, result };
+    for tag in tags {
+        refusal.tag = tag;
+        writer.push_element(&refusal);
+    }
+}
+
 impl Service {
     pub async fn submit_write(&self, caller: &Caller, operation: ApiOperation) -> ApiResult<v1::WriteResult> {
         let result = match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
@@ -84,7 +103,10 @@ impl Service {
                     }
                     message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
                         input_status = match message {
-                            Ok(Some(message)) => self.accept_message(&caller, message, &mut intake).err().map(Err),
+                            Ok(Some(message)) => match self.check_stream_access(&caller) {
+                                Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
+                                denial => Some(denial),
+                            },
                             end => Some(end.map(drop)),
                         };
                     }
@@ -104,11 +126,9 @@ impl Service {
         }
     }
 
-    /// After an error, no write of `message` is executed.
-    fn accept_message(&self, caller: &Caller, message: Bytes, intake: &mut Intake) -> ApiResult<()> {
+    fn check_stream_access(&self, caller: &Caller) -> ApiResult<()> {
         self.authenticator.check_validity(caller)?;
-        caller.fleet.check_unread_results()?;
-        intake.add_message(message, &caller.fleet)
+        caller.fleet.check_unread_results()
     }
 
     /// A gateway that overload has put behind the log needs its core to catch up, and cannot filter proposals.
@@ -120,17 +140,11 @@ impl Service {
 
     fn refuse_group(&self, caller: &Caller, group: &WriteGroup, writer: &mut RepeatedFieldWriter) {
         self.core.overload.record_refusal();
-        let result = Some((&WriteResult::Refused(Refusal::Overloaded)).into());
-        let mut refusal = v1::TaggedResult { tag: 0, result };
-        for (tag, _) in group.list_writes() {
-            refusal.tag = tag;
-            writer.push_element(&refusal);
-        }
-        self.metrics.undecoded_refusal_count.inc_by(group.list_writes().len() as u64);
+        push_overload_refusals(writer, group.list_writes().map(|(tag, _)| tag));
+        let write_count = group.list_writes().len() as u64;
+        self.metrics.undecoded_refusal_count.inc_by(write_count);
         if group.class == WriteClass::Proposal {
-            group
-                .list_writes()
-                .for_each(|_| caller.fleet.count_result(OperationKind::Propose, v1::Reason::Overloaded));
+            caller.fleet.count_proposals(v1::Reason::Overloaded, write_count);
         }
     }
 
@@ -168,5 +182,21 @@ impl Service {
             writer.push_element(&v1::TaggedResult { tag, result: Some(result) });
         }
         self.core.submit_batch(batch, permit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::grpc_framing::encode_message;
+
+    #[test]
+    fn overload_refusals_are_a_result_batch_without_messages() {
+        let (mut writer, tags) = (RepeatedFieldWriter::new(BATCH_FIELD_NUMBER), [0, 300, u64::MAX]);
+        push_overload_refusals(&mut writer, tags.into_iter());
+        let (outcome, reason) = (Outcome::Refused.into(), v1::Reason::Overloaded.into());
+        let result = Some(v1::WriteResult { outcome, reason, ..Default::default() });
+        let results = tags.map(|tag| v1::TaggedResult { tag, result: result.clone() }).into();
+        assert_eq!(writer.take_messages().unwrap(), encode_message(&v1::WriteResultBatch { results }));
     }
 }
