@@ -21,3 +21,9 @@ The promise check saw a loop clear that was sent 29 ms after an offer's `expires
 from its last message, and an acknowledgement can wait for a sync after its clock was read. A scenario with delayed
 messages gave a log time 66 ms behind. The leader now keeps the least delayed reading of the last 1.6 s, and the scenario
 is within 3 ms. If all of a follower's recent messages are delayed, the lag remains; removing it would trust one clock.
+
+## One implementation of each
+
+Subscribers and followers now use the same credit (`catch_up.rs`), with different burst limits. Two lagging followers therefore share
+one budget, where each had its own. The tick clock and the peers' wall clocks use the same `RemoteClock`, which keeps the least delayed
+sample of the last 0.5 to 1 s. Both scenarios above pass unchanged.

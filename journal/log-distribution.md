@@ -60,3 +60,31 @@ log, and is the next limit after the leader.
   went from 29% to 52% busy and the p99.9 from 111 to 123 ms, so we kept 28.
 - **Huge pages for the sequencers** are untested. We initialized that run's machines from the bundle of a cluster that was still running,
   and its sequencers rightly waited as if they had lost their logs.
+
+## Which follower serves which relay
+
+The ranks were chosen for two chains. In one chain, follower 2 forwarded the log and also served a zone and a feed root. Exchanging
+ranks 2 and 3 is symmetric with two chains. With one, the busiest sequencer's simulated traffic at scale 10 fell from 47.6 to 42.7 MB/s, in
+runs whose rates differed by 3%. The third zone now receives each entry one hop later, no later than its commit notice.
+
+## Validation after failures
+
+At scale 1 on 1,000 simulated machines, two roles could exceed 4,000 messages/s. The counterparts of a failed storage group relay
+receive the rounds of six proxies instead of four. And each failed storage machine gave its zone's proxies one more relay to contact.
+
+| Attempt, with one failed group relay | Busiest group relay, messages/s | p99 |
+|---|---|---|
+| None | 4,262 | 32 ms |
+| Above five rounds per tick, forward at most every 3.5 ms | 3,885, but it also began in a healthy cluster and added 9% of log entries | 38 ms |
+| The same, triggered only by other zones' rounds | 3,845 | 41 ms |
+| At most every 1.75 ms; every 1 ms | 3,919; 3,921 | 34; 33 ms |
+| The first round waits 0.9 ms for the others (chosen) | 3,387; another seed 3,619 | 35; 37 ms |
+
+The proxies send on the same tick, so a short wait merges more than a rate limit, which lets the first round pass alone. Real machines
+have more jitter and will merge less.
+
+| Attempt, with the leader and 5% of the machines lost | Busiest proxy of six seeds, messages/s |
+|---|---|
+| None | 4,300 |
+| The proxy's own group relay forwards to the other zone's machine | 3,622, but a failed relay made the healthy replicas suspect too, and recovery took 331 instead of 127 ms |
+| The same only if that relay has just replied (chosen) | 3,640; 129 ms |
