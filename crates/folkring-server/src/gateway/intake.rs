@@ -35,8 +35,8 @@ const GUARANTEED_STREAM_WEIGHT: usize = MAX_GROUP_WEIGHT / 2;
 const MAX_BACKLOG_WEIGHT: usize = 8 * MAX_REQUEST_BYTES / BYTES_PER_WEIGHT;
 /// A stream sends its results, and its token is checked again, at least once per this many messages.
 const MAX_MESSAGES_PER_READ: usize = 256;
-/// No further message is joined to this many bytes.
-const MAX_BYTES_PER_READ: usize = 64 << 10;
+/// No further message is joined to this many bytes. Larger groups delay cancels; see `journal/overload.md`.
+const MAX_BYTES_PER_READ: usize = 4 << 10;
 
 /// A write's class, tag and range in its message.
 type EncodedWrite = (WriteClass, u64, Range<usize>);
