@@ -23,7 +23,9 @@ use crate::host_usage::HostUsage;
 use crate::tls::MachineCredentials;
 use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
 
+/// Short enough for `cluster status` with a silent machine.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
+const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nodes besides the sequencers that are asked for the map, in case that all sequencers have moved.
 const MAP_SAMPLE_SIZE: usize = 8;
 
@@ -54,6 +56,7 @@ pub struct Operator {
     config: ClusterConfig,
     map: Arc<ClusterMap>,
     credentials: Option<MachineCredentials>,
+    reply_timeout: Duration,
 }
 
 /// The sequencer whose own view names it as the leader.
@@ -80,7 +83,18 @@ impl Operator {
         };
         let credentials = (!map.is_local).then(read_credentials).transpose()?;
         crate::supervisor::raise_descriptor_limit();
-        Ok(Self { bundle: bundle.clone(), config: bundle.read_config()?, map, credentials })
+        Ok(Self {
+            bundle: bundle.clone(),
+            config: bundle.read_config()?,
+            map,
+            credentials,
+            reply_timeout: REPLY_TIMEOUT,
+        })
+    }
+
+    /// For a command that must not mistake a busy node for a stopped one.
+    pub fn with_long_timeout(self) -> Self {
+        Self { reply_timeout: LONG_REPLY_TIMEOUT, ..self }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -164,7 +178,7 @@ impl Operator {
     }
 
     /// Sends `request` to `recipients`, and collects one reply from each that is reachable, until a reply
-    /// satisfies `is_final` or [`REPLY_TIMEOUT`] passes.
+    /// satisfies `is_final` or `reply_timeout` passes.
     fn exchange_messages(
         &self,
         recipients: impl IntoIterator<Item = NodeId>,
@@ -197,7 +211,7 @@ impl Operator {
                 }
                 if pending.is_empty() { Poll::Ready(()) } else { Poll::Pending }
             });
-            let _ = tokio::time::timeout(REPLY_TIMEOUT, completion).await;
+            let _ = tokio::time::timeout(self.reply_timeout, completion).await;
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
         let run_exchange = || {

@@ -32,7 +32,7 @@ pub fn restart_machines(
         .iter()
         .try_for_each(|&machine_id| directory.get_machine(machine_id).check_membership(&map))?;
     for &machine_id in map.machines.keys().filter(|id| machine_ids.is_empty() || machine_ids.contains(id)) {
-        let operator = Operator::open(directory)?;
+        let operator = Operator::open(directory)?.with_long_timeout();
         let node_ids: Vec<_> = directory
             .get_machine(machine_id)
             .list_nodes(operator.map())
