@@ -230,8 +230,7 @@ impl Maintenance {
     fn advance_history_tasks(&mut self, context: &mut Context, state: &ShardState) {
         for index in (0..self.history_tasks.len()).rev() {
             let is_urgent = self.is_urgent(state)
-                || self.history_tasks[index].task.is_flush()
-                    && state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
+                || state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
             let pacer = &mut self.history_tasks[index].pacer;
             let Some(entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
             let mut paced = Box::new(self.history_tasks.swap_remove(index));
