@@ -130,6 +130,9 @@ class FaultInjector:
     def list_leaders(self) -> list[Json]:
         return [node for node in list_nodes(self.machines) if node["is_leader"]]
 
+    def choose_proxy(self) -> Json:
+        return self.random.choice([node for node in list_nodes(self.machines) if node["role"] == "proxy"])
+
     def choose_machine(self) -> Json:
         """Prefers the leader's machine."""
         weights = [1 + 2 * any(node["is_leader"] for node in machine["nodes"]) for machine in self.machines]
@@ -173,6 +176,16 @@ class FaultInjector:
 
     def pause_leader(self) -> None:
         self.pause_processes(self.list_leaders())
+
+    def pause_proxy(self) -> None:
+        self.pause_processes([self.choose_proxy()])
+
+    def pause_leader_and_proxy(self) -> None:
+        """A gateway must wait for the election, and still leave the silent proxy."""
+        self.pause_processes([*self.list_leaders(), self.choose_proxy()])
+
+    def kill_leader_and_proxy(self) -> None:
+        send_signal([*self.list_leaders(), self.choose_proxy()], signal.SIGKILL)
 
     def pause_shard_majority(self) -> None:
         shard_id = self.random.randrange(SHARD_COUNT)
@@ -292,6 +305,9 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.pause_nodes,
         FaultInjector.kill_leader,
         FaultInjector.pause_leader,
+        FaultInjector.pause_proxy,
+        FaultInjector.pause_leader_and_proxy,
+        FaultInjector.kill_leader_and_proxy,
         FaultInjector.pause_shard_majority,
         FaultInjector.pause_machine,
         FaultInjector.partition_machine,
