@@ -21,6 +21,8 @@ use crate::gateway::result_queue::TaggedResult;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 512;
+/// A cancel waits for several passes over a saturated gateway's tasks, and each pass includes this many other writes.
+const MAX_SUBMISSIONS_PER_OVERLOADED_POLL: usize = 256;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
 
@@ -75,8 +77,13 @@ impl FrontEnd {
     ) {
         // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
         self.result_pacer.request_poll(context);
+        let max_submission_count = if self.overload.is_active() {
+            MAX_SUBMISSIONS_PER_OVERLOADED_POLL
+        } else {
+            MAX_SUBMISSIONS_PER_POLL
+        };
         for channel_index in 0..self.channels.len() {
-            let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
+            let max_pending_count = self.writes.len() + self.reads.len() + max_submission_count;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
                 self.submit_to_core(submission, core, context);
                 if self.writes.len() + self.reads.len() >= max_pending_count {
