@@ -42,12 +42,45 @@ before the event loop.
 
 We kept 512 per turn: it had the lowest p90 of the quiet runs (116 ms, against 172 and 161) and no timeout.
 
-## What remains
-
-The cleared rate meets its target, but **the cancel p99 does not meet it reliably**. In the quiet runs it follows the
+The cleared rate then met its target, but the cancel p99 did not meet it reliably. In the quiet runs it followed the
 clearing gaps, during which nothing commits. Their cause is unconfirmed; replicas refused validations in the same runs, so
 background work that starves on a saturated core is a candidate. At twice the scale, which the servers could not sustain
 even before the burst, retries kept the cluster overloaded to the end of the run (third version, host wait 137 s).
+
+## Where cancels wait
+
+At five times scale 0.84 the p99 was later 268 ms. We read the gateways' histograms, the stage counters and each thread's
+`schedstat` before and after the burst. In one run with a p50 of 94 ms and a p99 of 199:
+
+| Part | Mean (ms) |
+|---|---|
+| Before a stream reads the cancel, and after the core has its result | About 45 (the client's median less the gateway's mean) |
+| From the stream to admission | 9 |
+| Validation, then commit | 3 and 17 |
+| The rest from admission to result: the gateway's turns, and the hops to and from the proxy | 22 |
+
+The three gateways were runnable all the time and used 1.15 of the 2 cores. Each request is tried five times, so they refused
+1.25 million attempts/s, in messages of about seven writes (computed). Our reading is that a cancel passes about seven times
+through the runtime's task queue, and each pass takes as long as 512 other writes and all refusals that arrived meanwhile.
+
+Each value is one run of 18 s, on 32 cores. The hosts' speed and stolen time varied, and the last three rows had the least stolen time.
+
+| Change, in addition to those above it | Cancel p50 | p99 (ms) | Cleared rate |
+|---|---|---|---|
+| Before | 94, 111, 118 | 199, 205, 229 | 1.06, 1.00, 0.91 |
+| A refusal has no message text and is encoded once per group; a stream reads all that has arrived before it answers | 107, 109 | 272, 307 | 1.00, 0.98 |
+| Arrived messages are joined, up to 64 KiB | 142, 105, 115 | 391, 202, 276 | 1.15, 1.09, 0.98 |
+| Up to 4 KiB instead | 85 | 297 | 1.31 |
+| 384 writes per turn in overload | 75, 77 | 151, 317 | 1.18, 1.17 |
+| 256 instead (chosen) | 72, 56 | 134, 111 | 1.03, 1.30 |
+
+**A wrong guess:** that cheaper refusals would help cancels by themselves. A saturated gateway spends the saved time on more writes,
+and the p99 became worse. They pay for the shorter turn: without joined messages, 256 per turn cleared only 0.87. The runs above 250 ms all had
+client timeouts, which we did not explain; the chosen variant had none, but two runs do not prove it reliable. With `perf` running and 15 s
+stolen, the old code had 489 ms.
+
+*Rejected,* after one run each: `min_in_flight_requests` of 256 on the old code (281 ms), and the merged, paced socket writes of TLS
+connections for local ones (346 ms against 272).
 
 ## On small machines
 

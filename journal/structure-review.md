@@ -78,7 +78,8 @@ The review left two gaps in the generator, and their tests showed a third:
 
 We read the other consumers for the same fault and found none. The client, and through it export, the solver and
 Python, starts each attempt from a new state. A backup reads pages at one revision and writes its manifest last. A stream that
-ends without a status is an error in tonic 0.14.11.
+ends without a status is an error in tonic 0.14.11. After a new snapshot the solver forgets which offers its pending proposals
+reserve, which can only cost it rejections.
 
 The generator's tests of efficiency, retries and recovery ran in real time, and failed when the process stalled for a second. They now
 run in virtual time, with exact values.

@@ -172,11 +172,11 @@ fn new_gateway_does_not_attract_all_clients() {
 
 #[test]
 fn slow_gateways_delay_few_batches_and_overload_no_others() {
-    for (busy_percent, duration_s) in [(55, 20), (80, 40)] {
+    for (busy_percent, duration_s, max_busy_us) in [(55, 20, 1_000_000), (80, 40, 1_050_000)] {
         let summary = simulate_clients(Scenario { duration_s, busy_percent, ..FEW_SLOW });
         assert!(summary.get_late_percent() < 0.5, "{summary:?}");
         assert!(
-            summary.max_final_batch_count * SEND_INTERVAL_US * busy_percent / 100 < 1_050_000,
+            summary.max_final_batch_count * SEND_INTERVAL_US * busy_percent / 100 < max_busy_us,
             "{summary:?}"
         );
     }

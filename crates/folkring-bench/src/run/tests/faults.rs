@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use folkring_checker::event::Outcome;
@@ -18,6 +19,14 @@ use crate::{Report, RunOptions, Servers, run_benchmark};
 #[derive(Default)]
 struct RecordingServers {
     calls: Mutex<Vec<(&'static str, Vec<u32>)>>,
+    call_times_unix_s: Mutex<Vec<f64>>,
+}
+
+impl RecordingServers {
+    fn record_call(&self, name: &'static str, machine_ids: &[u32]) {
+        self.calls.lock().push((name, machine_ids.into()));
+        self.call_times_unix_s.lock().push(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
+    }
 }
 
 impl Servers for RecordingServers {
@@ -34,12 +43,12 @@ impl Servers for RecordingServers {
     }
 
     fn start_fault(&self, _: &Fault, machine_ids: &[u32]) -> Result<()> {
-        self.calls.lock().push(("start", machine_ids.into()));
+        self.record_call("start", machine_ids);
         Ok(())
     }
 
     fn end_fault(&self, machine_ids: &[u32]) -> Result<()> {
-        self.calls.lock().push(("end", machine_ids.into()));
+        self.record_call("end", machine_ids);
         Ok(())
     }
 }
@@ -53,6 +62,9 @@ fn injects_each_fault_and_samples_the_servers() {
     let report = run_benchmark(&workload, &create_options(), system, Some(servers.clone())).unwrap();
     assert_verified(&report);
     assert_eq!(*servers.calls.lock(), [("start", vec![4]), ("end", vec![4])]);
+    // A stall can delay a call, so only the lower bounds are certain.
+    let times_s = [0, 1].map(|index| servers.call_times_unix_s.lock()[index] - report.measured_from_unix_s);
+    assert!(times_s[0] > 0.9 && times_s[1] > 2.9, "{times_s:?}");
     assert_eq!(report.faults[0].machine_ids, [4]);
     assert!(report.failures.contains(&"max_memory_mib".to_owned()), "{report}");
 }

@@ -19,8 +19,11 @@ fn second_run_reuses_the_book_at_a_higher_scale() {
     let options = RunOptions { worker_count: Some(2), want_count: 3, same_terms: true, ..create_options() };
     let first = run_benchmark(&workload, &options, system.clone(), None).unwrap();
     let second = run_benchmark(&workload, &RunOptions { scale: 0.03, ..options }, system, None).unwrap();
-    assert_verified(&first);
-    assert_verified(&second);
+    for report in [&first, &second] {
+        assert_verified(report);
+        // Without `cleared_p99_ms`, no delay turns a stale proposal into a missed one.
+        assert_eq!(report.efficiency["overall"].missed, 0, "{report}");
+    }
     assert_eq!(first.book.loaded_offer_count, 20_000);
     assert_eq!(second.book.existing_offer_count, first.book.final_offer_count);
     assert_eq!(second.book.existing_offer_count + second.book.loaded_offer_count, 30_000);
