@@ -88,7 +88,8 @@ is 20 to 30 us per write in the one queue of the virtual disk. These were consid
 | Fat LTO, one codegen unit | 1,690 | 1,757 |
 | Transparent huge pages (`MIMALLOC_ALLOW_THP=2`) | 1,533 | 1,786 |
 
-LTO gains 2 to 4%, and its build took 296 s (beside two smaller builds) instead of 71 s. Not adopted.
+LTO gains 2 to 4%, and its build took 296 s (beside two smaller builds) instead of 71 s. Not adopted then;
+`one-large-machine.md` has the later measurement in a cluster.
 
 **Huge pages seemed to halve the p99** at the rates of scale 3, from 30 to 16 ms. They had run second, on memory and
 disk blocks that the first run had touched. In the opposite order they gave 28 ms against 24 ms. One huge-page fault on

@@ -79,3 +79,4 @@ A run is invalid if the generator's p99 send delay exceeds 2 ms. At the rates of
 | Real-time priority (chosen, from one worker per four cores) | 1.2 to 1.8; 29 with 3.2 stolen cores |
 
 The servers pay for that: in two alternating pairs of 6 s runs with a burst, cleared p99 was 52 and 86 ms against 30 and 36.
+A late worker now loses that priority; `scale-five.md` says why.

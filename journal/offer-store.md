@@ -88,3 +88,21 @@ the previous one. We kept the change, because three replicas apply a transaction
 With a 20-byte undo entry and smaller merge buffers, a later run gave 118 and 127 bytes, and 97 and 111 bytes with
 6 million offers. The difference between the two sizes is about 100 MB of buffers and of memory that the allocator has
 not yet returned; it varies by 30 MB between runs.
+
+## Size classes and a discarded filter
+
+With 3 million offers a replica had grown to 136 bytes per offer, and we looked for a fixed part of 125 MB. One of the two causes grows with the book instead.
+
+- A block of 32 records took 2,304 bytes, which mimalloc rounds up to 2,560. With the earlier 96-byte record it had been exactly a size class. A block
+  now has 28 records in 2,048 bytes.
+- A merge collected an 8-byte hash for each request id, to build a Bloom filter that the 2 MiB filter cache evicted at once. It now
+  builds none if an input's filter has been evicted.
+
+| Resident bytes per offer, three runs | After the posts | With old versions | Role thread per mixed transaction |
+|---|---|---|---|
+| Before | 111, 111, 106 | 124, 124, 134 | 2,002, 2,003, 1,354 ns |
+| Blocks of 28 | 98, 98, 102 | 121, 120, 128 | 1,988, 2,021, 1,337 |
+| That, and no discarded filter | 97, 97, 95 | 115, 115, 125 | 2,012, 2,001, 1,367 |
+
+The builds ran at the same time on 32 cores. The third run was faster and had 10 bytes more in every build, probably because mimalloc
+returns freed memory after a fixed time. So the margin to 128 is small on a fast machine.

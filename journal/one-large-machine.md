@@ -229,3 +229,38 @@ presumably for the data, the inode and the flush.
 `shard_benchmark 3000000` rose above the limit of 128 bytes per offer. In two alternating runs each on an 8-core machine, the current code had
 131 and 131, and the same code with no task deferrable had 125 and 127. We kept the slower checkpoints and merges, because they stop all
 replicas from causing one disk peak, and a replica of 6 million offers still meets the limit.
+
+## Further attempts at CPU time and the idle request
+
+`scale-five.md` continues the work on scale 5, and `offer-store.md` that on memory.
+
+**Fat LTO with one codegen unit is adopted.** `background-work.md` had rejected it for a gain of 2 to 4% in `shard_benchmark`. In a cluster,
+replicas gain 12% and proxies 10%, though gateways only 2%. Server CPU s per million requests at 595,000 requests/s,
+with one feed, in three alternating rounds of 4 s on a slow host:
+
+| Build | Round 1 | 2 | 3 |
+|---|---|---|---|
+| Before the memory changes | 21.2 | 20.0 | 20.5 |
+| With them, and prefetching through the `branches` crate | 20.6 | 20.2 | 19.8 |
+| That, with LTO | 19.2 | 19.1 | 18.4 |
+
+A clean build now takes about 20 CPU minutes, of which the last several use one core.
+
+The target of 6 s is out of reach of such changes. In a profile at 680,000 requests/s the kernel had 31% of the servers' samples, the
+allocator about 5%, and the largest function of ours 2.8%. Two more changes had no clear gain in one run of `shard_benchmark`, and were not adopted:
+
+| Change | Before | After |
+|---|---|---|
+| Decode a group of transactions in place instead of moving each | 1,367 ns per transaction | 1,346 |
+| Prefetch 12 records ahead in a scan | 87 to 106 ns per offer | 80 |
+
+**Wakeups are 1.1 ms of an idle request.** Two runs each, on a host where an fsync took 0.50 to 0.62 ms, so that the target was about 2.55 ms:
+
+| Event loops | Post p50 |
+|---|---|
+| Unchanged | 3.50, 3.64 ms |
+| Sync the log themselves, without a handoff | 4.02, 4.35 |
+| Never sleep | 2.49, 2.53 |
+
+Syncing in the event loop was slower, against our expectation; in this experiment a node's messages also waited for its own sync. Polling just
+meets the target, and occupies 24 cores. Neither is adopted.
