@@ -11,6 +11,9 @@ use crate::Context;
 use crate::sequencer::membership::{LiveSequencer, RaftId};
 use crate::time::RemoteClock;
 
+/// The estimate of a peer's wall clock is discarded after a silence of this length.
+const CLOCK_EXPIRY_TICKS: usize = 4 * ELECTION_TICKS;
+
 pub(super) struct Peer {
     /// From the peer's last message.
     pub sender: Sender,
@@ -36,6 +39,10 @@ impl Consensus {
         let wall_clock_us = sender.wall_clock.saturating_mul(1_000);
         let known = self.peers.get_mut(&sender.raft_id.node_id());
         if let Some(peer) = known.filter(|peer| peer.sender.incarnation == sender.incarnation) {
+            // Followers hear each other only in elections, and either clock may have drifted or been set since the last.
+            if heard_tick > peer.heard_tick + CLOCK_EXPIRY_TICKS {
+                peer.wall_clock = RemoteClock::default();
+            }
             (peer.sender, peer.heard_tick) = (sender, heard_tick);
             return peer.wall_clock.record_sample(context.now, wall_clock_us);
         }

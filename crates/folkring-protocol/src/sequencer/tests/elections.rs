@@ -127,3 +127,21 @@ fn commits_continue_when_both_forwarding_followers_fail() {
     assert!(group.post_offer(0, 0).is_some());
     assert_eq!(group.count_events("sequencer_elections_won"), 1);
 }
+
+#[test]
+fn clock_that_was_fast_at_an_earlier_contact_does_not_support_another_fast_clock() {
+    for (earlier_index, later_index) in [(1, 2), (2, 1)] {
+        let mut group = Group::start(3, build_settings());
+        // A restarted follower sends a `Hello` to the other one.
+        group.members[earlier_index].clock_offset_ms = 600_000;
+        group.restart_member(earlier_index);
+        group.run_for(2_000);
+        group.members[earlier_index].clock_offset_ms = 0;
+        group.run_for(10_000);
+        group.members[later_index].clock_offset_ms = 600_000;
+        group.stop_member(0);
+        group.run_until(2_000, |group| group.find_leader().is_some());
+        let log_time = group.post_offer(group.find_leader().unwrap(), 0).unwrap().log_time;
+        assert_eq!(log_time.saturating_sub(START_TIME_MS + group.now_ms), 0);
+    }
+}
