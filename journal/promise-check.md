@@ -40,7 +40,8 @@ final outcome, so the verifier rebuilds the book from the *requests* in revision
 feed is checked against that book, whereas `folkring check` starts from the feed.
 
 Local faults follow each other once all nodes are healthy: SIGKILL or SIGSTOP of up to eight nodes, the leader,
-or a machine; SIGSTOP of a shard's majority; SIGKILL of all machines; an emptied, rolled-back or corrupted machine
+the leader with a proxy (from run 16 on), or a machine; SIGSTOP of a proxy or a shard's majority; SIGKILL of all
+machines; an emptied, rolled-back or corrupted machine
 directory; an outage until replacement; a drain with kills; two-way and one-way partitions; a slow disk; packet
 loss; a rolling restart; added machines; and slot moves that continue through later faults. From run 11 on, the
 cluster runs with `--fault-injection`, so a killed node loses its unsynced writes. The summary's `timeline` is what
@@ -76,10 +77,19 @@ segments and checkpoints to 64 KiB, memtables to 32 KiB, and the conflict window
 | 13 | 3 machines, overloaded by a window and queues of one request (5,110 refusals); `80277db` | 40 | 96,967 | 5,805 | 13,426 (2,506) | 0 |
 | 14 | 6 machines, small, 11 s retention; `2f79c75` | 27 | 111,855 | 6,426 | 16,248 (3,394) | **1** (finding 6) |
 | 15 | 3 machines, defaults; `2f79c75` | 32 | 107,526 | 11,362 | 14,177 (2,821) | 0 |
+| 16 | 3 machines, defaults; only the three proxy faults; `478b849` | 9 | 14,434 | 262 | 2,324 (434) | 0 |
+| 17 | 3 machines, defaults; dev build of `8c4da47` | 41 | 52,725 | 3,999 | 7,489 (1,254) | 0 |
+| 18 | 6 machines, small, 11 s retention; the same build | 36 | 54,684 | 4,563 | 7,441 (1,224) | 0 |
+| 19 | 20 machines, small, 11 s retention; the same build | 27 | 96,493 | 44,164 (finding 8) | 7,452 (1,323) | 0 |
 | Fixed plan | 10 machines in network namespaces, TLS, 15 s retention; `feb8a26`. Three completed slot moves, old and empty disks, SIGKILL of all, a lost machine | 7 | 102,987 | 3,810 | 15,935 (2,875) | 0 |
 
 Run 7 had 5.7 s without a commit during a leader's pause. Not even the clients' 1 s timeouts fired in that
 interval, so the harness's own process had stalled; run 10 repeated only that fault.
+
+The harness does not reach the gateway's joining of gRPC messages. So `folkring bench` ran on `8c4da47` for 30 s at scale
+0.05 with `--max-batch-size 1`, 32 KiB memtables and four faults: the leader's power loss and partition, a paused machine and
+the power loss of all. Two runs of 430,431 requests each had no violation and nothing unverified; both missed the latency
+limits. The first, at low priority beside run 19, took 5.25 s to recover from the pause, and the second, without it, 0.25 s.
 
 ### Ten real machines
 
@@ -122,12 +132,34 @@ A local run of `fc3ab08` with every local fault also passed, with 53,411 exchang
    `committed_at` was 44 ms before it was sent; for the run's other 3,393 loops that lag was at most 8 ms. The leader
    estimated each other sequencer's clock from that sequencer's last message, so the cluster's time lags by the
    message's delay. Some lag is the price of never expiring on one fast clock. The rule's tolerance was not changed.
+7. **One wrong clock could expire offers early.** This was found by reading the change that merged two clock estimators
+   into `RemoteClock`; every test passed with it. The estimate kept its previous period however old that was, and two
+   followers rarely hear each other between elections. So for 500 ms a new leader used offsets from the last contact. With
+   a follower that had been 600 s ahead then, and a leader that was 600 s ahead now, the log time advanced by 599,970 ms,
+   which is irreversible. Fixed in `8c4da47`: a long silence discards the estimate. The test is
+   `clock_that_was_fast_at_an_earlier_contact_does_not_support_another_fast_clock`.
+8. **A fixed list of endpoints becomes stale.** In run 19, after a replacement and a drain, two of the three initial
+   gateways refused every connection while all nodes were healthy. The controller can take a gateway's machine for
+   another role. No promise forbids that, but an HTTP client must refresh its list from `GET /v1/gateways`, which the
+   harness does not do.
 
 The longest time that a read showed an offer `OPEN` after `expires_at` was 0.3 to 0.9 s in runs 11 to 13, and 1.8 s
 in a run with a 3 s outage of all machines.
 
+## Review of changed tests
+
+The tests that changed between `395b2c6` and `8c4da47` were compared with their predecessors. Five had become weaker:
+
+- The many-clients model allowed a gateway load of 105% instead of 100%. The old model's four tests pass with the new
+  selector (with load division and one active gateway), so this hid no regression.
+- No test of the benchmark checked when an injected fault starts and ends.
+- None required zero missed loops on a reused book.
+- `list_files` accepted a missing root directory, so a test with a wrong path would damage or inspect nothing.
+- The role driver's test required only in one step that no other role than storage validates.
+
 ## Not covered
 
 gRPC under faults, which `folkring bench` checks; a cancel-all of several transactions under faults; `fill_retention_ms`;
-key rotation; the limits on connections and streams; and, locally, wrong clocks. A read between a commit and its
+key rotation; the limits on connections and streams; and, locally, wrong clocks. `PathDown` and validation through a
+storage group relay need relay tiers that these cluster sizes lack, so only the simulator runs them. A read between a commit and its
 acknowledgement is not distinguished from a later one.
