@@ -27,3 +27,7 @@ is within 3 ms. If all of a follower's recent messages are delayed, the lag rema
 Subscribers and followers now use the same credit (`catch_up.rs`), with different burst limits. Two lagging followers therefore share
 one budget, where each had its own. The tick clock and the peers' wall clocks use the same `RemoteClock`, which keeps the least delayed
 sample of the last 0.5 to 1 s. Both scenarios above pass unchanged.
+
+The merge introduced a defect, which a review found and 6,500 simulator seeds had not. `RemoteClock` ends a period only at a sample, and
+followers hear each other only in elections. A new leader therefore used readings from the previous election, and two clocks that were
+wrong at different times could advance the log time by 600 s. A peer's estimate is now discarded after 1.6 s of silence, and a unit test covers it.
