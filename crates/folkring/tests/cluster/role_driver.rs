@@ -66,8 +66,9 @@ fn every_kind_of_target_does_its_share_of_the_work() {
     let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"], |step| {
         step.targets.iter().all(|target| {
             let name = target.role_name.as_str();
+            assert!(target.validation_parts.count_per_s == 0.0 || name == "storage", "{step}");
             target.usage.as_ref().is_some_and(|usage| usage.transactions_per_s > 0.0)
-                && (target.validation_parts.count_per_s > 0.0) == (name == "storage")
+                && (target.validation_parts.count_per_s > 0.0 || name != "storage")
                 && (target.requests.count_per_s > 0.0 || ["storage", "zone-relay"].contains(&name))
                 && (target.log_lag.count_per_s > 0.0 || ["follower", "proxy"].contains(&name))
         })

@@ -1,5 +1,6 @@
 //! Running the command line, and observing a cluster's processes and files.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -100,13 +101,17 @@ pub fn send_sigkill(pid: u32) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
 }
 
-/// Every file below `directory`, which has none if a running cluster has just removed it.
+/// Every file below `directory`. A running cluster may remove a subdirectory meanwhile.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = match directory.read_dir() {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Vec::new(),
-        result => result.unwrap().map(|entry| entry.unwrap().path()),
-    };
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+    let (mut files, mut pending) = (Vec::new(), vec![directory.to_owned()]);
+    while let Some(path) = pending.pop() {
+        match path.read_dir().map_err(|error| error.kind()) {
+            Err(ErrorKind::NotFound) if path != directory => {}
+            Err(ErrorKind::NotADirectory) if path != directory => files.push(path),
+            entries => pending.extend(entries.unwrap().map(|entry| entry.unwrap().path())),
+        }
+    }
+    files
 }
 
 pub fn copy_directory(source: &Path, destination: &Path) {
