@@ -252,10 +252,8 @@ mod tests {
 
     fn add_batch(intake: &mut Intake, operation: Operation, write_count: u64, fleet: &Arc<Fleet>) {
         let mut reader = MessageReader::new(Default::default(), BufferReservation::new(fleet.clone()));
-        intake
-            .add_arrived_messages(encode_batch(operation, write_count), &mut reader, fleet)
-            .unwrap()
-            .unwrap();
+        let status = intake.add_arrived_messages(encode_batch(operation, write_count), &mut reader, fleet);
+        status.transpose().unwrap();
     }
 
     #[test]
