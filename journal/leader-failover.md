@@ -1,7 +1,7 @@
 # The pause after a leader's loss
 
 Clearing paused for 0.96 s on 650 real servers and for 0.57 s on 100, and nobody had separated the steps. **Every other figure
-here is simulated.** `folkring-sim failover` cuts the power of the leader's machine and of 5% of the others. A hop takes 0.6 to 2.5 ms,
+before the last section is simulated.** `folkring-sim failover` cuts the power of the leader's machine and of 5% of the others. A hop takes 0.6 to 2.5 ms,
 which gives an undisturbed p99 of 49 ms on 100 machines. Simulated nodes take no CPU time, so we also counted repeated work.
 
 Runs are at scale 0.1, with 30 seeds on 100 machines and 10 on 650. With a *reset*, a peer learns of the failure only by sending, as
@@ -72,3 +72,15 @@ catch-up and backlog, which the simulator cannot show.
 A gateway tested a failed path with a revision read, and compared live paths with `ProbePath`. The reply to the latter now says whether
 the proxy's leader answers promptly, which is all that the read showed. The read is gone, with the log entry that it could cause. A return
 is now noticed within 500 instead of 300 ms.
+
+## On 100 real servers
+
+Commit 8c4da47, one run each; `docs/scaling.md` has the results. Fault times were inferred from their first effect.
+
+- **`faults.toml` met every recovery deadline**, and its p99 fell from 213 to 65 ms. Many changes lie between those two runs, and the machines differed.
+- **The simulated 87 ms did not appear.** After the leader's power loss clearing paused for 441 ms, against 485 ms after its partition and 570 ms on older code.
+  The fault injection itself takes about 0.5 s, so the machine is probably silent until the election timeout has passed. The shortcut for resets
+  is therefore unconfirmed on real machines, and the keepalives are unconfirmed at 650.
+- **Scale 3 missed the deadline.** The pause was 490 ms, but five more machines failed during the next 2.8 s, and recovery took 1.9 s. From 20 s after the
+  fault, several seconds had a p99 of 0.3 to 0.7 s under the third leader of that run. We did not find out why. The send delay of 2.3 ms made the run invalid.
+- We lost a run of `overload.toml` by starting the next one 6 s before its end.

@@ -88,3 +88,19 @@ At scale 3 on 100 one-core machines, retries brought a gateway 7,100 packets/s, 
 machines an overloaded gateway polls each client socket only every 4 ms, and refuses all proposals while it lags. At any load, stale
 rejections leave with the next commit or every 5 ms, and the streams of a connection share one write. None of these four
 changes was measured alone.
+
+## Repeated on a slow host
+
+`single_machine.py overload` on 32 cores, in this order. Each run searches for its own scale, and falls back to 0.25 if none passes.
+
+| Commit | Scale | Stolen cores: mean, worst second | Cancel p99 (ms) | Cleared rate |
+|---|---|---|---|---|
+| 8c4da47, on another host | 0.3 | 2.9, 7.1 | 182 | 2.15x |
+| 8c4da47 | 0.42 | 0.4, 5.0 | **311** | 2.29x |
+| 395b2c6, before the joining of messages | 0.25 | 0.0, 0.1 | 200 | 2.78x |
+| 8c4da47 | 0.25 | 0.0, 0.1 | 113 | 3.74x |
+| 395b2c6 | 0.42 | 0.0, 0.0 | 202 | 2.47x |
+| 8c4da47 | 0.35 | 1.0, 4.7 | 223 | 1.59x |
+
+Only the third and fourth runs are comparable. The first and last were invalid, with send delays of 2.4 and 2.2 ms. No host sustained
+the scale of 0.84 at which 568673d had 268 ms.

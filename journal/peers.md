@@ -107,3 +107,23 @@ which had missed at 400,000 and 560,000 in the first series; we did not separate
   649,000 with 47 ms. Batched, 950,000/s cleared half as many loops as 750,000/s. The generator shares the cores and
   had changed too; neither result was diagnosed.
 - The rival designs were not rerun; `rival-designs.md` has their figures from 202916a.
+
+## All four on one machine
+
+Until commit 8c4da47 the manual combined Folkring's figures (568673d) from one host with the peers' from others:
+
+| System | Batched requests/s | CPU s per million | Unbatched requests/s | CPU s per million |
+|---|---|---|---|---|
+| **Folkring**, defaults (8 shards) | **921,000** | 15 | **847,000** | 19 |
+| Folkring, `--shards 2` ("tuned" in the plot) | 680,000 | 16 | 720,000 | 20 |
+| PostgreSQL 18 | 189,000 | 76 | 28,000 | 397 |
+| Redis 8.8 | 99,000 | 13 | 34,000 | 38 |
+| etcd 3.5.16 | 53,000 | 75 | 31,000 | 208 |
+
+The manual and `results.csv` now hold one series on one host instead; the rows that are described above are in the file's history. Its
+ratios to the fastest peer are lower: 3.8 instead of 4.9 batched, and 13 instead of 25 unbatched. That host became contended during
+the unbatched half.
+
+To see whether Folkring had regressed, we alternated 395b2c6 and 8c4da47 at 820,000 batched requests/s on another host, three times each. Both missed, with
+clear efficiencies of 0.41, 0.60 and 0.88 against 0.55, 0.87 and 0.91. So the difference is the host. CPU per million requests was
+15.4 to 17.1 s against 15.9 to 17.3: in overload, the 6% of link-time optimization did not show.

@@ -93,7 +93,7 @@ limits. The first, at low priority beside run 19, took 5.25 s to recover from th
 
 ### Ten real machines
 
-One-core machines with TLS, beside `folkring bench` at scale 0.1, whose own check of 1.8 million requests also passed
+One-core machines with TLS, beside `folkring bench` at scale 0.1, whose own check of 1.6 to 1.8 million requests also passed
 each time. The harness ran with `--skip-whole-book`, so only that other check covered the feed and snapshots.
 
 | Code | Faults | Commits (loops) | Violations |
@@ -103,6 +103,7 @@ each time. The harness ran with `--skip-whole-book`, so only that other check co
 | `fc3ab08` | The same | 5,380 (858) | 0 |
 | `5c1e63b` | Three completed slot moves; two disks at 20 IOPS; both partitions; a sequencer and a storage machine with old disks, and another two with empty ones; the leader's clock 600 s ahead; power loss on all; a storage machine destroyed | 11,121 (1,795) | 0 |
 | `1eb6f5e` | The same | 11,360 (1,821) | 0 |
+| `8c4da47` | The same, except that two followers' clocks were 600 s ahead in turn, the second while the leader was paused | 12,120 (1,900) | 0 |
 
 A local run of `fc3ab08` with every local fault also passed, with 53,411 exchanges.
 
@@ -148,7 +149,8 @@ in a run with a 3 s outage of all machines.
 
 ## Review of changed tests
 
-The tests that changed between `395b2c6` and `8c4da47` were compared with their predecessors. Five had become weaker:
+The tests that changed between `395b2c6` and `8c4da47` were compared with their predecessors. Five had become weaker, and were
+made strict again:
 
 - The many-clients model allowed a gateway load of 105% instead of 100%. The old model's four tests pass with the new
   selector (with load division and one active gateway), so this hid no regression.

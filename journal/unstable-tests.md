@@ -26,3 +26,6 @@ Retrying failed tests would also hide defects of the product, so we searched for
 | Reading | Three tests walked or copied directories in which running nodes create files | They rename, pause, or tolerate a removal |
 
 Half of the findings were defects of the product. Reading had predicted only one of the four that stalls exposed.
+
+After the last fix, six rounds of the cluster and API suites passed under the same stalls, and two each of the bench's, the promise check's and the Python tests.
+That cannot exclude a race that fails one run in twenty.
