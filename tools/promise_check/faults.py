@@ -8,9 +8,9 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .record import Json, Record
@@ -61,12 +61,9 @@ class LocalCluster:
 
     def copy_disk(self, machine: Json) -> Path:
         """Copies the machine's directory while its nodes are paused, so that no file changes meanwhile."""
-        send_signal(machine["nodes"], signal.SIGSTOP)
-        try:
+        with suspend_processes(machine["nodes"]):
             time.sleep(0.1)
             return Path(shutil.copytree(machine["directory"], self.directory / "old-disk"))
-        finally:
-            send_signal(machine["nodes"], signal.SIGCONT)
 
     def wait_until_healthy(self) -> list[Json]:
         """Returns the machines once every node is healthy."""
@@ -97,6 +94,15 @@ def send_signal(processes: list[Json], signal_number: int) -> None:
         if process["pid"]:
             with suppress(ProcessLookupError):
                 os.kill(process["pid"], signal_number)
+
+
+@contextmanager
+def suspend_processes(processes: list[Json]) -> Iterator[None]:
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
 
 
 class FaultInjector:
@@ -139,11 +145,8 @@ class FaultInjector:
         return self.random.choices(self.machines, weights)[0]
 
     def pause_processes(self, processes: list[Json]) -> None:
-        send_signal(processes, signal.SIGSTOP)
-        try:
+        with suspend_processes(processes):
             time.sleep(self.random.uniform(0.5, 4))
-        finally:
-            send_signal(processes, signal.SIGCONT)
 
     def restart_machines(
         self,

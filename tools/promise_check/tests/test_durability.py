@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ..faults import list_nodes, send_signal
+from ..faults import list_nodes, send_signal, suspend_processes
 from ..record import Json, Record, Request
 from ..requests import build_proposal_lookup
 from ..transport import RecordingClient
@@ -31,15 +31,12 @@ class DurabilityTest(ClusterCase):
         proposal = build_proposal(self.post_ring())
         machines = self.cluster.wait_until_healthy()
         replicas = [node for node in list_nodes(machines[1:]) if node["role"] == "shard"]
-        send_signal(replicas, signal.SIGSTOP)
-        try:
+        with suspend_processes(replicas):
             statuses = self.collect_http_statuses(Request("propose", "/v1/proposals", {}, proposal), 6)
             self.assertLessEqual(statuses, {0, 503, 504})
             self.assertNotIn(
                 200, self.collect_http_statuses(build_proposal_lookup(proposal["proposal_id"]), 2)
             )
-        finally:
-            send_signal(replicas, signal.SIGCONT)
         self.assertEqual(self.call_api("/v1/proposals", proposal)["outcome"], "COMMITTED")
 
     def test_rolled_back_and_lagging_machines_do_not_answer_without_third(self) -> None:
