@@ -1,9 +1,13 @@
 //! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
 
+mod extension;
+
 use std::collections::BTreeMap;
 
 use folkring_book::{SLOT_COUNT, Slot, Subject, UnixMillis, define_id};
 use serde::{Deserialize, Serialize};
+
+pub use self::extension::MapExtension;
 
 define_id! { MachineId(u32) }
 define_id! {
@@ -160,8 +164,9 @@ pub struct ClusterMap {
     pub joining_nodes: BTreeMap<NodeId, Option<NodeId>>,
     /// A removed machine stays here, so that its id is not reused.
     pub retired_machines: BTreeMap<MachineId, Retirement>,
-    /// Machines were added, and the controller has not yet raised the role counts.
-    pub is_growth_pending: bool,
+    /// Holds every field that is newer than storage format 2. It must stay last.
+    #[serde(with = "extension")]
+    pub extension: MapExtension,
 }
 
 impl ClusterMap {

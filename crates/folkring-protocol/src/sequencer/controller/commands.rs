@@ -98,7 +98,7 @@ fn add_machines(map: &mut ClusterMap, addresses: Vec<MachineAddress>) -> Result<
         let zone = select_zone(map, &address.failure_domain);
         map.machines.insert(machine_id, MachineSpec { address, zone });
         add_node(map, machine_id, Role::Gateway);
-        map.is_growth_pending = true;
+        map.extension.is_growth_pending = true;
     }
     assign_links(map);
     Ok(())

@@ -10,10 +10,12 @@ const MIN_RUNNING_PERCENT: usize = 90;
 
 pub(super) fn add_roles(placement: &mut Placement) {
     let machine_count = placement.map.list_machines_in_service().count();
-    if !placement.map.is_growth_pending || placement.hosts.len() * 100 < machine_count * MIN_RUNNING_PERCENT {
+    if !placement.map.extension.is_growth_pending
+        || placement.hosts.len() * 100 < machine_count * MIN_RUNNING_PERCENT
+    {
         return;
     }
-    placement.map.is_growth_pending = false;
+    placement.map.extension.is_growth_pending = false;
     let counts = RoleCounts::new(machine_count, &TopologyOptions::default());
     let count_nodes = |placement: &Placement, role| placement.count_peers(role, None).iter().sum::<usize>();
     for _ in count_nodes(placement, STORAGE_RELAY) / REPLICA_COUNT..counts.storage_group_count {

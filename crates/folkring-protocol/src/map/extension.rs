@@ -1,0 +1,57 @@
+//! The fields of the cluster map whose stored layout has a version.
+//!
+//! Maps are encoded positionally inside hashed log entries, so a stored map can never be encoded again. A map of
+//! storage format 2 ends with the boolean `is_growth_pending`, whose byte is also a valid enum variant index. Later
+//! layouts are further variants of that enum, and so every stored map decodes unchanged.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A map of storage format 2 has the default value of every field but `is_growth_pending`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapExtension {
+    /// Machines were added, and the controller has not yet raised the role counts.
+    pub is_growth_pending: bool,
+}
+
+/// To change a released layout, freeze its variant's type and append another variant.
+#[derive(Serialize, Deserialize)]
+enum StoredExtension<'a> {
+    Format2,
+    Format2WithPendingGrowth,
+    Format3(Cow<'a, MapExtension>),
+}
+
+pub(super) fn serialize<S: Serializer>(extension: &MapExtension, serializer: S) -> Result<S::Ok, S::Error> {
+    StoredExtension::Format3(Cow::Borrowed(extension)).serialize(serializer)
+}
+
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<MapExtension, D::Error> {
+    let mut extension = MapExtension::default();
+    match StoredExtension::deserialize(deserializer)? {
+        StoredExtension::Format2 => {}
+        StoredExtension::Format2WithPendingGrowth => extension.is_growth_pending = true,
+        StoredExtension::Format3(stored) => extension = stored.into_owned(),
+    }
+    Ok(extension)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::ClusterMap;
+    use crate::codec::{decode_value, encode_value};
+
+    #[test]
+    fn decodes_maps_of_format_2_and_the_value_after_them() {
+        let mut expected = ClusterMap { version: 7, ..ClusterMap::default() };
+        let encoded = encode_value(&expected);
+        let common_length = encoded.len() - 1 - encode_value(&expected.extension).len();
+        for is_growth_pending in [false, true] {
+            expected.extension.is_growth_pending = is_growth_pending;
+            let stored = [&encoded[..common_length], &encode_value(&(is_growth_pending, 300_u64))].concat();
+            assert_eq!(decode_value::<(ClusterMap, u64)>(&stored), (expected.clone(), 300));
+            assert_eq!(decode_value::<ClusterMap>(&encode_value(&expected)), expected);
+        }
+    }
+}
