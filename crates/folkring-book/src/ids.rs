@@ -5,8 +5,6 @@ pub type UnixMillis = u64;
 
 const SLOT_BITS: u32 = 12;
 pub const SLOT_COUNT: usize = 1 << SLOT_BITS;
-/// A revision has 52 bits: a restore epoch above a 44-bit counter.
-const EPOCH_SHIFT: u32 = 44;
 
 /// Defines a numeric newtype that displays as its number.
 #[macro_export]
@@ -40,19 +38,8 @@ define_id! {
 }
 
 impl Revision {
-    pub const MAX_EPOCH: u32 = (1 << (u64::BITS - SLOT_BITS - EPOCH_SHIFT)) - 1;
-
     pub fn next(self) -> Self {
         Self(self.0 + 1)
-    }
-
-    pub fn epoch(self) -> u32 {
-        (self.0 >> EPOCH_SHIFT) as u32
-    }
-
-    /// The revision that precedes the first transaction of restore epoch `epoch`.
-    pub fn from_epoch(epoch: u32) -> Self {
-        Self(u64::from(epoch) << EPOCH_SHIFT)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use folkring_book::store::{InvariantError, OfferRecord, OfferStore};
-use folkring_book::{Revision, Slot};
+use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_storage::{FileSystem, LogPosition, StorageError};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
@@ -17,6 +17,7 @@ use super::replica::Generation;
 use super::state::ShardState;
 use crate::batch::{CommittedBatch, Position, TransactionReader, TransactionWriter};
 use crate::codec::decode_values;
+use crate::map::SlotSet;
 use crate::{ClusterMap, Settings, ShardId};
 
 #[derive(Debug, Error)]
@@ -57,12 +58,22 @@ impl StateDigest {
     }
 }
 
+/// The log time at which a replica exported `chunk`. Only the last chunks of a slot state it.
+pub fn find_export_time(chunk: &[u8]) -> Option<UnixMillis> {
+    decode_values(chunk).find_map(|record| match record {
+        SlotRecord::Horizons { log_time, .. } => Some(log_time),
+        _ => None,
+    })
+}
+
 /// Import every chunk, apply any log, then call [`Self::write_checkpoints`]. Open offers stay in memory
 /// until then; history goes to disk as it arrives.
 pub struct ClusterRestore {
     map: Arc<ClusterMap>,
     step_count: usize,
     shards: Vec<(ShardState, Arc<dyn FileSystem>)>,
+    /// For each shard, the slots that the log changes. Empty if it changes all.
+    log_slots: Vec<SlotSet>,
 }
 
 impl ClusterRestore {
@@ -84,13 +95,20 @@ impl ClusterRestore {
             offers.expire_before(summary.metadata.position.revision);
             shards.push((ShardState::new(shard_id, summary.metadata, offers, history), file_system));
         }
-        Ok(Self { map, step_count: settings.shard_step_count, shards })
+        Ok(Self { map, step_count: settings.shard_step_count, shards, log_slots: Vec::new() })
     }
 
     pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), RestoreError> {
         let (state, _) = &mut self.shards[self.map.get_slot_owner(slot).index()];
         state.import_chunk(slot, chunk)?;
         flush_full_memtable(state)
+    }
+
+    /// Limits later calls of [`Self::apply_batch`] to `slots`, so that those can catch up with slots that were
+    /// copied at a later revision.
+    pub fn select_log_slots(&mut self, slots: &SlotSet) {
+        self.log_slots = vec![SlotSet::default(); self.shards.len()];
+        slots.iter().for_each(|slot| self.log_slots[self.map.get_slot_owner(slot).index()].insert(slot));
     }
 
     /// Applies the transactions of a whole `batch` that are after `after_revision`, up to `last_revision`.
@@ -111,9 +129,9 @@ impl ClusterRestore {
                 }
             }
         }
-        for ((state, _), (slice, _)) in self.shards.iter_mut().zip(slices) {
+        for (index, ((state, _), (slice, _))) in self.shards.iter_mut().zip(slices).enumerate() {
             let slice = CommittedBatch { transactions: slice.into_bytes(), control: None, ..*batch };
-            state.apply_transactions(&slice, None, after_revision)?;
+            state.apply_transactions(&slice, self.log_slots.get(index), after_revision)?;
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state)?;
         }
@@ -134,7 +152,7 @@ impl ClusterRestore {
     /// `revision` is the last one that was restored.
     pub fn write_checkpoints(self, revision: Revision) -> Result<(), RestoreError> {
         for (mut state, file_system) in self.shards {
-            state.metadata.horizons.restored_revisions.insert(revision);
+            state.metadata.horizons.record_epoch_change(revision, self.map.epoch);
             flush_history(&mut state)?;
             let mut scan = CheckpointScan::new(&state, LogPosition::default());
             let mut file = CheckpointFile::new(&file_system);

@@ -15,6 +15,9 @@ use crate::ShardId;
 use crate::batch::Position;
 use crate::codec::decode_value;
 
+/// No revision has this bit.
+const EPOCH_START_FLAG: u64 = 1 << 63;
+
 /// The parts of the history that are missing on purpose.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Horizons {
@@ -24,7 +27,8 @@ pub struct Horizons {
     pub fill_time: UnixMillis,
     /// Receipts up to this revision may have been deleted.
     pub receipt_revision: Revision,
-    /// For each earlier epoch, the revision after which a restore abandoned its transactions.
+    /// For each earlier epoch, the revision after which its transactions were abandoned. Also the first revision
+    /// of each later epoch, with [`EPOCH_START_FLAG`]; release 0.1.0 did not record those.
     pub restored_revisions: BTreeSet<Revision>,
 }
 
@@ -35,16 +39,26 @@ impl Horizons {
         self.restored_revisions.extend(other.restored_revisions);
     }
 
+    /// Records that the history ends at `last_revision` and continues in `epoch`.
+    pub fn record_epoch_change(&mut self, last_revision: Revision, epoch: u32) {
+        let first_revision = Revision::from_epoch(epoch);
+        assert!(last_revision < first_revision, "epoch {epoch} does not follow revision {last_revision}");
+        self.restored_revisions.extend([last_revision, Revision(first_revision.0 | EPOCH_START_FLAG)]);
+    }
+
     /// Returns the first position at or after `revision` from which receipts can be followed. A consumer at
     /// an abandoned position may have settled loops that this cluster does not have.
     pub fn find_receipt_position(&self, revision: Revision) -> Revision {
-        let is_abandoned =
-            self.restored_revisions.range(..revision).any(|restored| restored.epoch() == revision.epoch());
-        self.receipt_revision.max(if is_abandoned {
-            Revision::from_epoch(revision.epoch() + 1)
-        } else {
-            revision
-        })
+        let flag = Revision(EPOCH_START_FLAG);
+        let Some(&end) = self.restored_revisions.range(..revision.min(flag)).next_back() else {
+            return self.receipt_revision.max(revision);
+        };
+        let next_end = self.restored_revisions.range(end.next()..flag).next().unwrap_or(&flag);
+        let next_start = (self.restored_revisions.range(flag..))
+            .map(|flagged| Revision(flagged.0 - EPOCH_START_FLAG))
+            .find(|start| end < *start && start <= next_end)
+            .unwrap_or(Revision::from_epoch(end.epoch() + 1));
+        self.receipt_revision.max(revision).max(next_start)
     }
 }
 
@@ -143,5 +157,35 @@ impl ShardState {
     pub fn clear_slot(&mut self, slot: Slot) {
         self.offers.clear_slot(slot);
         self.permanent_id_count -= self.metadata.permanent_id_counts.remove(&slot).unwrap_or(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::epoch::build_restore_epoch;
+
+    use super::*;
+
+    #[test]
+    fn receipt_positions_of_other_continuations_are_abandoned() {
+        let add_count = |epoch, count| Revision(Revision::from_epoch(epoch).0 + count);
+        let (second_epoch, third_epoch) = (build_restore_epoch(5, 9), build_restore_epoch(9, 2));
+        // Release 0.1.0 restored revision 10 into epoch 1.
+        let mut horizons = Horizons { restored_revisions: [Revision(10)].into(), ..Horizons::default() };
+        horizons.record_epoch_change(add_count(1, 20), second_epoch);
+        horizons.record_epoch_change(add_count(second_epoch, 0), third_epoch);
+        for (epoch, count) in [(0, 0), (0, 10), (1, 0), (1, 20), (second_epoch, 0), (third_epoch, 7)] {
+            assert_eq!(horizons.find_receipt_position(add_count(epoch, count)), add_count(epoch, count));
+        }
+        for (epoch, count, expected_epoch) in [
+            (0, 11, 1),
+            (1, 21, second_epoch),
+            (3, 1, second_epoch),
+            (build_restore_epoch(5, 8), 1, second_epoch),
+            (second_epoch, 1, third_epoch),
+        ] {
+            assert_eq!(horizons.find_receipt_position(add_count(epoch, count)), add_count(expected_epoch, 0));
+        }
+        assert_eq!(horizons.find_receipt_position(Revision(u64::MAX)), Revision(u64::MAX));
     }
 }

@@ -218,7 +218,7 @@ impl Service {
             }
             scan.cursor = token.cursor;
             // A member's fills are only appended, so within a restore epoch their tokens need not expire.
-            let is_current_epoch = token.revision.epoch() == self.core.view.borrow().map.epoch;
+            let is_current_epoch = token.revision.is_in_epoch(self.core.view.borrow().map.epoch);
             revision =
                 (!is_current_epoch || !matches!(table, ScanTable::MemberFills(_))).then_some(token.revision);
         }

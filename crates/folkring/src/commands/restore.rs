@@ -40,9 +40,9 @@ pub struct Arguments {
 fn plan_map(arguments: &Arguments, revision: Revision) -> Result<ClusterMap> {
     let epoch = revision.epoch() + 1;
     ensure!(
-        epoch <= Revision::MAX_EPOCH,
+        epoch <= folkring_book::epoch::MAX_EPOCH_NUMBER,
         "revision {revision} already descends from {} restores",
-        Revision::MAX_EPOCH
+        folkring_book::epoch::MAX_EPOCH_NUMBER
     );
     let mut addresses = arguments.hosts.read_addresses()?;
     let is_local = addresses.is_empty();
