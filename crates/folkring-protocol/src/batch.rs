@@ -2,6 +2,7 @@
 
 mod decoding;
 mod encoding;
+mod positions;
 mod projection;
 mod request;
 mod slicing;
@@ -22,6 +23,7 @@ use smallvec::SmallVec;
 
 pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
+pub use self::positions::RecentPositions;
 pub use self::projection::project_for_gateways;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, slice_batch};

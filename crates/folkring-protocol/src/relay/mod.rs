@@ -106,8 +106,11 @@ impl RoleMachine for Relay {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
             Message::FromSubscriber(message) => self.publisher.handle_message(context, from, message),
-            Message::FromPublisher(PublisherMessage::Batches { depth, .. }) => {
-                self.publisher.forward_heartbeat(depth);
+            Message::FromPublisher(PublisherMessage::Batches { depth, end, .. }) => {
+                // A heartbeat would make the children current at a position that the source does not have.
+                if end.index >= self.subscriber.get_index() {
+                    self.publisher.forward_heartbeat(depth);
+                }
                 self.subscriber.handle_message(context, from, message);
             }
             Message::Durable(reports) => self.reports.add_reports(context, from, reports),

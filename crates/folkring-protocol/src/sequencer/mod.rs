@@ -134,7 +134,10 @@ impl Sequencer {
         }
     }
 
-    fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+    fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, mut message: Message) {
+        if let (Some(_), Message::Durable(reports)) = (&self.leader, &mut message) {
+            reports.iter_mut().for_each(|report| report.clear_if_unproven(self.consensus.log().positions()));
+        }
         match (&mut self.leader, message) {
             (Some(_), Message::FromSubscriber(message)) => {
                 self.publication.handle_subscriber_message(context, from, message)

@@ -213,6 +213,7 @@ impl Shard {
                 .wrapping_add(2 * self.replica.generation.0 + u64::from(is_quarantined)),
             durable_index: valid.position.index,
             durable_revision: valid.position.revision,
+            durable_hash: valid.position.hash,
             resume_index: durable.resume_index,
             installed_map_version: valid.installed_map_version,
             is_disk_full: self.replica.maintenance.disk_space.is_full,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
-use crate::batch::{CommittedBatch, Position};
+use crate::batch::{CommittedBatch, Position, RecentPositions};
 use crate::map::SlotSet;
 use crate::{NodeId, ShardId};
 
@@ -64,12 +64,27 @@ pub struct DurableReport {
     /// Every slice up to this index is applied, and synced unless it is empty.
     pub durable_index: u64,
     pub durable_revision: Revision,
+    #[serde(with = "postcard::fixint::le")]
+    pub durable_hash: u64,
     /// After a crash the replica needs the log after this index.
     pub resume_index: u64,
     /// The replica durably holds every slot that this map version assigns or moves to its shard.
     pub installed_map_version: u64,
     /// Only the space reserved for cancels is left.
     pub is_disk_full: bool,
+}
+
+impl DurableReport {
+    /// Unless `positions` proves the report, makes it that of an empty disk. It must not simply be dropped, because
+    /// it replaces the report of the replica's previous process. The log that the replica needs is still retained.
+    pub fn clear_if_unproven(&mut self, positions: &RecentPositions) {
+        let Self { replica, incarnation, resume_index, is_disk_full, .. } = *self;
+        let position =
+            Position { index: self.durable_index, revision: self.durable_revision, hash: self.durable_hash };
+        if !positions.contains(position) {
+            *self = Self { replica, incarnation, resume_index, is_disk_full, ..Self::default() };
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -138,7 +138,7 @@ impl Subscriber {
         Some(event)
     }
 
-    /// Whether a source that hears the leader has recently had nothing more to send.
+    /// Whether a source that hears the leader has recently ended at exactly this subscriber's position.
     pub fn is_current(&self, context: &Context) -> bool {
         self.current_at.is_some_and(|time| context.now < time + context.settings.stream_timeout() * 4)
     }
@@ -155,7 +155,7 @@ impl Subscriber {
         link_source.or(catch_up_upstream.map(|(source, _)| source))
     }
 
-    fn get_index(&self) -> u64 {
+    pub fn get_index(&self) -> u64 {
         self.position.map_or(0, |position| position.index)
     }
 
@@ -248,8 +248,9 @@ impl Subscriber {
         if index < sent_index {
             context.count_event("stream_gap_detected");
             self.links[link_index] = None;
-        } else if index >= end.index {
-            self.current_at = Some(context.now);
+        } else if let Some(position) = self.position.filter(|position| position.index == end.index) {
+            // A source that is behind this subscriber proves nothing: its log may continue differently.
+            self.current_at = check_same_log(context, position, end).then_some(context.now);
         }
         if link_index == PREFERRED {
             self.preferred_heard_at = context.now;
@@ -267,10 +268,7 @@ impl Subscriber {
             }
             let same_index =
                 [batch.previous, batch.position].into_iter().find(|other| other.index == position.index);
-            if let Some(other) = same_index.filter(|other| other != position) {
-                context.stop_node(format!(
-                    "the log has forked: this node is at {position:?}, its source at {other:?}"
-                ));
+            if same_index.is_some_and(|other| !check_same_log(context, *position, other)) {
                 break;
             }
             if batch.previous == *position {
@@ -423,6 +421,50 @@ impl Subscriber {
                 let message = SubscriberMessage::Acknowledge { subscription_id: link.subscription_id, index };
                 context.send_message(link.source, Message::FromSubscriber(message));
             }
+        }
+    }
+}
+
+/// Compares two positions with the same index, and stops the node if they differ.
+fn check_same_log(context: &mut Context, own: Position, source: Position) -> bool {
+    if own != source {
+        context.stop_node(format!("the log has forked: this node is at {own:?}, its source at {source:?}"));
+    }
+    own == source
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::tests::build_context;
+    use crate::{Action, Settings};
+
+    #[test]
+    fn subscriber_is_current_only_at_the_exact_end_of_its_source() {
+        let position = Position { index: 5, hash: 1, ..Position::default() };
+        for (end, is_current, is_stopped) in [
+            (position, true, false),
+            (Position { index: 4, ..position }, false, false),
+            (Position { hash: 2, ..position }, false, true),
+        ] {
+            let context = &mut build_context(Role::Gateway, Settings::default());
+            let mut subscriber = Subscriber::new(context, Some(position), None, GapPolicy::Fetch);
+            subscriber.ensure_link(context, PREFERRED, LogSource::Relay(NodeId(1)), false);
+            let heartbeat = PublisherMessage::Batches {
+                subscription_id: subscriber.last_id,
+                batches: Vec::new(),
+                sent_index: position.index,
+                end,
+                depth: 0,
+                clock_us: 0,
+                map_version: 1,
+            };
+            subscriber.handle_publisher_message(context, NodeId(1), heartbeat);
+            assert_eq!(subscriber.is_current(context), is_current, "{end:?}");
+            assert_eq!(
+                context.drain_actions().any(|action| matches!(action, Action::Stop { .. })),
+                is_stopped
+            );
         }
     }
 }

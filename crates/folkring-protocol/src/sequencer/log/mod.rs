@@ -21,7 +21,7 @@ use self::retention::{RetainedSlices, Retention};
 use super::Completion;
 use super::entry::{AppliedState, LogEntry};
 use super::membership::RaftId;
-use crate::batch::CommittedBatch;
+use crate::batch::{CommittedBatch, RecentPositions};
 use crate::codec::append_value;
 use crate::{Context, DiskLane, Instant, NodeId};
 
@@ -103,6 +103,7 @@ pub(super) struct EntryLog {
     log: Log,
     vote: Vote,
     applied: AppliedState,
+    positions: RecentPositions,
     /// Never empty. The log starts after the first point.
     index_points: VecDeque<IndexPoint>,
     unindexed_bytes: usize,
@@ -130,6 +131,10 @@ impl EntryLog {
 
     pub fn applied(&self) -> &AppliedState {
         &self.applied
+    }
+
+    pub fn positions(&self) -> &RecentPositions {
+        &self.positions
     }
 
     /// The index before the first retained entry.
@@ -195,6 +200,7 @@ impl EntryLog {
         let Snapshot { state, slices } = snapshot;
         (self.cache, self.cache_bytes, self.unapplied_bytes) = (VecDeque::new(), 0, 0);
         self.terms = TermIndex(vec![(state.index(), state.term)]);
+        self.positions.push_position(state.position);
         (self.applied, self.slices) = (state.clone(), slices);
         self.index_points = VecDeque::from([IndexPoint { state, position, applied_at }]);
     }
@@ -221,6 +227,7 @@ impl EntryLog {
         let header = entry.decode_header();
         let names_incarnation = header.recovering_incarnations.contains(&context.incarnation);
         let batch = self.applied.apply_entry(entry, header);
+        self.positions.push_position(batch.position);
         self.unapplied_bytes -= entry.count_bytes();
         self.unindexed_bytes += entry.count_bytes();
         if self.unindexed_bytes >= context.settings.sequencer_segment_bytes / INDEX_POINTS_PER_SEGMENT {

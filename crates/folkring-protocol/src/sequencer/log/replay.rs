@@ -61,6 +61,7 @@ impl EntryLog {
             log,
             vote: checkpoint.vote,
             applied: AppliedState::default(),
+            positions: Default::default(),
             index_points: VecDeque::new(),
             unindexed_bytes: 0,
             slices: Default::default(),

@@ -48,6 +48,23 @@ fn verdicts_wait_for_a_majority_of_the_touched_shard() {
 }
 
 #[test]
+fn reports_that_are_ahead_of_the_log_or_on_a_fork_do_not_count() {
+    for (index_offset, hash_offset, expected) in [(0, 0, 1), (1_000, 0, 0), (0, 1, 0)] {
+        let mut group = Group::start(3, build_settings());
+        group.post_offer(0, 0).unwrap();
+        let reports = group.map.shards[0].replicas.map(|replica| {
+            let mut report = group.build_report(0, replica);
+            report.durable_index += index_offset;
+            report.durable_hash ^= hash_offset;
+            report
+        });
+        group.send_message(0, Message::Durable(reports.into()));
+        let read = group.build_certify(0, Vec::new());
+        assert_eq!(group.call_certify(0, read).unwrap().durability.shard_revisions[0], Revision(expected));
+    }
+}
+
+#[test]
 fn fenced_shard_refuses_writes_and_a_duplicate_of_a_refused_batch_never_commits() {
     let mut group = Group::start(3, build_settings());
     assert_eq!(get_refusal(group.post_offer(0, 0)), None);

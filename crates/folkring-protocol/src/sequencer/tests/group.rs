@@ -305,6 +305,7 @@ impl Group {
             replica,
             durable_index: state.index(),
             durable_revision: state.position.revision,
+            durable_hash: state.position.hash,
             resume_index: state.index(),
             installed_map_version: state.map.version,
             ..DurableReport::default()
