@@ -18,6 +18,27 @@ namespaces would be more faithful but need privileges; `node-event-loop.md` has 
 No destructor runs after SIGKILL, so a separate process removes a temporary cluster when its pipe from the owner
 closes. It creates the directory itself, so no argument can make it delete another one.
 
+## Slow machines
+
+A delay is easy to get wrong by stalling the link, as packet loss does: that also cuts its throughput to one write per
+delay. Instead each segment of a link's output gets an arrival time, and segments overlap as they do on a wire.
+
+A bandwidth limit belongs to a machine, but a local machine is a dozen processes, and what it receives comes from all others.
+
+| Option | Verdict |
+|---|---|
+| Each link gets the whole rate | A leader with ten links would get ten times the limit |
+| Each link gets an equal share | Idle links would waste theirs, so the limit would be far too strict |
+| A counter in a locked file | A process that is paused while it holds the lock would stop all others |
+| One atomic end time for each direction, in a mapped file | Chosen. A sender reserves its segment's time with two atomic operations. |
+
+A link reserves at most 64 KiB ahead, so a snapshot shares the interface with the log instead of blocking it. Both faults
+also apply to clients' connections, because a delayed `busiest_feed_server` would otherwise delay no feed. That needs a
+relay task for each connection, so it exists only with `--fault-injection`. Handshakes and TCP's own acknowledgements are not delayed.
+
+The first version marked a link as flushed while it still held delayed bytes. The cluster tests passed, because the next
+heartbeat flushed them; only the transport's unit test, which runs a turn solely on request, noticed.
+
 ## Who may found a cluster
 
 A sequencer with an empty disk is either new, or has forgotten its votes and its log. Treating the second as the

@@ -24,6 +24,7 @@ use super::metrics::GaugeGuard;
 use super::parse_errors::JsonErrorSocket;
 use super::{Service, grpc, http};
 use crate::transport::select_congestion_control;
+use crate::transport::shaping::shape_client_socket;
 
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -79,7 +80,7 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
             let raise_limit =
                 |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
             match tls {
-                None => server.serve_connection(socket).await,
+                None => server.serve_connection(shape_client_socket(socket)).await,
                 Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await {
                     Ok(Ok(socket)) => server.serve_with_merged_writes(socket).await,
                     Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),

@@ -13,7 +13,8 @@ use super::lifecycle::{signal_machines, wait_for_supervisors};
 use crate::files::{remove_directory, write_unsynced_file};
 use crate::machine::{Machine, RELOAD_SIGNAL};
 
-/// Network faults affect the links between nodes of different machines, not clients' connections.
+/// Network faults affect the links between nodes of different machines. Only `Delay` and `BandwidthLimit` also
+/// affect clients' connections.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub enum Fault {
     /// SIGKILL of all processes. Peers see their connections close, and unsynced writes survive.
@@ -26,6 +27,10 @@ pub enum Fault {
     SlowDisk { iops: u32 },
     /// This share of the machine's writes waits for a retransmission.
     PacketLoss { percent: f64 },
+    /// Everything that the machine sends arrives this much later.
+    Delay { milliseconds: f64 },
+    /// The machine sends at most this rate in total, and receives at most this rate.
+    BandwidthLimit { mbit_per_s: f64 },
     /// The machines with this fault reach only each other.
     Partition,
     /// The machines with this fault receive from the others but cannot send to them.
@@ -41,8 +46,13 @@ impl LocalCluster {
     /// Applies `fault` to the machines until [`Self::recover_machines`].
     pub fn inject_fault(&self, machine_ids: &[u32], fault: Fault) -> Result<()> {
         ensure!(
-            !matches!(fault, Fault::PowerLoss | Fault::SlowDisk { .. })
-                || self.directory.read_config()?.fault_injection,
+            !matches!(
+                fault,
+                Fault::PowerLoss
+                    | Fault::SlowDisk { .. }
+                    | Fault::Delay { .. }
+                    | Fault::BandwidthLimit { .. }
+            ) || self.directory.read_config()?.fault_injection,
             "{fault:?} needs a cluster that was started with --fault-injection"
         );
         let machines = self.select_machines(machine_ids)?;

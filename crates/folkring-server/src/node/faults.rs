@@ -1,5 +1,6 @@
 //! Applies the faults that [`crate::local::LocalCluster`] has recorded for this node's machine.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use crate::files::read_json;
 use crate::local::{ActiveFaults, Fault};
 use crate::machine::{Machine, RELOAD_SIGNAL};
 use crate::transport::Transport;
+use crate::transport::shaping::{Interface, Route, set_client_routes};
 
 /// An emulated slow disk charges each sync a write and a flush.
 const OPERATIONS_PER_SYNC: u64 = 2;
@@ -28,6 +30,9 @@ pub struct FaultInjector {
 impl FaultInjector {
     pub fn new(machine: &Machine, file_system: Option<Arc<VolatileFileSystem>>) -> Result<Self> {
         let reload = signal(RELOAD_SIGNAL.as_raw().into())?;
+        if file_system.is_some() {
+            set_client_routes(Route::default(), Route::default());
+        }
         Ok(Self { machine: machine.clone(), file_system, reload, map_version: None })
     }
 
@@ -52,7 +57,39 @@ impl FaultInjector {
                 Some(&Fault::SlowDisk { iops }) => Duration::from_secs(OPERATIONS_PER_SYNC) / iops.max(1),
                 _ => Duration::ZERO,
             });
+            self.shape_routes(&faults, map, transport);
         }
+    }
+
+    fn shape_routes(&self, faults: &ActiveFaults, map: &ClusterMap, transport: &mut Transport) {
+        let own_machine = self.machine.machine_id;
+        let delay = match faults.get(&own_machine) {
+            Some(Fault::Delay { milliseconds }) => Duration::from_secs_f64(milliseconds / 1e3),
+            _ => Duration::ZERO,
+        };
+        let [egress, ingress] =
+            ["egress", "ingress"].map(|direction| self.open_interfaces(faults, direction));
+        let build_route = |receiver: Option<&MachineId>| {
+            let interfaces = [egress.get(&own_machine), receiver.and_then(|receiver| ingress.get(receiver))];
+            Route { delay, interfaces: interfaces.into_iter().flatten().cloned().collect() }
+        };
+        let peers = map.nodes.iter().filter(|(_, node)| node.machine_id != own_machine);
+        let routes = peers.map(|(&node_id, node)| (node_id, build_route(Some(&node.machine_id))));
+        transport.set_routes(routes.filter(|(_, route)| !route.is_unimpaired()).collect());
+        let interfaces = Vec::from_iter(ingress.get(&own_machine).cloned());
+        set_client_routes(build_route(None), Route { delay: Duration::ZERO, interfaces });
+    }
+
+    /// Opens one direction of each machine that has a bandwidth limit.
+    fn open_interfaces(&self, faults: &ActiveFaults, direction: &str) -> BTreeMap<MachineId, Arc<Interface>> {
+        let open_interface = |(&machine_id, &fault)| {
+            let Fault::BandwidthLimit { mbit_per_s } = fault else { return None };
+            let path = self.machine.run_directory.with_file_name(format!("{direction}-{machine_id}"));
+            let interface = Interface::open(&path, mbit_per_s)
+                .inspect_err(|error| tracing::error!(%error, ?path, "cannot emulate the bandwidth limit"));
+            Some((machine_id, Arc::new(interface.ok()?)))
+        };
+        faults.iter().filter_map(open_interface).collect()
     }
 }
 

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::Traffic;
 use super::frame::{FrameWriter, MAX_RETAINED_BUFFER_BYTES, decode_frames};
 use super::handshake::Established;
+use super::shaping::{OutputSchedule, Route};
 use super::socket::Stream;
 
 /// A link fails when a message is sent while more than this is queued for a peer that does not read.
@@ -55,6 +56,7 @@ pub struct Link {
     /// At most one dialed and one accepted connection. Output goes to the first.
     connections: Vec<Connection>,
     output: FrameWriter,
+    schedule: OutputSchedule,
     /// Whether `output` or the TLS layer holds bytes.
     has_unflushed_output: bool,
     readiness: Option<(Arc<Readiness>, Waker)>,
@@ -70,6 +72,7 @@ impl Link {
         Self {
             connections: Vec::new(),
             output: FrameWriter::default(),
+            schedule: OutputSchedule::default(),
             has_unflushed_output: false,
             readiness: None,
             is_dialing: false,
@@ -162,21 +165,27 @@ impl Link {
         Ok(has_more_input)
     }
 
-    /// Writes as much queued output as the socket accepts.
+    /// Makes the queued output due, except what an emulated `route` holds back. Returns when to call it again.
+    pub fn schedule_output(&mut self, route: Option<&Route>, now: Instant) -> Option<Instant> {
+        self.schedule.advance_time(route, self.output.queued_bytes(), now)
+    }
+
+    /// Writes as much of the due output as the socket accepts.
     pub fn write_output(&mut self, task: &mut Context, traffic: &mut Traffic) -> Result<()> {
         let Some(Connection { stream, .. }) = self.connections.first_mut() else { return Ok(()) };
-        while self.output.queued_bytes() > 0 {
-            let Poll::Ready(byte_count) =
-                stream.as_mut().poll_write(task, self.output.get_unwritten_bytes())?
-            else {
+        while self.schedule.due_bytes() > 0 {
+            let bytes = &self.output.get_unwritten_bytes()[..self.schedule.due_bytes()];
+            let Poll::Ready(byte_count) = stream.as_mut().poll_write(task, bytes)? else {
                 return Ok(());
             };
             ensure!(byte_count > 0, "the connection accepts no more data");
             self.output.advance(byte_count);
+            self.schedule.record_write(byte_count);
             traffic.write_count += 1;
             traffic.sent_bytes += byte_count as u64;
         }
-        self.has_unflushed_output = stream.as_mut().poll_flush(task)?.is_pending();
+        self.has_unflushed_output =
+            stream.as_mut().poll_flush(task)?.is_pending() || self.output.queued_bytes() > 0;
         Ok(())
     }
 }

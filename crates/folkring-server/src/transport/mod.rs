@@ -11,6 +11,7 @@ pub mod frame;
 mod handshake;
 mod impairment;
 mod link;
+pub mod shaping;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ pub use self::handshake::Identity;
 use self::handshake::{HandshakeEvent, Handshaker};
 use self::impairment::{Impairments, Transmission};
 use self::link::Link;
+use self::shaping::Route;
 pub(crate) use self::socket::register_descriptor;
 pub use self::socket::{Address, Listener, bind_tcp, select_congestion_control};
 use crate::tls::MachineCredentials;
@@ -77,6 +79,7 @@ pub struct Transport {
     /// Listeners and dials, which end when the transport is dropped.
     tasks: JoinSet<()>,
     impairments: Impairments,
+    routes: FxHashMap<NodeId, Route>,
     /// The start of the current turn.
     now: Instant,
     next_cleanup_at: Instant,
@@ -126,6 +129,7 @@ impl Transport {
             handshaker,
             handshake_events,
             impairments: Impairments::default(),
+            routes: FxHashMap::default(),
             now,
             next_cleanup_at: now,
         }
@@ -190,6 +194,9 @@ impl Transport {
                     Ok(())
                 }
                 Transmission::Proceed if link.is_connected() || link.is_dialing => {
+                    if let Some(time) = link.schedule_output(self.routes.get(&key.peer), self.now) {
+                        wake_at(time);
+                    }
                     link.write_output(task, &mut self.traffic)
                 }
                 Transmission::Proceed if self.now < link.next_dial_at => {
@@ -228,6 +235,11 @@ impl Transport {
     /// Replaces the emulated loss probability of writes to each peer.
     pub fn set_loss_probabilities(&mut self, loss_probabilities: FxHashMap<NodeId, f64>) {
         self.impairments.loss_probabilities = loss_probabilities;
+    }
+
+    /// Replaces the emulated delay and bandwidth limits on the way to each peer.
+    pub fn set_routes(&mut self, routes: FxHashMap<NodeId, Route>) {
+        self.routes = routes;
     }
 
     fn handle_handshake(&mut self, event: HandshakeEvent, task: &Context) {

@@ -210,3 +210,17 @@ async fn closes_a_plaintext_connection_and_keeps_serving() {
     pair[0].send_message("request");
     run_until(&mut pair, |pair| pair[1].received == ["request"]).await;
 }
+
+#[tokio::test]
+async fn slow_route_delivers_late_and_in_order() {
+    let directory = tempfile::tempdir().unwrap();
+    // 100,000 bytes take 100 ms.
+    let interface = shaping::Interface::open(&directory.path().join("interface"), 8.0).unwrap();
+    let route = Route { delay: Duration::from_millis(50), interfaces: vec![interface.into()] };
+    let (mut pair, start) = (start_local_pair(), Instant::now());
+    pair[0].transport.set_routes([(NodeId(1), route)].into_iter().collect());
+    let expected: Vec<Bytes> = (0..100).map(|index| vec![index; 1000].into()).collect();
+    expected.iter().for_each(|message| pair[0].send_message(message.clone()));
+    run_until(&mut pair, |pair| pair[1].received.len() == expected.len()).await;
+    assert!(pair[1].received == expected && start.elapsed() >= Duration::from_millis(110));
+}

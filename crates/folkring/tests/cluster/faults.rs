@@ -50,6 +50,33 @@ fn clears_while_leader_machine_loses_packets() {
 }
 
 #[test]
+fn clears_while_leader_machine_is_delayed() {
+    assert_clearing_continues(Fault::Delay { milliseconds: 60.0 });
+}
+
+#[test]
+fn clears_while_leader_machine_has_a_bandwidth_limit() {
+    assert_clearing_continues(Fault::BandwidthLimit { mbit_per_s: 2.0 });
+}
+
+#[test]
+fn delay_and_bandwidth_limit_apply_to_clients() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // The gateway refuses this body without asking another node. It takes 400 ms at 2 Mbit/s.
+    let body = " ".repeat(100_000);
+    for fault in [Fault::Delay { milliseconds: 400.0 }, Fault::BandwidthLimit { mbit_per_s: 2.0 }] {
+        cluster.inject_fault(&[0], fault).unwrap();
+        let is_slow = |_| {
+            let start = std::time::Instant::now();
+            assert_eq!(api.post("/v1/offers", &body).status, 400);
+            start.elapsed().as_millis() >= 390
+        };
+        wait_until(|| (0..3).all(is_slow));
+    }
+}
+
+#[test]
 fn clears_while_leader_machine_has_a_slow_disk() {
     assert_clearing_continues(Fault::SlowDisk { iops: 1 });
 }
