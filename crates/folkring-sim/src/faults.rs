@@ -32,6 +32,7 @@ pub enum FaultKind {
     BrokenConnections,
     Pause,
     /// Every message from one machine is delayed by up to 400 ms.
+    #[value(alias = "delay")]
     SlowMachine,
     ClockJump,
     /// A machine reports CPU contention, so the controller may move its nodes.
@@ -48,6 +49,10 @@ pub enum FaultKind {
     SlotMove,
     /// An operator adds, drains, resumes or removes a machine.
     MachineChange,
+    /// One machine sends and receives at most 0.05 to 5 Mbit/s.
+    BandwidthLimit,
+    /// Up to 100 additional offers expire within a short time.
+    BulkExpiry,
 }
 
 #[derive(Debug)]
@@ -55,6 +60,7 @@ enum Repair {
     Network,
     Connections,
     MachineDelay(MachineId),
+    BandwidthLimit(MachineId),
     Links(Vec<(MachineId, MachineId)>),
     Node(FaultKind, NodeId),
 }
@@ -78,6 +84,7 @@ impl FaultInjector {
                 Repair::Network => cluster.network.loss_probability = 0.0,
                 Repair::Connections => cluster.network.blocked_connections.clear(),
                 Repair::MachineDelay(machine_id) => _ = cluster.network.machine_delays.remove(&machine_id),
+                Repair::BandwidthLimit(machine_id) => cluster.network.remove_bandwidth_limit(machine_id),
                 Repair::Links(links) => cluster.network.blocked_links.retain(|link| !links.contains(link)),
                 Repair::Node(FaultKind::Pause, node_id) => cluster.set_paused(node_id, false),
                 Repair::Node(FaultKind::DiskStall, node_id) => cluster.set_disk_stalled(node_id, false),
@@ -89,7 +96,8 @@ impl FaultInjector {
         }
     }
 
-    pub fn inject_fault(&mut self, Simulation { cluster, clients, .. }: &mut Simulation, kind: FaultKind) {
+    pub fn inject_fault(&mut self, simulation: &mut Simulation, kind: FaultKind) {
+        let Simulation { cluster, clients, .. } = simulation;
         let random = &mut cluster.random;
         let duration =
             if random.random() { generate_long_delay(random) } else { random.random_range(0..2 * SECOND) };
@@ -127,6 +135,19 @@ impl FaultInjector {
                 trace!(cluster, "fault: machine {machine_id} sends {delay} us late");
                 cluster.network.machine_delays.insert(machine_id, delay);
                 self.repairs.schedule_event(repair_time + 2 * duration, Repair::MachineDelay(machine_id));
+            }
+            FaultKind::BandwidthLimit => {
+                let mbit_per_s = 0.05 * 100_f64.powf(random.random());
+                let machine_id = select_machine(cluster);
+                trace!(cluster, "fault: machine {machine_id} is limited to {mbit_per_s} Mbit/s");
+                cluster.network.limit_bandwidth(machine_id, mbit_per_s);
+                self.repairs.schedule_event(repair_time + 2 * duration, Repair::BandwidthLimit(machine_id));
+            }
+            FaultKind::BulkExpiry => {
+                let (offer_count, spread) =
+                    (random.random_range(10..=100), random.random_range(0..2) * duration);
+                trace!(cluster, "fault: {offer_count} offers expire within {spread} us");
+                simulation.submit_expiring_offers(offer_count, SECOND, spread);
             }
             FaultKind::ClockJump => {
                 let machine_id = *self.wrong_clock_machine.get_or_insert_with(|| select_machine(cluster));
@@ -277,11 +298,12 @@ fn has_disk(role: Role) -> bool {
     matches!(role, Role::Sequencer | Role::Shard(_))
 }
 
-/// Favors the leader and the other sequencers.
+/// Favors the leader, the other sequencers and the busiest proxy.
 fn select_node(cluster: &mut Cluster) -> NodeId {
-    let preferred = match cluster.random.random_range(0..5) {
-        0 => cluster.find_leader(),
-        1 => cluster.map.list_nodes(Role::Sequencer).choose(&mut cluster.random),
+    let preferred = match cluster.random.random_range(0..10) {
+        0 => cluster.find_busiest_proxy(),
+        1..3 => cluster.find_leader(),
+        3..5 => cluster.map.list_nodes(Role::Sequencer).choose(&mut cluster.random),
         _ => None,
     };
     let preferred = preferred.filter(|node_id| cluster.hosts.contains_key(node_id));

@@ -119,6 +119,23 @@ impl Simulation {
         self.try_post_offers(offer_count).unwrap_or_else(|message| panic!("{message}"))
     }
 
+    /// Submits the posts of a bulk expiry that starts after `delay` and is spread over `duration`.
+    pub fn submit_expiring_offers(
+        &mut self,
+        offer_count: u64,
+        delay: Microseconds,
+        duration: Microseconds,
+    ) -> Vec<RequestIndex> {
+        let now_ms = self.cluster.get_true_time();
+        let submit_post = |index| {
+            let mut terms = Workload::create_terms(MemberId(1_000_000 + index), 100);
+            terms.expires_at = Some(now_ms + (delay + duration * index / offer_count) / MILLISECOND);
+            let request = self.workload.create_request(Operation::Post(terms));
+            self.submit_write(&request, None)
+        };
+        (0..offer_count).map(submit_post).collect()
+    }
+
     pub(crate) fn try_post_offers(&mut self, offer_count: usize) -> Result<Vec<Offer>, String> {
         let map = self.cluster.map.clone();
         let shard_ids =

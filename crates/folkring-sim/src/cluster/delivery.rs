@@ -51,10 +51,13 @@ impl Cluster {
         if is_lost || !network.apply_filter(&envelope) {
             return;
         }
+        let Some(sent_at) = network.transmit_message(self.now, sender, recipient, &envelope.message) else {
+            return;
+        };
         let maximum_latency = self.config.maximum_network_latency / if sender == recipient { 8 } else { 1 };
         let machine_delay = network.machine_delays.get(&sender).filter(|_| sender != recipient).unwrap_or(&0);
         let earliest_time =
-            self.now + machine_delay + random.random_range(maximum_latency / 4..=maximum_latency);
+            sent_at + machine_delay + random.random_range(maximum_latency / 4..=maximum_latency);
         let delay = network.select_arrival_time(random, &envelope, earliest_time) - self.now;
         let Envelope { from, to, message } = envelope;
         if random.random_bool(network.duplication_probability) {

@@ -21,6 +21,13 @@ impl Cluster {
         self.map.list_nodes(Role::Sequencer).find(is_leader)
     }
 
+    /// The proxy whose running process has validated the most requests.
+    pub fn find_busiest_proxy(&self) -> Option<NodeId> {
+        self.map
+            .list_nodes(Role::Proxy)
+            .max_by_key(|&proxy| self.get_process_counter(proxy, "proxy_validated_requests"))
+    }
+
     pub fn is_healthy(&self) -> bool {
         self.map.nodes.keys().all(|&node_id| self.get_status(node_id).is_some_and(|status| status.is_healthy))
     }

@@ -13,6 +13,9 @@ use crate::{Microseconds, Random, SECOND};
 /// A tunnelled network forgets a path that has carried nothing for this long.
 pub const CONNECTION_IDLE_TIMEOUT: Microseconds = 30 * SECOND;
 
+/// A real link fails when its data stays unacknowledged for this long.
+const MAX_TRANSMISSION_BACKLOG: Microseconds = 3 * SECOND / 2;
+
 #[derive(Clone, Debug)]
 pub struct Envelope {
     pub from: NodeId,
@@ -41,6 +44,13 @@ pub struct Traffic {
     pub peers: BTreeSet<MachineId>,
 }
 
+/// The network interface of a machine with a bandwidth limit.
+struct Interface {
+    mbit_per_s: f64,
+    /// When the messages that it has accepted are transmitted: those that it sends, and those that it receives.
+    idle_times: [Microseconds; 2],
+}
+
 type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
 
 #[derive(Default)]
@@ -59,6 +69,7 @@ pub struct Network {
     pub connection_delay: Microseconds,
     /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
+    interfaces: BTreeMap<MachineId, Interface>,
     filter: Option<MessageFilter>,
     held_messages: Vec<Envelope>,
     last_arrivals: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
@@ -88,10 +99,44 @@ impl Network {
     pub fn clear_faults(&mut self) {
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
         self.machine_delays.clear();
+        self.interfaces.clear();
         self.connection_delay = 0;
         self.blocked_links.clear();
         self.blocked_connections.clear();
         self.filter = None;
+    }
+
+    /// Limits what the machine sends to all others, and separately what it receives from them.
+    pub fn limit_bandwidth(&mut self, machine_id: MachineId, mbit_per_s: f64) {
+        self.interfaces.insert(machine_id, Interface { mbit_per_s, idle_times: [0; 2] });
+    }
+
+    pub fn remove_bandwidth_limit(&mut self, machine_id: MachineId) {
+        self.interfaces.remove(&machine_id);
+    }
+
+    /// Returns when `message` has passed the interfaces of both machines, or `None` if a backlog loses it.
+    pub(super) fn transmit_message(
+        &mut self,
+        now: Microseconds,
+        sender: MachineId,
+        recipient: MachineId,
+        message: &Message,
+    ) -> Option<Microseconds> {
+        let mut end_time = now;
+        for (direction_index, machine_id) in [sender, recipient].iter().enumerate() {
+            let Some(interface) = self.interfaces.get_mut(machine_id).filter(|_| sender != recipient) else {
+                continue;
+            };
+            let idle_time = &mut interface.idle_times[direction_index];
+            if *idle_time > now + MAX_TRANSMISSION_BACKLOG {
+                return None;
+            }
+            let duration = encode_value(message).len() as f64 * 8.0 / interface.mbit_per_s;
+            *idle_time = now.max(*idle_time) + duration.ceil() as Microseconds;
+            end_time = end_time.max(*idle_time);
+        }
+        Some(end_time)
     }
 
     /// Returns the directed pairs of nodes that have exchanged a message.

@@ -13,6 +13,7 @@ mod feeds;
 mod fixed_seeds;
 mod fixture;
 mod fuzzing;
+mod gray_faults;
 mod log_distribution;
 mod log_time;
 mod old_maps;
