@@ -71,3 +71,15 @@ worker per 25,000 requests/s, and later 45,000 (`hundreds-of-generators.md`). At
   until a stream has caught up. The effect of that is not measured.
 - A scale search on the same machine failed every run on send delay, until a scale without any request passed. Such a
   run is now invalid.
+
+## Bulk expiry and late duplicates
+
+The offers of a `bulk_expiry` event are posted before the warmup but name a time after it, so the schedule must be fixed
+before the posting time is known. Posting them without an expiry and editing them later has the same problem with twice the
+writes. The generator reserves the time that the posts need at half the measured loading rate, or at the workload's trader
+rate if that is higher, and a wrong estimate shortens the warmup, which the report shows.
+
+An hour of duplicates at scale 1 is three million waiting requests. Keeping only a sample would weaken the workload, and they
+cannot be generated again from a seed, because a loop depends on the replica of its moment. They are now encoded, grouped by
+the second in which they are due, and written to a temporary file in chained blocks of 2 KiB. A worker holds at most 7 MiB for the
+distant seconds, and a duplicate that is due within 15 s never touches the file.

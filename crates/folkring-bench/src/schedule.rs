@@ -98,6 +98,15 @@ impl Schedule {
         Self { faults_us, has_provisional_faults: false, ..self.clone() }
     }
 
+    /// The `expires_at` of each additional offer of the `bulk_expiry` events.
+    pub fn list_expiry_times_ms(&self, workload: &Workload) -> impl Iterator<Item = u64> {
+        self.events.iter().filter(|event| event.kind == EventKind::BulkExpiry).flat_map(|event| {
+            let offer_count = (workload.book.offer_count as f64 * event.fraction).round() as u64;
+            let (start_ms, end_ms) = (event.time_us.start / 1000, event.time_us.end / 1000);
+            (0..offer_count).map(move |index| start_ms + (end_ms - start_ms) * index / offer_count)
+        })
+    }
+
     /// The first recovery deadline after `time_us`.
     pub fn find_next_deadline_us(&self, time_us: u64) -> Option<u64> {
         self.faults_us.iter().map(|fault| fault.end).filter(|&deadline_us| deadline_us > time_us).min()

@@ -64,7 +64,7 @@ pub trait Link: Send {
 }
 
 /// On whose behalf a request is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Sender {
     Trader,
     /// A fleet of the class with this index in `fleet_classes`.
@@ -89,8 +89,8 @@ pub struct Request<'a> {
     /// A UUIDv7 that retries and duplicates share. It must commit at most once.
     pub id: u128,
     pub sender: Sender,
-    /// `Post`, `Edit` (of `wants` only), `Fill`, `Cancel` or `Propose`. Offers have no lot size, minimum fill
-    /// or expiry.
+    /// `Post`, `Edit` (of `wants` only), `Fill`, `Cancel` or `Propose`. Offers have no lot size or minimum fill,
+    /// and only those of a `bulk_expiry` event have an expiry.
     pub operation: &'a Operation,
 }
 

@@ -87,7 +87,7 @@ fn dominant_owners_do_not_reduce_the_load() {
 
 #[test]
 fn shipped_workloads_are_valid() {
-    for name in ["folkring", "hot-herd", "faults", "overload"] {
+    for name in ["folkring", "hot-herd", "faults", "gray-faults", "overload"] {
         let path = format!("{}/../../benchmarks/workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
         assert_eq!(Workload::load(path.as_ref(), &[]).unwrap().name, name);
     }
@@ -103,6 +103,7 @@ fn invalid_workload_error_names_the_key() {
         ("book.quantity_lots=[]", "book.quantity_lots"),
         ("bursts.0.fleet_class=absent", "\"absent\""),
         ("bursts.7.start_s=1", "index below 1"),
+        ("retries.duplicate_delay_ms=[[1, 3_600_001]]", "between 0 and 3600000"),
         ("schema_version=2", "schema_version = 2"),
     ] {
         let message = format!("{:#}", parse_headline(&[assignment]).unwrap_err());

@@ -1,6 +1,7 @@
 //! Converts between the API's messages and the checker's types.
 
 use anyhow::Result;
+use folkring_api::Timestamp;
 use folkring_api::columns::Decoder;
 use folkring_api::v1::{self, tagged_write};
 use folkring_book::{OfferChange, OfferStatus};
@@ -33,7 +34,7 @@ pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> v1::Ta
         Uuid::from_u128(request.id).hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned()
     };
     let operation = match *request.operation {
-        Operation::Post(Terms { member_id, give_good, quantity, ref wants, .. }) => {
+        Operation::Post(Terms { member_id, give_good, quantity, ref wants, expires_at_ms, .. }) => {
             let wants = encode_wants(wants);
             tagged_write::Operation::Post(v1::PostOfferRequest {
                 request_id,
@@ -41,6 +42,7 @@ pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> v1::Ta
                 give_good,
                 quantity,
                 wants,
+                expires_at: (expires_at_ms > 0).then(|| Timestamp::from_unix_ms(expires_at_ms)),
                 ..Default::default()
             })
         }
@@ -113,7 +115,7 @@ fn decode_fill(fill: v1::Fill) -> Fill {
     Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity }
 }
 
-/// Decodes the offer in a result. The generator's own offers have no expiry.
+/// Decodes the offer in a result.
 fn decode_offer(offer: &v1::Offer) -> OfferState {
     let v1::Offer {
         offer_id,
@@ -133,7 +135,8 @@ fn decode_offer(offer: &v1::Offer) -> OfferState {
         v1::OfferStatus::Cancelled => Status::Cancelled,
         _ => Status::Expired,
     };
-    let terms = Terms { member_id, give_good, quantity, wants, lot_size, minimum_fill, expires_at_ms: 0 };
+    let expires_at_ms = offer.expires_at.and_then(Timestamp::to_unix_ms).unwrap_or(0);
+    let terms = Terms { member_id, give_good, quantity, wants, lot_size, minimum_fill, expires_at_ms };
     OfferState { offer_id, version, filled_quantity, status, terms: Some(terms) }
 }
 

@@ -113,6 +113,8 @@ impl Servers for ClusterMachines {
             FaultKind::Pause => local::Fault::Pause,
             FaultKind::SlowDisk => local::Fault::SlowDisk { iops: fault.magnitude as u32 },
             FaultKind::PacketLoss => local::Fault::PacketLoss { percent: fault.magnitude },
+            FaultKind::Delay => local::Fault::Delay { milliseconds: fault.magnitude },
+            FaultKind::BandwidthLimit => local::Fault::BandwidthLimit { mbit_per_s: fault.magnitude },
             FaultKind::Partition => local::Fault::Partition,
             FaultKind::OneWayPartition => local::Fault::OneWayPartition,
             FaultKind::Destroy => {
@@ -159,6 +161,7 @@ fn select_machines<'a>(
         FaultTarget::BusiestCoordinator => find_busiest("sequencer"),
         // Shards have no leader.
         FaultTarget::BusiestShardLeader => find_busiest("shard"),
+        FaultTarget::BusiestProxy => find_busiest("proxy"),
         FaultTarget::BusiestFeedServer => find_busiest("gateway"),
         // A zone holds one replica of each shard and a minority of the sequencers.
         FaultTarget::FailureDomain => machines

@@ -35,7 +35,7 @@ impl Context {
         let (offer_count, generator_count) = (workload.book.offer_count, options.generator_count as u64);
         let partition_count =
             worker_count as u64 * offer_count.div_ceil(options.max_replica_offers * generator_count);
-        let post_count = offer_count + workload.estimate_post_count();
+        let post_count = offer_count + workload.estimate_post_count() + workload.count_expiring_offers();
         let own_posts = (generator_count > 1).then(|| BloomFilter::new(post_count / generator_count));
         Arc::new(Self {
             workload,

@@ -8,6 +8,7 @@ use rand::RngExt;
 use slab::Slab;
 
 use super::Context;
+use super::deferred::DeferredQueue;
 use super::request::{PendingRequest, Purpose, RequestHandle};
 use super::router::Router;
 use super::timers::TimerQueue;
@@ -42,6 +43,15 @@ struct OpenAttempt {
     endpoint_index: u16,
 }
 
+/// A duplicate between the first attempt of its original and its own.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct WaitingDuplicate {
+    id: u128,
+    operation: Operation,
+    sender: Sender,
+    previous_endpoint: u16,
+}
+
 pub(crate) struct Dispatcher {
     context: Arc<Context>,
     pub router: Router,
@@ -50,6 +60,7 @@ pub(crate) struct Dispatcher {
     requests: Slab<(u32, PendingRequest)>,
     next_serial_number: u32,
     timers: TimerQueue<RequestHandle>,
+    duplicates: DeferredQueue<WaitingDuplicate>,
     due_requests: Vec<RequestHandle>,
     /// Since when `due_requests` has held retries back.
     holding_since_us: Option<u64>,
@@ -76,6 +87,7 @@ impl Dispatcher {
             requests: Slab::new(),
             next_serial_number: 0,
             timers: TimerQueue::new(),
+            duplicates: DeferredQueue::new(),
             due_requests: Vec::new(),
             holding_since_us: None,
             attempts: VecDeque::new(),
@@ -157,6 +169,18 @@ impl Dispatcher {
         let duplicate = self.copy_request(original);
         self.get_request(original).duplicate = Some((duplicate, delay_us));
         Some(&mut self.get_request(duplicate).operation)
+    }
+
+    /// Makes the duplicates due whose delay has passed.
+    pub fn release_duplicates(&mut self, now_us: u64) -> std::io::Result<()> {
+        while let Some(duplicate) = self.duplicates.pop_due(now_us)? {
+            let handle = self.create_request(duplicate.operation, Purpose::Duplicate, now_us);
+            let request = self.get_request(handle);
+            (request.id, request.sender) = (duplicate.id, duplicate.sender);
+            request.previous_endpoint = Some(duplicate.previous_endpoint);
+            self.release_request(handle, now_us);
+        }
+        Ok(())
     }
 
     /// Makes a request due. Its latency is measured from `scheduled_us`, which must not be in the future.
@@ -249,8 +273,11 @@ impl Dispatcher {
                 self.router.selector.handle_write(endpoint_index, now_us);
             }
             if let Some((duplicate, delay_us)) = request.duplicate.take() {
-                self.get_request(duplicate).previous_endpoint = Some(endpoint_index as u16);
-                self.timers.push(now_us + delay_us, duplicate);
+                let PendingRequest { id, operation, sender, .. } =
+                    self.requests.remove(duplicate.index as usize).1;
+                let duplicate =
+                    WaitingDuplicate { id, operation, sender, previous_endpoint: endpoint_index as u16 };
+                self.duplicates.push(now_us + delay_us, duplicate);
             }
         }
         let requests = handles.iter().zip(first_tag..).map(|(handle, tag)| {

@@ -3,7 +3,7 @@
 //! The rate is the number of posts in flight over their latency, so a fixed window limits a large cluster and
 //! overloads a small one. The window grows until the posts take [`TARGET_ROUND_US`].
 
-use folkring_checker::event::Operation;
+use folkring_checker::event::{Operation, Terms};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -11,6 +11,7 @@ use super::Context;
 use super::dispatcher::Dispatcher;
 use super::replica::Replica;
 use super::request::Purpose;
+use crate::schedule::Schedule;
 use crate::workload::{HotSelection, Random, seed_random};
 
 /// The initial number of posts in flight over all workers.
@@ -25,6 +26,8 @@ const MAX_FEED_BACKLOG: u64 = 500_000;
 pub(crate) struct Loader {
     remaining_count: u64,
     vacant_ranks: Vec<u32>,
+    /// The `expires_at` of the remaining posts, if they belong to `bulk_expiry` events.
+    expiry_times_ms: Vec<u64>,
     random: Random,
     window_size: usize,
     /// A round ends when it has sent `window_size` posts.
@@ -42,9 +45,24 @@ impl Loader {
         vacant_ranks.shuffle(&mut random);
         let missing_count = context.workload.book.offer_count.saturating_sub(existing_count);
         let share = (missing_count + worker_index as u64) / context.worker_count as u64;
+        let remaining_count = share.max(vacant_ranks.len() as u64);
+        Self { remaining_count, vacant_ranks, ..Self::create_empty(context, random) }
+    }
+
+    /// No replica retains an offer with an expiry, so no proposal or trader uses these.
+    pub fn for_bulk_expiry(context: &Context, worker_index: usize, schedule: &Schedule) -> Self {
+        let random = seed_random(context.workload.seed, worker_index, "expiry");
+        let all_times_ms = schedule.list_expiry_times_ms(&context.workload);
+        let expiry_times_ms = Vec::from_iter(all_times_ms.skip(worker_index).step_by(context.worker_count));
+        let remaining_count = expiry_times_ms.len() as u64;
+        Self { remaining_count, expiry_times_ms, ..Self::create_empty(context, random) }
+    }
+
+    fn create_empty(context: &Context, random: Random) -> Self {
         Self {
-            remaining_count: share.max(vacant_ranks.len() as u64),
-            vacant_ranks,
+            remaining_count: 0,
+            vacant_ranks: Vec::new(),
+            expiry_times_ms: Vec::new(),
             random,
             window_size: (TOTAL_WINDOW_SIZE / context.worker_count).max(MIN_WINDOW_SIZE),
             round_started_at_us: context.clock.get_time_us(),
@@ -88,7 +106,9 @@ impl Loader {
             let hot_rank =
                 if position < self.vacant_ranks.len() as u64 { self.vacant_ranks.pop() } else { None };
             let template = context.market.draw_template(&context.workload, hot_rank, &mut self.random);
-            let post = Operation::Post(context.market.draw_terms(template, &mut self.random));
+            let terms = context.market.draw_terms(template, &mut self.random);
+            let post =
+                Operation::Post(Terms { expires_at_ms: self.expiry_times_ms.pop().unwrap_or(0), ..terms });
             let handle = dispatcher.create_request(post, Purpose::Load, now_us);
             dispatcher.release_request(handle, now_us);
             self.remaining_count -= 1;

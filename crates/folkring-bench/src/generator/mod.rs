@@ -9,6 +9,7 @@
 mod bloom_filter;
 mod bulk;
 mod context;
+mod deferred;
 mod dispatcher;
 mod distributor;
 mod efficiency;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, bail};
+use anyhow::{Context as _, Result, bail};
 
 use super::Context;
 use super::bulk::BulkChange;
@@ -20,7 +20,7 @@ use crate::history_file::History;
 use crate::measurements::{Counter, GatewayMeasurements, Measurements};
 use crate::schedule::Schedule;
 use crate::system::{ResponseSender, System};
-use crate::workload::seed_random;
+use crate::workload::{EventKind, seed_random};
 
 struct RequestSources {
     traders: Traders,
@@ -89,12 +89,20 @@ impl Worker {
         self.loader = Some(Loader::new(&self.context, self.index, existing_count, &self.replica));
     }
 
+    /// Posts the additional offers of the `bulk_expiry` events of `schedule`.
+    pub fn start_loading_expiring_offers(&mut self, schedule: &Schedule) {
+        self.loader = Some(Loader::for_bulk_expiry(&self.context, self.index, schedule));
+    }
+
     /// The replica must hold the loaded book.
     pub fn start_workload(&mut self, schedule: Arc<Schedule>) {
         let (context, index) = (&self.context, self.index);
         self.replica.expire_recent_posts(u64::MAX);
         self.dispatcher.start_workload(schedule.measured_us.end);
-        let bulk_events = schedule.events.iter().filter(|event| !event.kind.affects_fleets());
+        let bulk_events = schedule
+            .events
+            .iter()
+            .filter(|event| matches!(event.kind, EventKind::BulkEdit | EventKind::BulkCancel));
         self.sources = Some(RequestSources {
             traders: Traders::new(Arc::clone(context), Arc::clone(&schedule), index, &self.replica),
             fleets: Fleets::new(Arc::clone(context), Arc::clone(&schedule), index),
@@ -130,6 +138,7 @@ impl Worker {
         for (received_at_us, response) in self.responses.take_responses().into_iter().flatten() {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
+        dispatcher.release_duplicates(started_at_us).context("cannot read the waiting duplicates")?;
         dispatcher.expire_attempts(started_at_us, &mut recorder);
         dispatcher.update_links(started_at_us, &mut recorder)?;
 

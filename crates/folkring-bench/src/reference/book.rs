@@ -1,6 +1,6 @@
 //! A serial in-memory clearing house for the operations that the generator sends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use folkring_checker::event::{
@@ -20,6 +20,7 @@ struct Offer {
     member_id: u64,
     quantity: u64,
     filled_quantity: u64,
+    expires_at_ms: u64,
     wants: Wants,
     give_good: u32,
     status: Status,
@@ -33,6 +34,7 @@ impl Offer {
             give_good,
             quantity,
             wants: self.wants.clone(),
+            expires_at_ms: self.expires_at_ms,
             ..Terms::default()
         });
         OfferState { offer_id, version, filled_quantity, status, terms }
@@ -67,6 +69,8 @@ pub struct ReferenceBook {
     /// The body hash and result of recent commits. UUIDv7 ids sort by time.
     commits: BTreeMap<u128, Box<(u64, Commit)>>,
     newest_forgotten_id: u128,
+    /// The `expires_at_ms` and the id of each offer whose expiry is still to come.
+    expiries: BTreeSet<(u64, u64)>,
 }
 
 impl ReferenceBook {
@@ -90,6 +94,8 @@ impl ReferenceBook {
 
     pub fn execute_request(&mut self, request: &Request<'_>) -> Response {
         let Request { tag, id, operation, .. } = *request;
+        // The book has no clock, and a UUIDv7 begins with the time of its request in milliseconds.
+        self.expire_offers((id >> 80) as u64);
         match self.commits.get(&id) {
             Some(entry) if entry.0 == FxBuildHasher.hash_one(operation) => {
                 return Response::new(tag, Outcome::Committed(entry.1.clone()), "");
@@ -114,6 +120,18 @@ impl ReferenceBook {
             }
             Err((reason, leg_index)) => {
                 Response { leg_index, ..Response::new(tag, Outcome::Rejected, reason) }
+            }
+        }
+    }
+
+    fn expire_offers(&mut self, now_ms: u64) {
+        while let Some(&(expires_at_ms, offer_id)) = self.expiries.first()
+            && expires_at_ms <= now_ms
+        {
+            self.expiries.pop_first();
+            if self.get_offer(offer_id).is_ok_and(|offer| offer.status == Status::Open) {
+                self.change_offer(offer_id, |offer| offer.status = Status::Expired);
+                self.frame.last_revision += 1;
             }
         }
     }
@@ -143,7 +161,7 @@ impl ReferenceBook {
                 ref wants,
                 lot_size: 0,
                 minimum_fill: 0,
-                expires_at_ms: 0,
+                expires_at_ms,
             }) => {
                 let (version, wants, status) = (self.get_revision() + 1, wants.clone(), Status::Open);
                 self.offers.push(Offer {
@@ -152,10 +170,13 @@ impl ReferenceBook {
                     member_id,
                     quantity,
                     filled_quantity: 0,
+                    expires_at_ms,
                     wants,
                     give_good,
                     status,
                 });
+                self.expiries
+                    .extend((expires_at_ms > 0).then_some((expires_at_ms, self.offers.len() as u64)));
                 self.change_offer(self.offers.len() as u64, |_| {});
                 self.offers.len() as u64
             }

@@ -35,20 +35,23 @@ impl<'a, F: FnMut(FeedFrame)> VirtualRun<'a, F> {
         let distributor = ChangeDistributor::new(Arc::clone(context));
         let mut run = Self { clock: &context.clock, reference, worker, distributor, observe_frame };
         run.worker.start_loading(0);
-        run.run_until_idle()?;
+        run.run_until_idle(STEP_US)?;
         Ok(run)
     }
 
     pub fn run_workload(mut self, schedule: Arc<Schedule>) -> Result<Measurements> {
+        // The schedule is already fixed, so these posts take no virtual time.
+        self.worker.start_loading_expiring_offers(&schedule);
+        self.run_until_idle(0)?;
         self.worker.start_workload(schedule);
-        self.run_until_idle()?;
+        self.run_until_idle(STEP_US)?;
         self.worker.abandon_requests();
         Ok(self.worker.into_measurements())
     }
 
-    fn run_until_idle(&mut self) -> Result<()> {
+    fn run_until_idle(&mut self, step_us: u64) -> Result<()> {
         while !self.worker.is_idle() {
-            self.worker.send_requests();
+            let has_sent = self.worker.send_requests();
             for frame in self.reference.frames.send_replace(Vec::new()) {
                 frame.offers.iter().for_each(|offer| _ = self.distributor.add_entry(offer));
                 for batch in &self.distributor.take_batches(frame.last_revision, false)[0] {
@@ -57,7 +60,7 @@ impl<'a, F: FnMut(FeedFrame)> VirtualRun<'a, F> {
                 (self.observe_frame)(frame);
             }
             self.worker.handle_responses()?;
-            self.clock.advance_time(STEP_US);
+            self.clock.advance_time(if has_sent { step_us } else { STEP_US });
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ pub(super) enum Input {
     Changes(ChangeBatch),
     ClearReplica,
     Load { existing_count: u64 },
+    LoadExpiringOffers(Arc<Schedule>),
     Start(Arc<Schedule>),
     Finish,
 }
@@ -118,6 +119,10 @@ impl Driver {
         self.stage = stage;
     }
 
+    fn enter_loading_stage(&mut self) {
+        self.set_stage(Stage::Loading { revision: 0, advanced_at_us: self.context.clock.get_time_us() });
+    }
+
     /// A late worker runs until it has caught up. With real-time priority it would stop the node that is pinned
     /// to its core for that long.
     fn update_priority(&mut self, is_late: bool) {
@@ -134,10 +139,11 @@ impl Driver {
                 Some(Input::ClearReplica) => self.worker.clear_replica(),
                 Some(Input::Load { existing_count }) => {
                     self.worker.start_loading(existing_count);
-                    self.set_stage(Stage::Loading {
-                        revision: 0,
-                        advanced_at_us: self.context.clock.get_time_us(),
-                    });
+                    self.enter_loading_stage();
+                }
+                Some(Input::LoadExpiringOffers(schedule)) => {
+                    self.worker.start_loading_expiring_offers(&schedule);
+                    self.enter_loading_stage();
                 }
                 Some(Input::Start(schedule)) => {
                     self.worker.start_workload(Arc::clone(&schedule));

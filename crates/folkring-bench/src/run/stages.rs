@@ -22,6 +22,7 @@ use super::scheduling::{create_schedule, list_fleet_events};
 use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::subscriber::{FeedEnd, Feeds, Subscriber};
 use super::workers::{ChangeSender, WorkerThreads};
+use crate::clock::seconds_to_us;
 use crate::generator::Context;
 use crate::history_file::{History, create_history};
 use crate::report::{RunData, UsageMonitor};
@@ -33,6 +34,8 @@ use crate::system::{Reader, System};
 const MAX_CLOCK_DRIFT_US: u64 = 100_000;
 /// The time in which subscribers connect and workers build the proposals that are older than the run.
 const START_DELAY_US: u64 = 1_000_000;
+/// Any system accepts this rate, so that a workload without traders gets a finite estimate of its loading time.
+const MIN_POSTS_PER_S: f64 = 500.0;
 const FEED_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const FEED_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(90);
 const FEED_DRAIN_TIMEOUT_US: u64 = 10_000_000;
@@ -119,7 +122,8 @@ impl<'a> Stages<'a> {
     ) -> Result<(Arc<Schedule>, GeneratorResult)> {
         run_data.feed_count = self.feed_count;
         self.load_book(run_data)?;
-        let schedule = self.agree_on_schedule(run_data)?;
+        let measure_at_unix_s = self.load_expiring_offers(run_data)?;
+        let schedule = self.agree_on_schedule(measure_at_unix_s, run_data)?;
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
         let cpu_times = folkring_server::host_usage::CpuTimes::read();
@@ -276,12 +280,42 @@ impl<'a> Stages<'a> {
         }
     }
 
-    fn agree_on_schedule(&self, run_data: &mut RunData) -> Result<Arc<Schedule>> {
-        let Context { options, clock, .. } = &*self.context;
+    /// The offers of `bulk_expiry` events name their expiry, so the end of the warmup must be fixed before they are
+    /// posted. Returns that time. If posting takes longer than estimated, the warmup is shorter.
+    fn load_expiring_offers(&self, run_data: &RunData) -> Result<Option<f64>> {
+        let Context { options, workload, clock, progress, .. } = &*self.context;
+        let offer_count = workload.count_expiring_offers();
+        if offer_count == 0 {
+            return Ok(options.measure_at_unix_s);
+        }
+        let load_posts_per_s = run_data.book.loaded_offer_count as f64 / run_data.book.load_s;
+        let posts_per_s =
+            (load_posts_per_s / 2.0).max(workload.traders.operations_per_s).max(MIN_POSTS_PER_S);
+        let origin_s = self.generators.agree_on_value((), |_| {
+            let earliest_s = (clock.get_time_us() + 3 * START_DELAY_US) as f64 / 1e6;
+            options
+                .measure_at_unix_s
+                .unwrap_or(earliest_s + offer_count as f64 / posts_per_s + workload.warmup_s)
+        })?;
+        let schedule = Arc::new(Schedule::new(workload, seconds_to_us(origin_s - workload.warmup_s)));
+        let show_progress =
+            || options.print_progress(format_args!("posting {offer_count} offers with an expiry"));
+        show_progress();
+        self.workers.run_stage(|| Input::LoadExpiringOffers(Arc::clone(&schedule)), show_progress)?;
+        self.wait_for_feed(self.generators.agree_on_maximum(progress.get_acknowledged_revision())?)?;
+        Ok(Some(origin_s))
+    }
+
+    fn agree_on_schedule(
+        &self,
+        measure_at_unix_s: Option<f64>,
+        run_data: &mut RunData,
+    ) -> Result<Arc<Schedule>> {
+        let clock = &self.context.clock;
         // The times of generator 0 apply to all, because their measurements are merged by the second.
         let (earliest_us, measure_at_unix_s) = self
             .generators
-            .agree_on_value((), |_| (clock.get_time_us() + START_DELAY_US, options.measure_at_unix_s))?;
+            .agree_on_value((), |_| (clock.get_time_us() + START_DELAY_US, measure_at_unix_s))?;
         create_schedule(&self.context, earliest_us, measure_at_unix_s, run_data)
     }
 

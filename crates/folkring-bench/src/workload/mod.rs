@@ -170,6 +170,7 @@ pub struct Event {
 pub enum EventKind {
     BulkEdit,
     BulkCancel,
+    BulkExpiry,
     FleetResync,
     FleetStall,
 }
@@ -215,6 +216,8 @@ pub enum FaultKind {
     Pause,
     SlowDisk,
     PacketLoss,
+    Delay,
+    BandwidthLimit,
     Partition,
     OneWayPartition,
     Destroy,
@@ -226,6 +229,7 @@ pub enum FaultTarget {
     Random,
     BusiestCoordinator,
     BusiestShardLeader,
+    BusiestProxy,
     BusiestFeedServer,
     FailureDomain,
     All,
@@ -308,6 +312,11 @@ impl Workload {
     pub(crate) fn estimate_post_count(&self) -> u64 {
         (self.traders.operations_per_s * self.traders.operation_mix.post * (self.warmup_s + self.duration_s))
             as u64
+    }
+
+    /// The additional offers of all `bulk_expiry` events.
+    pub(crate) fn count_expiring_offers(&self) -> u64 {
+        crate::schedule::Schedule::new(self, 0).list_expiry_times_ms(self).count() as u64
     }
 
     pub fn count_fleets(&self) -> usize {

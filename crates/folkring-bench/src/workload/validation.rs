@@ -6,6 +6,7 @@ use super::{FaultKind, QuantileList, WeightedList, Workload};
 
 const MAX_TIME_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 600_000.0;
+const MAX_DUPLICATE_DELAY_MS: f64 = 3_600_000.0;
 const MAX_EXPONENT: f64 = 4.0;
 
 pub(crate) fn check_range(key: &str, value: f64, minimum: f64, maximum: f64) -> Result<()> {
@@ -28,11 +29,11 @@ fn check_weighted_list(key: &str, list: &WeightedList, maximum: f64) -> Result<(
     check_probabilities(key, list.0.iter().map(|entry| entry.1))
 }
 
-fn check_quantile_list(key: &str, list: &QuantileList) -> Result<()> {
+fn check_quantile_list(key: &str, list: &QuantileList, maximum: f64) -> Result<()> {
     ensure!(!list.0.is_empty(), "{key} is empty");
     for &(quantile, value) in &list.0 {
         check_range(key, quantile, 0.0, 1.0)?;
-        check_range(key, value, 0.0, MAX_DELAY_MS)?;
+        check_range(key, value, 0.0, maximum)?;
     }
     let is_ascending = list.0.is_sorted_by(|low, high| low.0 <= high.0 && low.1 <= high.1);
     ensure!(is_ascending, "the quantiles and values of {key} = {:?} must ascend", list.0);
@@ -95,7 +96,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     check_probabilities("traders.operation_mix", traders.operation_mix.to_weights())?;
     check_probabilities("proposals.leg_count_weights", proposals.leg_count_weights)?;
     check_probabilities("hot_set.hot_leg_count_weights", hot_set.hot_leg_count_weights)?;
-    check_quantile_list("retries.duplicate_delay_ms", &retries.duplicate_delay_ms)?;
+    check_quantile_list("retries.duplicate_delay_ms", &retries.duplicate_delay_ms, MAX_DUPLICATE_DELAY_MS)?;
     validate_fleet_classes(workload)?;
     validate_schedules(workload)
 }
@@ -106,7 +107,7 @@ fn validate_fleet_classes(workload: &Workload) -> Result<()> {
     for class in classes {
         check_range("fleet_classes.fleet_count", class.fleet_count as f64, 1.0, 1e5)?;
         check_range("fleet_classes.batch_size", class.batch_size as f64, 1.0, 1e5)?;
-        check_quantile_list("fleet_classes.snapshot_age_ms", &class.snapshot_age_ms)?;
+        check_quantile_list("fleet_classes.snapshot_age_ms", &class.snapshot_age_ms, MAX_DELAY_MS)?;
     }
     check_probabilities("fleet_classes.proposal_share", classes.iter().map(|class| class.proposal_share))
 }
@@ -131,6 +132,8 @@ fn validate_schedules(workload: &Workload) -> Result<()> {
         check_range("faults.max_recovery_ms", fault.max_recovery_ms, 0.0, MAX_DELAY_MS)?;
         match fault.kind {
             FaultKind::SlowDisk => check_range("faults.magnitude", fault.magnitude, 1.0, 1e6)?,
+            FaultKind::Delay => check_range("faults.magnitude", fault.magnitude, 0.0, MAX_DELAY_MS)?,
+            FaultKind::BandwidthLimit => check_range("faults.magnitude", fault.magnitude, 0.01, 1e6)?,
             _ => check_range("faults.magnitude", fault.magnitude, 0.0, 100.0)?,
         }
     }

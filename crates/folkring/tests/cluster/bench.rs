@@ -36,6 +36,8 @@ fn bench_verifies_a_named_cluster_over_grpc_and_http() {
 fn bench_injects_every_temporary_fault_without_a_violation() {
     let faults = [
         ("packet_loss", "busiest_shard_leader"),
+        ("delay", "busiest_proxy"),
+        ("bandwidth_limit", "busiest_coordinator"),
         ("slow_disk", "busiest_coordinator"),
         ("pause", "busiest_feed_server"),
         ("one_way_partition", "random"),
@@ -49,7 +51,8 @@ fn bench_injects_every_temporary_fault_without_a_violation() {
         )
     });
     let assignment = format!("faults=[{}]", tables.collect::<Vec<_>>().join(","));
-    let report = run_bench(&["--shards=2", "--duration-s=8", "--override", &assignment]);
+    let expiry = "--override=events=[{kind='bulk_expiry', start_s=1, duration_s=2, fraction=0.2}]";
+    let report = run_bench(&["--shards=2", "--duration-s=10", "--override", &assignment, expiry]);
     for (index, (kind, _)) in faults.into_iter().enumerate() {
         let fault = &report["faults"][index];
         assert!(

@@ -110,6 +110,20 @@ fn events_add_operations_and_resynchronize_fleets() {
 }
 
 #[test]
+fn bulk_expiry_closes_additional_offers_that_no_request_uses() {
+    let workload =
+        create_workload(&["events=[{kind='bulk_expiry', start_s=0.2, duration_s=0.5, fraction=0.1}]"]);
+    let system = create_system(|_, _| Action::Execute);
+    let report = run_in_virtual_time(&workload, &create_options(), system, Clock::start_virtual());
+    let system = create_system(|_, _| Action::Execute);
+    let baseline =
+        run_in_virtual_time(&create_workload(&[]), &create_options(), system, Clock::start_virtual());
+    assert_eq!(report.check.counts.cleared_count, baseline.check.counts.cleared_count);
+    // A tenth of 20,000 offers in 2 s.
+    assert_eq!(report.rates.feed_records_per_s - baseline.rates.feed_records_per_s, 1000.0);
+}
+
+#[test]
 fn replica_keeps_no_offer_of_an_interrupted_snapshot() {
     let (workload, system) = (create_workload(&[]), create_system(|_, _| Action::Execute));
     run_benchmark(&workload, &create_options(), system.clone(), None).unwrap();
