@@ -43,6 +43,29 @@ fn losing_one_failure_domain_leaves_every_group_a_majority() {
     }
 }
 
+fn count_sequencer_machines(map: &ClusterMap) -> usize {
+    let machine_ids = map.list_nodes(Role::Sequencer).map(|node_id| map.nodes[&node_id].machine_id);
+    machine_ids.collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn five_machines_have_five_sequencers() {
+    for (machine_count, domain_count) in (3..25).flat_map(|count| (1..8).map(move |domains| (count, domains)))
+    {
+        let map = plan_machines(machine_count, domain_count).unwrap();
+        assert_eq!(count_sequencer_machines(&map), if machine_count < 5 { 3 } else { 5 });
+    }
+}
+
+#[test]
+fn uneven_failure_domains_have_five_sequencers_unless_one_domain_would_hold_three() {
+    for (domains, expected) in [("aaabc", 3), ("aaaaabc", 3), ("aaaabbc", 5), ("aaaabcd", 5), ("aaaab", 5)] {
+        let build_address = |name: char| MachineAddress { failure_domain: name.into(), ..Default::default() };
+        let map = plan_cluster(domains.chars().map(build_address).collect(), &TopologyOptions::default());
+        assert_eq!(count_sequencer_machines(&map.unwrap()), expected, "{domains}");
+    }
+}
+
 #[test]
 fn fan_out_does_not_grow_with_the_cluster() {
     for machine_count in [3, 19, 20, 33, 50, 100, 299, 300, 600, 1000] {

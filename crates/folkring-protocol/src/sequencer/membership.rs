@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::NodeId;
+use crate::topology::compute_voter_count;
+use crate::{ClusterMap, NodeId};
 
 /// A node id, followed by a generation that is new whenever the node starts without a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,12 +91,19 @@ impl Membership {
     }
 
     /// Returns the next step toward a group with one voter for each live sequencer that is not retiring.
-    /// Voters are only exchanged, or added in pairs, so their count stays odd and never falls.
-    pub fn plan_change(&self, live: &[LiveSequencer], is_retiring: impl Fn(NodeId) -> bool) -> Option<Self> {
+    /// Voters are only exchanged, or added or removed in pairs, so their count stays odd.
+    pub fn plan_change(&self, live: &[LiveSequencer], map: &ClusterMap) -> Option<Self> {
         let mut next = Self { outgoing_voters: BTreeSet::new(), ..self.clone() };
         if self.is_joint() {
             return Some(next);
         }
+        let voter_count = compute_voter_count(map);
+        if self.voters.len() > voter_count
+            && let Some(voters) = self.select_remaining_voters(live, map, voter_count)
+        {
+            return Some(Self { voters, outgoing_voters: self.voters.clone(), ..next });
+        }
+        let is_retiring = |node_id| !map.is_node_in_service(node_id);
         let is_superseded = |raft_id: RaftId| {
             live.iter().any(|other| other.raft_id.node_id() == raft_id.node_id() && other.raft_id != raft_id)
         };
@@ -116,7 +124,7 @@ impl Membership {
                 next.voters.insert(learner);
             } else if let Some(other) = spare_learner.take() {
                 next.voters.extend([learner, other]);
-            } else {
+            } else if next.voters.len() < voter_count {
                 spare_learner = Some(learner);
             }
         }
@@ -125,5 +133,28 @@ impl Membership {
             next.outgoing_voters = self.voters.clone();
         }
         (next != *self).then_some(next)
+    }
+
+    /// Prefers voters on machines in service, and then distinct zones. Returns `None` if fewer than `voter_count`
+    /// have caught up.
+    fn select_remaining_voters(
+        &self,
+        live: &[LiveSequencer],
+        map: &ClusterMap,
+        voter_count: usize,
+    ) -> Option<BTreeSet<RaftId>> {
+        let mut selected = BTreeSet::<RaftId>::new();
+        for _ in 0..voter_count {
+            let compute_cost = |voter: &RaftId| {
+                let (spec, zone) = (map.nodes.get(&voter.node_id()), map.get_zone(voter.node_id()));
+                let is_retired = spec.is_none_or(|spec| map.retired_machines.contains_key(&spec.machine_id));
+                (is_retired, selected.iter().filter(|other| map.get_zone(other.node_id()) == zone).count())
+            };
+            let candidates = live.iter().filter(|live| live.is_caught_up).map(|live| live.raft_id);
+            let candidates =
+                candidates.filter(|voter| self.voters.contains(voter) && !selected.contains(voter));
+            selected.insert(candidates.min_by_key(compute_cost)?);
+        }
+        Some(selected)
     }
 }

@@ -27,6 +27,8 @@ pub const MAX_SHARD_COUNT: usize = 1_024;
 /// Shard replicas on one storage machine, unless the shard count is given.
 pub const SHARDS_PER_GROUP: usize = 4;
 const MIN_DEFAULT_SHARD_COUNT: usize = 8;
+pub const MIN_VOTER_COUNT: usize = 3;
+const MAX_VOTER_COUNT: usize = 5;
 
 /// Overrides of the derived counts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,7 +54,6 @@ pub enum TopologyError {
 /// How many machines each job gets. A storage group is three machines with the same shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoleCounts {
-    pub sequencer_count: usize,
     pub storage_group_count: usize,
     pub proxy_count: usize,
     /// Relays on machines of their own.
@@ -63,13 +64,11 @@ impl RoleCounts {
     pub fn new(machine_count: usize, options: &TopologyOptions) -> Self {
         if machine_count < DEDICATED_MACHINE_COUNT {
             return Self {
-                sequencer_count: 3,
                 storage_group_count: options.storage_group_count.unwrap_or(machine_count / 6).max(1),
                 proxy_count: options.proxy_count.unwrap_or(3).max(1),
                 relay_counts: Vec::new(),
             };
         }
-        let sequencer_count = 5;
         let storage_group_count = options
             .storage_group_count
             .unwrap_or((machine_count / 16).clamp(2, FAN_OUT).max(machine_count / 25).min(24))
@@ -89,7 +88,7 @@ impl RoleCounts {
             vec![(RelayTier::Zone, REPLICA_COUNT), (RelayTier::StorageGroup, storage_relay_count)];
         let relay_count: usize = relay_counts.iter().map(|(_, count)| count).sum();
         let edge_count =
-            machine_count.saturating_sub(sequencer_count + storage_machine_count + proxy_count + relay_count);
+            machine_count.saturating_sub(MAX_VOTER_COUNT + storage_machine_count + proxy_count + relay_count);
         if edge_count + storage_machine_count > FAN_OUT * REPLICA_COUNT {
             let feed_relay_count = count_parents(edge_count * (fan_out - 1) / fan_out);
             relay_counts.push((RelayTier::Feed, feed_relay_count));
@@ -106,7 +105,27 @@ impl RoleCounts {
             }
         }
         relay_counts.sort_unstable();
-        Self { sequencer_count, storage_group_count, proxy_count, relay_counts }
+        Self { storage_group_count, proxy_count, relay_counts }
+    }
+}
+
+/// Five sequencers tolerate one that is down and another that restarts. The result is three for fewer machines
+/// in service, and also if five would put a majority into one of three failure domains.
+pub fn compute_voter_count(map: &ClusterMap) -> usize {
+    let mut domain_sizes: BTreeMap<_, usize> = BTreeMap::new();
+    for machine_id in map.list_machines_in_service() {
+        let name = map.machines[&machine_id].address.failure_domain.as_str();
+        *domain_sizes.entry((name, name.is_empty().then_some(machine_id))).or_default() += 1;
+        if domain_sizes.values().map(|&size| size.min(MAX_VOTER_COUNT / 2)).sum::<usize>() >= MAX_VOTER_COUNT
+        {
+            return MAX_VOTER_COUNT;
+        }
+    }
+    let has_enough_machines = domain_sizes.values().sum::<usize>() >= MAX_VOTER_COUNT;
+    if has_enough_machines && domain_sizes.len() < MIN_VOTER_COUNT {
+        MAX_VOTER_COUNT
+    } else {
+        MIN_VOTER_COUNT
     }
 }
 
@@ -164,6 +183,7 @@ fn assign_zones(addresses: &[MachineAddress]) -> Vec<u8> {
 }
 
 /// Hands out machines, alternating between zones. A small cluster reuses them in the same order.
+#[derive(Clone)]
 struct MachinePool {
     zones: [VecDeque<MachineId>; REPLICA_COUNT],
     next_zone: usize,
@@ -194,8 +214,14 @@ fn place_nodes(map: &mut ClusterMap, counts: &RoleCounts, shard_count: usize) ->
     for (&machine_id, machine) in &map.machines {
         pool.zones[usize::from(machine.zone)].push_back(machine_id);
     }
-    for _ in 0..counts.sequencer_count {
+    for _ in 0..MIN_VOTER_COUNT {
         add_node(map, pool.take_machine()?, Role::Sequencer);
+    }
+    // Where roles share machines, the further voters share with storage, so that the first leader does not.
+    let mut shared_pool = pool.clone();
+    let voter_pool = if reuses_machines { &mut shared_pool } else { &mut pool };
+    for _ in MIN_VOTER_COUNT..compute_voter_count(map) {
+        add_node(map, voter_pool.take_machine()?, Role::Sequencer);
     }
     let group_count = counts.storage_group_count.min(shard_count);
     for group_index in 0..group_count {

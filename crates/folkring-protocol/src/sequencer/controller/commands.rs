@@ -4,7 +4,7 @@ use folkring_book::{SLOT_COUNT, Slot, UnixMillis};
 
 use crate::admin::AdminCommand;
 use crate::map::{MachineAddress, MachineSpec, REPLICA_COUNT, Retirement};
-use crate::topology::{MAX_MACHINE_COUNT, add_node, assign_links};
+use crate::topology::{MAX_MACHINE_COUNT, MIN_VOTER_COUNT, add_node, assign_links};
 use crate::{ClusterMap, MachineId, Role, ShardId};
 
 /// Every node holds the revocations, and every map entry repeats them.
@@ -120,11 +120,9 @@ fn retire_machine(map: &mut ClusterMap, machine_id: MachineId, retirement: Retir
     }
     check_machine_id(map, machine_id)?;
     let remaining_count = map.list_machines_in_service().count();
-    let sequencer_count =
-        map.list_nodes(Role::Sequencer).filter(|&node_id| map.is_node_in_service(node_id)).count();
-    if remaining_count < sequencer_count {
+    if remaining_count < MIN_VOTER_COUNT {
         return Err(format!(
-            "without machine_id {machine_id}, {remaining_count} machines would remain for {sequencer_count} sequencers; add a machine first"
+            "without machine_id {machine_id}, {remaining_count} machines would remain for {MIN_VOTER_COUNT} sequencers; add a machine first"
         ));
     }
     Ok(())

@@ -77,9 +77,10 @@ impl ControllerRun {
         let Self { map: current, assessment, checks_contention, loads } = self;
         let mut map = (*current).clone();
         replacement::finish_joins(&mut map, &assessment);
-        replacement::remove_surplus_sequencer(&mut map, &assessment);
+        replacement::remove_surplus_sequencers(&mut map, &assessment);
         let mut placement = Placement::new(&mut map, &assessment);
         growth::add_roles(&mut placement);
+        growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
         if checks_contention {
             contention::leave_contended_machines(&mut placement);

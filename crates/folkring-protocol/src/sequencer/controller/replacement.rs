@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Assessment;
 use super::placement::{Placement, STORAGE_RELAY};
 use crate::map::REPLICA_COUNT;
-use crate::topology::DEDICATED_MACHINE_COUNT;
+use crate::topology::{DEDICATED_MACHINE_COUNT, compute_voter_count};
 use crate::{ClusterMap, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
@@ -102,10 +102,11 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
 }
 
 /// Raft exchanges a learner for any retiring voter, not necessarily its predecessor. If one of two concurrent
-/// joins is then abandoned, a learner remains that no voter will make room for.
-pub(super) fn remove_surplus_sequencer(map: &mut ClusterMap, assessment: &Assessment) {
-    let sequencers: Vec<_> = map.list_nodes(Role::Sequencer).collect();
-    if sequencers.len().is_multiple_of(2)
+/// joins is then abandoned, a learner remains that no voter will make room for. Two remain after a reduction
+/// from five voters to three.
+pub(super) fn remove_surplus_sequencers(map: &mut ClusterMap, assessment: &Assessment) {
+    while let sequencers = Vec::from_iter(map.list_nodes(Role::Sequencer))
+        && (sequencers.len().is_multiple_of(2) || sequencers.len() > compute_voter_count(map))
         && !sequencers.iter().any(|node_id| map.joining_nodes.contains_key(node_id))
         && let Some(learner) = sequencers.iter().find(|node_id| !assessment.voters.contains(node_id))
     {

@@ -193,10 +193,10 @@ fn build_map_header(mut map: ClusterMap) -> EntryHeader {
 fn plan_membership(context: &mut Context, consensus: &mut Consensus) -> Option<EntryHeader> {
     let (map, membership) = (consensus.applied().map.clone(), consensus.applied().membership.clone());
     let is_retiring = |node_id| !map.is_node_in_service(node_id);
-    if is_retiring(context.node_id) {
+    if is_retiring(context.node_id) || !membership.voters.contains(&consensus.raft_id()) {
         consensus.hand_over_leadership(context, |voter| !is_retiring(voter.node_id()));
     }
-    let next = membership.plan_change(&consensus.list_live_sequencers(), is_retiring)?;
+    let next = membership.plan_change(&consensus.list_live_sequencers(), &map)?;
     tracing::info!(membership = ?next, "changing the sequencer group");
     context.count_event("sequencer_membership_changes");
     Some(EntryHeader { membership: Some(Arc::new(next)), ..EntryHeader::default() })

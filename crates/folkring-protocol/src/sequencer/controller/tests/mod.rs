@@ -123,6 +123,49 @@ fn grown_cluster_has_the_roles_of_a_planned_one_and_even_shards() {
     }
 }
 
+#[track_caller]
+fn assert_voter_count(model: &Model, expected: usize) {
+    let map = &model.state.map;
+    let zones: BTreeSet<_> = map.list_nodes(Role::Sequencer).map(|node_id| map.get_zone(node_id)).collect();
+    let counts = (model.state.membership.list_members().count(), map.list_nodes(Role::Sequencer).count());
+    assert_eq!(
+        (model.state.membership.voters.len(), counts, zones.len()),
+        (expected, (expected, expected), 3)
+    );
+}
+
+#[test]
+fn voter_count_follows_the_machines_in_service() {
+    for machine_id in [0, 1, 3, 4].map(MachineId) {
+        let mut model = Model::new(4);
+        for (command, expected) in [
+            (build_add_command(1), 5),
+            (AdminCommand::DrainMachine { machine_id }, 3),
+            (AdminCommand::ResumeMachine { machine_id }, 5),
+            (AdminCommand::RemoveMachine { machine_id }, 3),
+        ] {
+            model.run_command(command).unwrap();
+            model.run_for(30);
+            assert_voter_count(&model, expected);
+        }
+        assert!(model.state.map.is_machine_removed(machine_id));
+    }
+}
+
+#[test]
+fn stored_cluster_with_three_voters_on_six_machines_gains_two() {
+    let mut model = Model::new(6);
+    let mut map = (*model.state.map).clone();
+    for _ in 0..2 {
+        let voter = std::sync::Arc::make_mut(&mut model.state.membership).voters.pop_last().unwrap();
+        map.nodes.remove(&voter.node_id());
+    }
+    model.commit_map(map);
+    assert_voter_count(&model, 3);
+    model.run_for(10);
+    assert_voter_count(&model, 5);
+}
+
 #[test]
 fn growth_keeps_the_gateways_that_clients_already_use() {
     let mut model = Model::new(50);

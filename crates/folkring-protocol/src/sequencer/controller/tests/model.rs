@@ -164,10 +164,13 @@ impl Model {
                 is_caught_up: self.is_caught_up(node_id),
             })
             .collect();
-        if let Some(next) =
-            self.state.membership.plan_change(&live, |node_id| !map.is_node_in_service(node_id))
-        {
-            assert!(next.voters.len() % 2 == 1 && next.voters.len() >= self.state.membership.voters.len());
+        if let Some(next) = self.state.membership.plan_change(&live, map) {
+            let min_count = if map.list_machines_in_service().count() < 5 {
+                3
+            } else {
+                self.state.membership.voters.len()
+            };
+            assert!(next.voters.len() % 2 == 1 && next.voters.len() >= min_count);
             self.state.membership = Arc::new(next);
         }
     }
