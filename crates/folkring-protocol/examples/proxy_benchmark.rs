@@ -152,6 +152,7 @@ impl Benchmark {
                     log_time: LOG_TIME,
                     commit_revision,
                     durability,
+                    stage_times: Default::default(),
                 }))
             }
             Message::Responses { responses, .. } => {

@@ -127,7 +127,7 @@ fn observe_results(
     batch: v1::WriteResultBatch,
     now_us: u64,
 ) -> Result<Vec<Option<u64>>> {
-    let observe_result = |v1::TaggedResult { tag, result }| {
+    let observe_result = |v1::TaggedResult { tag, result, .. }| {
         let result = result.context("a TaggedResult has no result")?;
         let outcome = result.outcome();
         if outcome == Outcome::Committed {

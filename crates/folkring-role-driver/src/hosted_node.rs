@@ -275,7 +275,7 @@ impl HostedNode {
         };
         let mut latencies_us = Vec::new();
         for output in gateway.drain_outputs() {
-            let GatewayOutput::Write { ticket, result } = output else { continue };
+            let GatewayOutput::Write { ticket, result, .. } = output else { continue };
             let is_final = matches!(result, WriteResult::Committed(_) | WriteResult::Rejected(_));
             latencies_us.push(is_final.then_some(context.now.0.saturating_sub(ticket)));
             if let WriteResult::Committed(commit) = result {

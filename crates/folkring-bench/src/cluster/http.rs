@@ -73,7 +73,9 @@ impl Link for HttpLink {
         tokio::spawn(async move {
             let response =
                 match tokio::time::timeout(CALL_TIMEOUT, client.post_write(write, sender.to_index())).await {
-                    Ok(Ok(result)) => decode_result(v1::TaggedResult { tag, result: Some(result) }),
+                    Ok(Ok(result)) => {
+                        decode_result(v1::TaggedResult { tag, result: Some(result), ..Default::default() })
+                    }
                     _ => Response::new(tag, Outcome::Unknown, "HTTP_CALL_FAILED"),
                 };
             client.responses.send_responses([response]);

@@ -46,7 +46,12 @@ impl Recorder {
                 request_key: RequestKey::from_scoped_id(0, request_id.as_bytes()),
                 sent_at_us: (sent_at - started_at).as_micros() as u64,
                 received_at_us: started_at.elapsed().as_micros() as u64,
-                outcome: decode_result(v1::TaggedResult { tag: 0, result: Some(result.clone()) }).outcome,
+                outcome: decode_result(v1::TaggedResult {
+                    tag: 0,
+                    result: Some(result.clone()),
+                    ..Default::default()
+                })
+                .outcome,
                 operation,
             });
         })

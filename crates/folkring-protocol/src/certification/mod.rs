@@ -123,6 +123,7 @@ pub struct VerdictBatch {
     /// Committed, and at least every revision that was committed when the leader received the batch.
     pub commit_revision: Revision,
     pub durability: Durability,
+    pub stage_times: crate::StageTimes,
 }
 
 /// The input to the acknowledgement rule.

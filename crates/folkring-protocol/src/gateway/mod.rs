@@ -29,11 +29,11 @@ use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
 pub use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
-use crate::proxy::{Response, Task};
+use crate::proxy::{Response, Task, TimedResponse};
 use crate::query::ShardQuery;
 use crate::status::RoleStatus;
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
-use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
+use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, StageTimes};
 
 /// Per-request counts, which each poll copies to the node's counters.
 #[derive(Default)]
@@ -83,8 +83,7 @@ impl Gateway {
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
         if context.now >= self.revocations_valid_until {
-            let result = WriteResult::Refused(Refusal::Unavailable);
-            return self.outputs.push(GatewayOutput::Write { ticket, result });
+            return self.answer_write(ticket, WriteResult::Refused(Refusal::Unavailable));
         }
         if self.reject_if_stale(ticket, &write) {
             return;
@@ -124,21 +123,27 @@ impl Gateway {
     fn reject_if_stale(&mut self, ticket: u64, write: &PreparedWrite) -> bool {
         let Some(rejection) = self.filter.find_rejection(write) else { return false };
         self.statistics.filtered_count += 1;
-        self.outputs.push(GatewayOutput::Write { ticket, result: WriteResult::Rejected(rejection) });
+        self.answer_write(ticket, WriteResult::Rejected(rejection));
         true
     }
 
     fn refuse_write(&mut self, ticket: u64) {
         self.statistics.overload_refusal_count += 1;
-        self.outputs.push(GatewayOutput::Write { ticket, result: WriteResult::Refused(Refusal::Overloaded) });
+        self.answer_write(ticket, WriteResult::Refused(Refusal::Overloaded));
+    }
+
+    /// Completes a write that was not admitted.
+    fn answer_write(&mut self, ticket: u64, result: WriteResult) {
+        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times: StageTimes::default() });
     }
 
     fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
-        let mut has_reached_leader = false;
-        for (task_id, response) in decode_values(responses) {
+        let (mut has_reached_leader, mut stage_times) = (false, StageTimes::default());
+        for (task_id, new_times, response) in decode_values::<TimedResponse>(responses) {
+            stage_times = new_times.unwrap_or(stage_times);
             has_reached_leader |=
                 matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));
-            if let Some(completion) = self.proxy_link.complete_task(context, task_id, response) {
+            if let Some(completion) = self.proxy_link.complete_task(context, task_id, response, stage_times) {
                 self.handle_completion(context, completion);
             }
         }
@@ -150,7 +155,7 @@ impl Gateway {
     fn handle_completion(
         &mut self,
         context: &mut Context,
-        Completion { caller, response, latency }: Completion,
+        Completion { caller, response, latency, stage_times }: Completion,
     ) {
         if let Caller::Write { ticket } = caller {
             self.admission.record_completion(ticket);
@@ -177,7 +182,7 @@ impl Gateway {
             }
             _ => {}
         }
-        self.outputs.push(GatewayOutput::Write { ticket, result });
+        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times });
     }
 
     fn follow_log(&mut self, context: &mut Context) {

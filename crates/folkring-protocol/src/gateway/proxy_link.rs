@@ -13,7 +13,7 @@ use super::paths::{Paths, get_origin};
 use crate::codec::append_value;
 use crate::pacing::TickPacer;
 use crate::proxy::{Response, Task};
-use crate::{Context, Instant, Message, NodeId, Pacer};
+use crate::{Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Without any sign of a loss, a task is resent after this many `proxy_timeout`s.
@@ -30,6 +30,7 @@ pub(super) struct Completion {
     pub(super) caller: Caller,
     pub(super) response: Response,
     pub(super) latency: Duration,
+    pub(super) stage_times: StageTimes,
 }
 
 struct TaskState {
@@ -183,8 +184,12 @@ impl ProxyLink {
         context: &Context,
         task_id: u64,
         response: Response,
+        mut stage_times: StageTimes,
     ) -> Option<Completion> {
-        let state = self.sent.remove(&task_id)?.state;
+        let SentTask { state, sent_at, .. } = self.sent.remove(&task_id)?;
+        let latency = context.now.duration_since(state.started_at);
+        stage_times.assign_remainder(Stage::ProxyNetwork, context.now.duration_since(sent_at));
+        stage_times.assign_remainder(Stage::Tick, latency);
         self.in_flight_weight -= state.weight;
         let response = match response {
             Response::Write(WriteResult::Refused(_)) if state.was_resent => {
@@ -192,11 +197,7 @@ impl ProxyLink {
             }
             response => response,
         };
-        Some(Completion {
-            caller: state.caller,
-            response,
-            latency: context.now.duration_since(state.started_at),
-        })
+        Some(Completion { caller: state.caller, response, latency, stage_times })
     }
 
     /// Resends overdue tasks, and returns those that have exceeded `request_timeout`.
@@ -216,7 +217,7 @@ impl ProxyLink {
             let loss_timeout = timeout * if task.may_be_lost { 1 } else { LOSS_TIMEOUT_COUNT };
             if now >= task.state.started_at + context.settings.request_timeout() {
                 let response = Response::Write(WriteResult::Unknown(UnknownCause::Timeout));
-                completions.extend(self.complete_task(context, task_id, response));
+                completions.extend(self.complete_task(context, task_id, response, StageTimes::default()));
             } else if silence >= timeout {
                 let target = task.target;
                 if Some(target) == current_target {

@@ -113,6 +113,8 @@ pub enum GatewayOutput {
     Write {
         ticket: u64,
         result: WriteResult,
+        /// From the write's admission to this output.
+        stage_times: crate::StageTimes,
     },
     Read {
         ticket: u64,

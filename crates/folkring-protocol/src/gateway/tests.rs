@@ -119,10 +119,10 @@ fn refusal_of_a_resend_is_reported_as_unknown() {
     let second = poll_submits(gateway, context, 300).remove(0);
     assert!(first.0 != second.0 && first.1 == second.1);
     let refusal = Response::Write(WriteResult::Refused(Refusal::Overloaded));
-    gateway.handle_responses(context, second.0, &encode_value(&(second.1.0, refusal)));
+    gateway.handle_responses(context, second.0, &encode_value(&(second.1.0, None::<()>, refusal)));
     assert!(matches!(
         gateway.drain_outputs().as_slice(),
-        [GatewayOutput::Write { ticket: 7, result: WriteResult::Unknown(_) }]
+        [GatewayOutput::Write { ticket: 7, result: WriteResult::Unknown(_), .. }]
     ));
 }
 

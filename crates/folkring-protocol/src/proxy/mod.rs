@@ -25,7 +25,7 @@ use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::request::{ReplyRoute, Request, RequestState};
-pub use self::request::{Response, Submission, Task};
+pub use self::request::{Response, Submission, Task, TimedResponse};
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
@@ -34,7 +34,7 @@ use crate::codec::decode_values;
 use crate::message::Origin;
 use crate::status::RoleStatus;
 use crate::validation::BatchName;
-use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
+use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, Stage};
 
 const MIN_LOAD_DELAY: std::time::Duration = std::time::Duration::from_micros(300);
 
@@ -86,7 +86,8 @@ impl Proxy {
         self.started_count += 1;
         // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
         let deadline = context.now + context.settings.request_timeout() / 2;
-        let request = Box::new(RequestState::new(task, reply_to, deadline));
+        let request =
+            Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
         if self.started_count - self.responder.finished_count > capacity {
             context.count_event("proxy_overload_refusals");
             return self.refuse_request(context, request, Refusal::Overloaded);
@@ -124,8 +125,7 @@ impl Proxy {
             Decision::Respond(response) => self.responder.respond(context, request, response),
             Decision::Refuse(refusal) => self.refuse_request(context, request, refusal),
             Decision::WaitForLoad => {
-                let age =
-                    (context.now + context.settings.request_timeout() / 2).duration_since(request.deadline);
+                let age = context.now.duration_since(request.arrived_at);
                 self.loading.entry(context.now + MIN_LOAD_DELAY.max(age / 2)).or_default().push(request);
             }
             Decision::ReadRevision => {
@@ -150,14 +150,16 @@ impl Proxy {
     fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
         let Some(batch) = self.submitter.take_batch(reply.name) else { return };
         self.submitter.observe_leader(context, from, reply.term, from);
-        context.record_duration(
-            ["stage_commit_us_sum", "stage_commit_count"],
-            context.now.duration_since(batch.time),
-        );
+        let mut stage_times = reply.stage_times;
+        stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
         self.responder.update_durability(context, reply.durability);
         let mut verdicts = decode_verdicts(&reply.verdicts);
-        for request in batch.writers {
+        for mut request in batch.writers {
+            request.stage_times = stage_times;
+            request
+                .stage_times
+                .assign_remainder(Stage::Validation, context.now.duration_since(request.arrived_at));
             let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
             self.handle_verdict(context, request, verdict, reply.log_time);
         }

@@ -9,10 +9,13 @@ use super::cancel_all::build_completion_key;
 use crate::gateway::PreparedWrite;
 use crate::message::Origin;
 use crate::validation::{Answer, Check};
-use crate::{Instant, NodeId, Settings};
+use crate::{Instant, NodeId, Settings, StageTimes};
 
 /// A ticket, which the response repeats, and the work.
 pub type Submission = (u64, Task);
+
+/// A ticket, the stage times unless they are those of the message's previous response, and the response.
+pub type TimedResponse = (u64, Option<StageTimes>, Response);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "nearly every task is a write")]
@@ -54,6 +57,8 @@ pub(super) struct RequestState {
     /// `None` for an expiry.
     pub(super) reply_to: Option<(ReplyRoute, u64)>,
     pub(super) deadline: Instant,
+    pub(super) arrived_at: Instant,
+    pub(super) stage_times: StageTimes,
     /// An earlier candidate had an effect or got no verdict, so the request can no longer be `REFUSED`.
     pub(super) may_have_committed: bool,
     /// The next validation must be at this revision or later.
@@ -74,6 +79,8 @@ impl RequestState {
             task,
             reply_to,
             deadline,
+            arrived_at: Instant::default(),
+            stage_times: StageTimes::default(),
             may_have_committed: false,
             min_revision: Revision(0),
             read_revision: None,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 
-use super::request::{ReplyRoute, Request, Response, Task};
+use super::request::{ReplyRoute, Request, Response, Task, TimedResponse};
 use crate::certification::Durability;
 use crate::codec::append_value;
-use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer};
+use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -23,7 +23,8 @@ pub(super) struct Responder {
     /// Since when results have been held without any being released.
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
-    buffers: BTreeMap<ReplyRoute, Vec<u8>>,
+    /// Encoded `TimedResponse`s, and the stage times of the last one.
+    buffers: BTreeMap<ReplyRoute, (Vec<u8>, StageTimes)>,
     /// The last `sequence` by first hop and gateway.
     sequences: BTreeMap<(NodeId, NodeId), u64>,
     send_at: Option<Instant>,
@@ -89,14 +90,19 @@ impl Responder {
             }
             response => response,
         };
+        let mut last_stage = Stage::Validation;
         if matches!(response, Response::Write(WriteResult::Committed(_))) {
-            self.waiting_since = None;
+            (self.waiting_since, last_stage) = (None, Stage::Durability);
         }
         self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };
         self.send_at.get_or_insert(context.now + context.settings.batch_interval());
-        let buffer = self.buffers.entry(route).or_insert_with(|| Vec::with_capacity(4096));
-        append_value(buffer, &(ticket, response));
+        let (buffer, last_times) =
+            self.buffers.entry(route).or_insert_with(|| (Vec::with_capacity(4096), StageTimes::default()));
+        let mut stage_times = request.stage_times;
+        stage_times.assign_remainder(last_stage, context.now.duration_since(request.arrived_at));
+        let is_repeated = std::mem::replace(last_times, stage_times) == stage_times;
+        append_value::<TimedResponse>(buffer, &(ticket, (!is_repeated).then_some(stage_times), response));
         if buffer.len() >= MAX_MESSAGE_BYTES {
             self.send_buffers(context);
         }
@@ -110,7 +116,7 @@ impl Responder {
 
     fn send_buffers(&mut self, context: &mut Context) {
         self.send_at = None;
-        for (route, buffer) in std::mem::take(&mut self.buffers) {
+        for (route, (buffer, _)) in std::mem::take(&mut self.buffers) {
             let sequence = self.advance_sequence(route);
             context.send_message(
                 route.hop,

@@ -26,6 +26,8 @@ fn build_request(id_revision: u64, version: u64, offer_revision: u64) -> Request
         task: Task::Write(prepare_proposal("fleet", "id", 5, VersionCheck::Exact)),
         reply_to: None,
         deadline: Instant::NEVER,
+        arrived_at: Default::default(),
+        stage_times: Default::default(),
         may_have_committed: false,
         min_revision: Revision(0),
         read_revision: None,

@@ -22,6 +22,7 @@ use super::error::ApiResult;
 use super::feed::FeedFormat;
 use super::fleets::BufferReservation;
 use super::grpc_framing::{MessageReader, create_response, encode_message};
+use super::timing::add_timing_header;
 
 const HEALTH_SERVICE_NAME: &str = tonic_health::pb::health_server::SERVICE_NAME;
 
@@ -89,7 +90,8 @@ impl Router {
             // Boxed so that the future of a write stays small.
             _ => return Box::pin(self.call_read_method(method, caller, &request)).await,
         };
-        Ok(create_unary_response(&self.service.submit_write(&caller, operation).await?))
+        let (result, stage_times) = self.service.submit_write(&caller, operation).await?;
+        Ok(add_timing_header(create_unary_response(&result), &stage_times))
     }
 
     async fn call_read_method(

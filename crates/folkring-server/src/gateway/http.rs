@@ -19,6 +19,7 @@ use super::error::{ApiError, ApiResult, get_http_status};
 use super::feed::{FeedFormat, encode_error_event};
 use super::fleets::BufferReservation;
 use super::json::{check_required_ids, create_json_response, decode_body, decode_query, read_body};
+use super::timing::add_timing_header;
 
 type SharedService = State<Arc<Service>>;
 /// The listener attaches it to every request.
@@ -140,7 +141,8 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
             Operation::Post(_) | Operation::Propose(_) => {}
         }
         check_required_ids(&operation, &body)?;
-        service.submit_write(&caller, operation).await.map(create_write_response)
+        let (result, stage_times) = service.submit_write(&caller, operation).await?;
+        ApiResult::Ok(add_timing_header(create_write_response(result), &stage_times))
     })
 }
 

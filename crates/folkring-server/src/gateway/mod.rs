@@ -32,6 +32,7 @@ mod reads;
 mod result_pacer;
 mod result_queue;
 mod snapshot;
+mod timing;
 mod visibility;
 mod writes;
 

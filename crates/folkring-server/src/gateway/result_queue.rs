@@ -8,13 +8,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use folkring_book::{Commit, Effect, WriteResult};
+use folkring_protocol::StageTimes;
 use tokio::sync::mpsc;
 
 use super::fleets::Fleet;
 
 const MAX_RECEIVED_LIST_COUNT: usize = 256;
 
-pub type TaggedResult = (u64, WriteResult);
+/// A tag, its result, and for a sample of the results their stage times.
+pub type TaggedResult = (u64, WriteResult, Option<Box<StageTimes>>);
 
 /// A share of the fleet's unread bytes, which is released on drop.
 struct UnreadBytes {
@@ -100,7 +102,7 @@ impl AsRef<[u8]> for TrackedMessages {
     }
 }
 
-fn compute_size((_, result): &TaggedResult) -> usize {
+fn compute_size((_, result, _): &TaggedResult) -> usize {
     let heap_byte_count = match result {
         WriteResult::Committed(Commit { effect: Effect::Offer(offer), .. }) => size_of_val(&*offer.wants),
         WriteResult::Committed(Commit { effect: Effect::Receipt(receipt), .. }) => {
@@ -126,7 +128,7 @@ mod tests {
         let mut queues: Vec<_> = (0..2).map(|_| create_result_queue(fleet.clone())).collect();
         for (sender, _) in &queues {
             assert!(fleet.check_unread_results().is_ok());
-            sender.send_results(vec![(0, result.clone()); 3000]);
+            sender.send_results(vec![(0, result.clone(), None); 3000]);
         }
         assert!(fleet.check_unread_results().is_err());
         assert!(queues[0].1.receive_results(&mut Vec::new()).await);

@@ -8,6 +8,7 @@ use folkring_api::v1::tagged_write::Operation as ApiOperation;
 use folkring_api::v1::{self, Outcome};
 use folkring_api::{decode_write, encode_compact_result};
 use folkring_book::{Refusal, Rejection, WriteRequest, WriteResult};
+use folkring_protocol::StageTimes;
 use folkring_protocol::gateway::{PreparedWrite, WriteClass};
 use futures::Stream;
 use prost::Message;
@@ -20,6 +21,7 @@ use super::grpc_framing::{MessageReader, RepeatedFieldWriter};
 use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
+use super::timing::encode_stage_times;
 
 /// Has the encoding of a `TaggedResult`.
 #[derive(Message)]
@@ -41,12 +43,17 @@ fn push_overload_refusals(writer: &mut RepeatedFieldWriter, tags: impl Iterator<
 }
 
 impl Service {
-    pub async fn submit_write(&self, caller: &Caller, operation: ApiOperation) -> ApiResult<v1::WriteResult> {
-        let result = match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
-            Ok(write) => self.core.submit_write(caller.fleet.clone(), write).await,
-            Err(rejection) => WriteResult::Rejected(rejection),
-        };
-        Ok((&result).into())
+    pub async fn submit_write(
+        &self,
+        caller: &Caller,
+        operation: ApiOperation,
+    ) -> ApiResult<(v1::WriteResult, StageTimes)> {
+        let (result, stage_times) =
+            match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
+                Ok(write) => self.core.submit_write(caller.fleet.clone(), write).await,
+                Err(rejection) => (WriteResult::Rejected(rejection), StageTimes::default()),
+            };
+        Ok(((&result).into(), stage_times))
     }
 
     /// The outer error denies access. The inner one is the write's result. `buffer` is scratch space.
@@ -81,49 +88,50 @@ impl Service {
         mut reader: MessageReader,
     ) -> impl Stream<Item = ApiResult<Bytes>> {
         try_stream! {
-            let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
-            // Dropped after the last submission, so that the channel closes after the last pending result.
-            let mut sender = Some(sender);
-            // `None` until the input ends.
-            let mut input_status = None;
-            let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
-            let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
-            loop {
-                tokio::select! {
-                    biased;
-                    is_open = receiver.receive_results(&mut results) => {
-                        if !is_open {
-                            break;
+                    let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
+                    // Dropped after the last submission, so that the channel closes after the last pending result.
+                    let mut sender = Some(sender);
+                    // `None` until the input ends.
+                    let mut input_status = None;
+                    let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
+                    let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
+                    loop {
+                        tokio::select! {
+                            biased;
+                            is_open = receiver.receive_results(&mut results) => {
+                                if !is_open {
+                                    break;
+                                }
+                                for (tag, result, stage_times) in results.iter().flatten() {
+                                    let result = Some(encode_compact_result(result));
+                                    let stage_times = stage_times.as_deref().map(encode_stage_times).unwrap_or_default();
+        writer.push_element(&v1::TaggedResult { tag: *tag, result, stage_times });
+                                }
+                                results.clear();
+                            }
+                            message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
+                                input_status = match message {
+                                    Ok(Some(message)) => match self.check_stream_access(&caller) {
+                                        Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
+                                        denial => Some(denial),
+                                    },
+                                    end => Some(end.map(drop)),
+                                };
+                            }
+                            () = intake.wait_for_permit(), if !intake.is_empty() => {}
                         }
-                        for (tag, result) in results.iter().flatten() {
-                            let result = Some(encode_compact_result(result));
-                            writer.push_element(&v1::TaggedResult { tag: *tag, result });
+                        while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
+                            self.submit_group(&caller, permit, sender, &mut writer)?;
                         }
-                        results.clear();
+                        if input_status.is_some() && intake.is_empty() {
+                            sender = None;
+                        }
+                        if let Some(messages) = writer.take_messages() {
+                            yield receiver.track_messages(messages);
+                        }
                     }
-                    message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
-                        input_status = match message {
-                            Ok(Some(message)) => match self.check_stream_access(&caller) {
-                                Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
-                                denial => Some(denial),
-                            },
-                            end => Some(end.map(drop)),
-                        };
-                    }
-                    () = intake.wait_for_permit(), if !intake.is_empty() => {}
+                    input_status.transpose()?;
                 }
-                while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
-                    self.submit_group(&caller, permit, sender, &mut writer)?;
-                }
-                if input_status.is_some() && intake.is_empty() {
-                    sender = None;
-                }
-                if let Some(messages) = writer.take_messages() {
-                    yield receiver.track_messages(messages);
-                }
-            }
-            input_status.transpose()?;
-        }
     }
 
     fn check_stream_access(&self, caller: &Caller) -> ApiResult<()> {
@@ -179,7 +187,7 @@ impl Service {
                     Ok(Err(rejection)) => (&WriteResult::Rejected(rejection)).into(),
                     Err(error) => error.to_write_result(),
                 };
-            writer.push_element(&v1::TaggedResult { tag, result: Some(result) });
+            writer.push_element(&v1::TaggedResult { tag, result: Some(result), ..Default::default() });
         }
         self.core.submit_batch(batch, permit)
     }
@@ -196,7 +204,8 @@ mod tests {
         push_overload_refusals(&mut writer, tags.into_iter());
         let (outcome, reason) = (Outcome::Refused.into(), v1::Reason::Overloaded.into());
         let result = Some(v1::WriteResult { outcome, reason, ..Default::default() });
-        let results = tags.map(|tag| v1::TaggedResult { tag, result: result.clone() }).into();
+        let results =
+            tags.map(|tag| v1::TaggedResult { tag, result: result.clone(), ..Default::default() }).into();
         assert_eq!(writer.take_messages().unwrap(), encode_message(&v1::WriteResultBatch { results }));
     }
 }

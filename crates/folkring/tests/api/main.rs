@@ -8,4 +8,5 @@ mod grpc;
 mod operations;
 mod reads;
 mod support;
+mod timing;
 mod writes;

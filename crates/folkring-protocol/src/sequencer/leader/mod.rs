@@ -148,6 +148,8 @@ impl Leader {
             entry_index: consensus.log().get_last_index() + 1,
             log_time: self.log_time,
             queued_at: context.now,
+            arrived_at: context.now,
+            stage_times: Default::default(),
         });
     }
 
@@ -180,6 +182,7 @@ impl Leader {
         let header = EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
         let transactions = self.transactions.take_bytes();
         context.count_event("sequencer_entries");
+        self.verdicts.record_proposal(context, consensus.log().get_last_index() + 1);
         consensus.propose_entry(context, header, transactions)
     }
 

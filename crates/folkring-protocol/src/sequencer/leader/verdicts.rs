@@ -9,7 +9,7 @@ use super::durability::DurabilityTracker;
 use crate::certification::VerdictBatch;
 use crate::sequencer::entry::AppliedState;
 use crate::validation::BatchName;
-use crate::{Context, Instant, Message, NodeId};
+use crate::{Context, Instant, Message, NodeId, Stage, StageTimes};
 
 /// Sequence numbers that are remembered per proxy process. Anything older counts as a duplicate.
 const REMEMBERED_SEQUENCE_COUNT: usize = 32;
@@ -36,6 +36,14 @@ pub(super) struct PendingVerdicts {
     pub log_time: UnixMillis,
     /// When the batch entered its current queue.
     pub queued_at: Instant,
+    pub arrived_at: Instant,
+    pub stage_times: StageTimes,
+}
+
+impl PendingVerdicts {
+    fn finish_stage(&mut self, context: &Context, stage: Stage) {
+        self.stage_times.assign_remainder(stage, context.now.duration_since(self.arrived_at));
+    }
 }
 
 /// Dropped without replies when leadership ends, since its verdicts may rest on entries that never commit.
@@ -58,15 +66,22 @@ impl VerdictQueue {
         self.uncommitted.push_back(verdicts);
     }
 
+    pub fn record_proposal(&mut self, context: &Context, entry_index: u64) {
+        let batches =
+            self.uncommitted.iter_mut().rev().take_while(|pending| pending.entry_index == entry_index);
+        batches.for_each(|pending| pending.finish_stage(context, Stage::Ordering));
+    }
+
     pub fn release_verdicts(
         &mut self,
         context: &mut Context,
         state: &AppliedState,
         tracker: &mut DurabilityTracker,
     ) {
-        while let Some(pending) = self.uncommitted.pop_front_if(|first| first.entry_index <= state.index()) {
-            let duration = context.now.duration_since(pending.queued_at);
-            context.record_duration(["sequencer_commit_us", "sequencer_commit_samples"], duration);
+        while let Some(mut pending) =
+            self.uncommitted.pop_front_if(|first| first.entry_index <= state.index())
+        {
+            pending.finish_stage(context, Stage::Commit);
             tracker.record_commit(&pending.shard_revisions);
             self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
         }
@@ -77,8 +92,7 @@ impl VerdictQueue {
                 }
                 context.count_event("sequencer_verdict_hold_timeouts");
             }
-            let duration = context.now.duration_since(pending.queued_at);
-            context.record_duration(["sequencer_hold_us", "sequencer_hold_samples"], duration);
+            pending.finish_stage(context, Stage::Durability);
             let batch = VerdictBatch {
                 name: pending.name,
                 term: state.term,
@@ -86,6 +100,7 @@ impl VerdictQueue {
                 log_time: pending.log_time,
                 commit_revision: state.position.revision,
                 durability: tracker.durability().clone(),
+                stage_times: pending.stage_times,
             };
             context.send_message(pending.name.proxy, Message::Verdicts(batch));
             false

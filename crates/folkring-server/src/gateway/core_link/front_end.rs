@@ -7,7 +7,7 @@ use std::time::Instant;
 use folkring_api::classify_result;
 use folkring_book::{Refusal, WriteResult};
 use folkring_protocol::gateway::{Gateway, GatewayOutput};
-use folkring_protocol::{Context, RoleMachine};
+use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 use tokio::sync::{mpsc, watch};
@@ -18,6 +18,7 @@ use crate::gateway::metrics::{Metrics, WriteRecorder};
 use crate::gateway::overload::Overload;
 use crate::gateway::result_pacer::ResultPacer;
 use crate::gateway::result_queue::TaggedResult;
+use crate::gateway::timing::TimingSampler;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
 const MAX_SUBMISSIONS_PER_POLL: usize = 512;
@@ -34,13 +35,14 @@ pub struct FrontEnd {
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
     /// Tickets with their results.
-    delayed_results: Vec<(u64, WriteResult)>,
+    delayed_results: Vec<(u64, WriteResult, StageTimes)>,
     /// Consecutive results of one batch, which cross to its stream as one message.
     unsent_results: Option<(Arc<BatchOrigin>, Vec<TaggedResult>)>,
     result_pacer: ResultPacer,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     recorder: WriteRecorder,
+    timing_sampler: TimingSampler,
     overload: Arc<Overload>,
 }
 
@@ -62,6 +64,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         log_events,
         view,
         recorder,
+        timing_sampler: TimingSampler::default(),
         overload,
     };
     (front_end, handle, log_receiver)
@@ -136,15 +139,19 @@ impl FrontEnd {
         let (now, is_local) = (Instant::now(), context.map().is_local);
         for output in core.drain_outputs() {
             match output {
-                GatewayOutput::Write { ticket, result }
-                    if !is_local && matches!(self.writes[ticket as usize].reply, Reply::Stream { .. }) =>
-                {
+                GatewayOutput::Write { ticket, result, mut stage_times } => {
+                    let pending = &self.writes[ticket as usize];
+                    stage_times.assign_remainder(Stage::Admission, now - pending.arrival_time);
+                    if is_local || matches!(pending.reply, Reply::Unary { .. }) {
+                        self.complete_write(ticket, result, stage_times, now);
+                        continue;
+                    }
                     if matches!(result, WriteResult::Committed(_)) {
                         self.result_pacer.record_commit();
                     }
-                    self.delayed_results.push((ticket, result));
+                    self.delayed_results.push((ticket, result, stage_times));
                 }
-                GatewayOutput::Write { ticket, result } => self.complete_write(ticket, result, now),
+
                 GatewayOutput::Read { ticket, result } => {
                     drop(self.reads.remove(ticket as usize).send(result))
                 }
@@ -159,14 +166,16 @@ impl FrontEnd {
         if !self.delayed_results.is_empty() && context.now >= self.result_pacer.deadline() {
             self.result_pacer.record_flush(context.now, self.count_waiting_streams());
             let mut results = std::mem::take(&mut self.delayed_results);
-            results.drain(..).for_each(|(ticket, result)| self.complete_write(ticket, result, now));
+            results
+                .drain(..)
+                .for_each(|(ticket, result, times)| self.complete_write(ticket, result, times, now));
             self.delayed_results = results;
         }
         self.send_results();
     }
 
     fn count_waiting_streams(&self) -> usize {
-        let stream_ids = self.delayed_results.iter().filter_map(|(ticket, _)| {
+        let stream_ids = self.delayed_results.iter().filter_map(|(ticket, ..)| {
             match &self.writes[*ticket as usize].reply {
                 Reply::Stream { origin, .. } => Some(origin.results.get_stream_id()),
                 Reply::Unary { .. } => None,
@@ -181,27 +190,38 @@ impl FrontEnd {
         }
     }
 
-    fn complete_write(&mut self, ticket: u64, result: WriteResult, now: Instant) {
+    fn complete_write(
+        &mut self,
+        ticket: u64,
+        result: WriteResult,
+        mut stage_times: StageTimes,
+        now: Instant,
+    ) {
         let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize);
         if result == WriteResult::Refused(Refusal::Overloaded) {
             self.overload.record_refusal();
         }
         let (outcome, reason) = classify_result(&result);
-        self.recorder.record_result(kind, outcome, reason, now - arrival_time);
+        let latency = now - arrival_time;
+        self.recorder.record_result(kind, outcome, reason, latency);
+        stage_times.assign_remainder(Stage::Response, latency);
+        self.timing_sampler.log_if_slow(now, latency, (kind, outcome), &stage_times);
         match reply {
             Reply::Unary { fleet, result: sender } => {
                 fleet.count_result(kind, reason);
-                let _ = sender.send(result);
+                let _ = sender.send((result, stage_times));
             }
             Reply::Stream { origin, tag } => {
                 origin.fleet.count_result(kind, reason);
+                let stage_times = self.timing_sampler.select_result(&result).then(|| Box::new(stage_times));
                 if self.unsent_results.as_ref().is_some_and(|(other, _)| !Arc::ptr_eq(other, &origin)) {
                     self.send_results();
                 }
-                self.unsent_results
-                    .get_or_insert_with(|| (origin, Vec::with_capacity(16)))
-                    .1
-                    .push((tag, result));
+                self.unsent_results.get_or_insert_with(|| (origin, Vec::with_capacity(16))).1.push((
+                    tag,
+                    result,
+                    stage_times,
+                ));
             }
         }
     }

@@ -12,7 +12,7 @@ use std::time::Instant;
 use folkring_api::v1::Reason;
 use folkring_book::{UnknownCause, WriteResult};
 use folkring_protocol::gateway::{PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass};
-use folkring_protocol::{ClusterMap, Settings};
+use folkring_protocol::{ClusterMap, Settings, StageTimes};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::front_end::{FrontEnd, create_link};
@@ -44,7 +44,7 @@ struct BatchOrigin {
 }
 
 enum Reply {
-    Unary { fleet: Arc<Fleet>, result: oneshot::Sender<WriteResult> },
+    Unary { fleet: Arc<Fleet>, result: oneshot::Sender<(WriteResult, StageTimes)> },
     Stream { origin: Arc<BatchOrigin>, tag: u64 },
 }
 
@@ -95,13 +95,19 @@ impl Batch {
 }
 
 impl CoreHandle {
-    pub async fn submit_write(&self, fleet: Arc<Fleet>, Write { prepared, kind }: Write) -> WriteResult {
+    pub async fn submit_write(
+        &self,
+        fleet: Arc<Fleet>,
+        Write { prepared, kind }: Write,
+    ) -> (WriteResult, StageTimes) {
         let channel = self.select_channel(prepared.get_class());
         let create_submission = |result| {
             let reply = Reply::Unary { fleet, result };
             Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
         };
-        call_core(channel, create_submission).await.unwrap_or(WriteResult::Unknown(UnknownCause::Timeout))
+        call_core(channel, create_submission)
+            .await
+            .unwrap_or((WriteResult::Unknown(UnknownCause::Timeout), StageTimes::default()))
     }
 
     pub fn submit_batch(&self, batch: Batch, permit: SubmissionPermit) -> ApiResult<()> {
