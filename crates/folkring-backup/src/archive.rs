@@ -85,6 +85,17 @@ impl Archive {
         result.with_context(|| format!("cannot write {name} in {}", self.location))
     }
 
+    /// Returns `false`, and changes nothing, if the object exists.
+    pub(crate) async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
+        let result = self.store.create_object(name, contents).await;
+        result.with_context(|| format!("cannot write {name} in {}", self.location))
+    }
+
+    pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
+        let result = self.store.delete_object(name).await;
+        result.with_context(|| format!("cannot delete {name} in {}", self.location))
+    }
+
     async fn read_with<T>(&self, name: &str, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
         let result = async { decode(&self.store.read_object(name).await?) }.await;
         result.with_context(|| format!("cannot read {name} in {}", self.location))

@@ -1,106 +1,177 @@
-//! Derives from object names which revisions an archive can restore.
+//! Derives from object names which revisions an archive can restore, and which it lacks.
 
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail};
 use folkring_book::Revision;
+use serde::{Deserialize, Serialize};
 
 use crate::Archive;
 
 const MANIFEST_PREFIX: &str = "manifests";
-const LOG_PREFIX: &str = "log";
+pub(crate) const LOG_PREFIX: &str = "log";
 
-pub(crate) fn format_manifest_name(revision: Revision) -> String {
-    format!("{MANIFEST_PREFIX}/{revision:020}.json")
+fn parse_revisions(first: &str, second: &str) -> Option<(Revision, Revision)> {
+    Some((Revision(first.parse().ok()?), Revision(second.parse().ok()?)))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SnapshotId {
+    /// The revision that the snapshot restores.
+    pub revision: Revision,
+    /// The revision at which the copy began.
+    pub start_revision: Revision,
+}
+
+impl SnapshotId {
+    pub fn format_manifest_name(self) -> String {
+        match self.start_revision == self.revision {
+            true => format!("{MANIFEST_PREFIX}/{:020}.json", self.revision),
+            false => format!("{MANIFEST_PREFIX}/{:020}-{:020}.json", self.start_revision, self.revision),
+        }
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let stem = name.strip_suffix(".json")?;
+        let (start, end) = stem.split_once('-').unwrap_or((stem, stem));
+        parse_revisions(start, end).map(|(start_revision, revision)| Self { revision, start_revision })
+    }
 }
 
 /// An object with every transaction after `after_revision`, up to `last_revision`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogRange {
     pub after_revision: Revision,
     pub last_revision: Revision,
 }
 
 impl LogRange {
-    pub fn format_name(self) -> String {
-        format!("{LOG_PREFIX}/{:020}-{:020}", self.after_revision, self.last_revision)
+    pub fn format_name(self, prefix: &str) -> String {
+        format!("{prefix}/{:020}-{:020}", self.after_revision, self.last_revision)
     }
 
     fn parse_name(name: &str) -> Option<Self> {
         let (after, last) = name.split_once('-')?;
-        Some(Self {
-            after_revision: Revision(after.parse().ok()?),
-            last_revision: Revision(last.parse().ok()?),
-        })
+        let (after_revision, last_revision) = parse_revisions(after, last)?;
+        (after_revision < last_revision).then_some(Self { after_revision, last_revision })
+    }
+
+    /// Whether the object has the transaction that follows `revision`.
+    pub fn continues_revision(self, revision: Revision) -> bool {
+        (self.after_revision..self.last_revision).contains(&revision)
     }
 }
 
-#[derive(Debug, PartialEq)]
-pub struct RestorePlan {
-    pub snapshot_revision: Revision,
-    pub revision: Revision,
-    /// Ascending. Ranges can overlap.
-    pub(crate) log_ranges: Vec<LogRange>,
+/// Follows the sorted `ranges` from `revision` until `target` or the first gap. Returns the revision that it
+/// reached, and the ranges that lead there.
+pub(crate) fn trace_log(
+    ranges: &[LogRange],
+    mut revision: Revision,
+    target: Revision,
+) -> (Revision, Vec<LogRange>) {
+    let mut path = Vec::new();
+    for &range in ranges {
+        if revision < target && range.continues_revision(revision) {
+            revision = range.last_revision.min(target);
+            path.push(range);
+        }
+    }
+    (revision, path)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coverage {
+    Restorable,
+    /// The archive has the log of these revisions, but no unbroken log connects it to a snapshot.
+    Disconnected,
+    /// The archive has earlier and later revisions, but not these.
+    Missing,
 }
 
 /// Both lists are sorted.
 pub struct Catalog {
-    snapshot_revisions: Vec<Revision>,
-    log_ranges: Vec<LogRange>,
+    pub(crate) snapshots: Vec<SnapshotId>,
+    pub(crate) log_ranges: Vec<LogRange>,
 }
 
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
-        let parse_revision = |name: &String| name.strip_suffix(".json")?.parse().ok().map(Revision);
-        let mut snapshot_revisions: Vec<_> =
-            archive.list_names(MANIFEST_PREFIX).await?.iter().filter_map(parse_revision).collect();
-        let mut log_ranges: Vec<_> = archive
-            .list_names(LOG_PREFIX)
-            .await?
-            .iter()
-            .filter_map(|name| LogRange::parse_name(name))
-            .collect();
-        snapshot_revisions.sort_unstable();
+        let (manifest_names, log_names) =
+            (archive.list_names(MANIFEST_PREFIX).await?, archive.list_names(LOG_PREFIX).await?);
+        let mut snapshots: Vec<_> =
+            manifest_names.iter().filter_map(|name| SnapshotId::parse_name(name)).collect();
+        let mut log_ranges: Vec<_> = log_names.iter().filter_map(|name| LogRange::parse_name(name)).collect();
+        snapshots.sort_unstable();
         log_ranges.sort_unstable();
-        Ok(Self { snapshot_revisions, log_ranges })
+        Ok(Self { snapshots, log_ranges })
     }
 
-    /// Follows the log from a snapshot until `target` or the first gap.
-    fn extend_snapshot(&self, snapshot_revision: Revision, target: Revision) -> RestorePlan {
-        let mut plan = RestorePlan { snapshot_revision, revision: snapshot_revision, log_ranges: Vec::new() };
-        for &range in &self.log_ranges {
-            if plan.revision < target && (range.after_revision..range.last_revision).contains(&plan.revision)
-            {
-                plan.revision = range.last_revision.min(target);
-                plan.log_ranges.push(range);
+    /// Divides the revisions from the archive's oldest to its newest into ascending ranges.
+    pub fn list_coverage(&self) -> Vec<(Coverage, RangeInclusive<Revision>)> {
+        let snapshots = self.snapshots.iter().map(|snapshot| (snapshot.revision, snapshot.revision));
+        let log = self.log_ranges.iter().map(|range| (range.after_revision, range.last_revision));
+        let mut intervals: Vec<_> = snapshots.chain(log).collect();
+        intervals.sort_unstable();
+        intervals.dedup_by(|(start, end), (_, merged_end)| {
+            let is_connected = start <= merged_end;
+            if is_connected {
+                *merged_end = *end.max(merged_end);
             }
-        }
-        plan
-    }
-
-    /// Ascending and disjoint.
-    pub fn list_restorable_ranges(&self) -> Vec<RangeInclusive<Revision>> {
-        let mut ranges: Vec<RangeInclusive<Revision>> = Vec::new();
-        for &revision in &self.snapshot_revisions {
-            if ranges.last().is_none_or(|last| !last.contains(&revision)) {
-                ranges.push(revision..=self.extend_snapshot(revision, Revision(u64::MAX)).revision);
+            is_connected
+        });
+        let mut ranges: Vec<(Coverage, RangeInclusive<Revision>)> = Vec::new();
+        for (start, end) in intervals {
+            let snapshot = self.snapshots.get(self.snapshots.partition_point(|id| id.revision < start));
+            let first_restorable = snapshot.map_or(end.next(), |id| id.revision.min(end.next()));
+            let first_held = start.next().min(first_restorable);
+            let first_missing = ranges.last().map_or(first_held, |(_, range)| range.end().next());
+            for (coverage, range) in [
+                (Coverage::Missing, first_missing..first_held),
+                (Coverage::Disconnected, first_held..first_restorable),
+                (Coverage::Restorable, first_restorable..end.next()),
+            ] {
+                if !range.is_empty() {
+                    ranges.push((coverage, range.start..=Revision(range.end.0 - 1)));
+                }
             }
         }
         ranges
     }
 
-    /// Without `revision`, plans the restore of the newest one.
-    pub fn plan_restore(&self, revision: Option<Revision>) -> Result<RestorePlan> {
-        let ranges = self.list_restorable_ranges();
-        let target =
-            revision.unwrap_or(*ranges.last().context("the archive has no complete snapshot")?.end());
-        let snapshot_revision = self.snapshot_revisions.iter().rfind(|&&revision| revision <= target);
-        match snapshot_revision.map(|&revision| self.extend_snapshot(revision, target)) {
-            Some(plan) if plan.revision == target => Ok(plan),
-            _ => {
-                let ranges: Vec<_> =
-                    ranges.iter().map(|range| format!("{} to {}", range.start(), range.end())).collect();
-                bail!("revision {target} is not in the archive, which holds revisions {}", ranges.join(", "))
+    /// Ascending and disjoint.
+    pub fn list_ranges(&self, coverage: Coverage) -> Vec<RangeInclusive<Revision>> {
+        self.list_coverage().into_iter().filter(|entry| entry.0 == coverage).map(|entry| entry.1).collect()
+    }
+
+    /// The newest revision of any object, whether or not it can be restored.
+    pub fn get_newest_revision(&self) -> Revision {
+        self.list_coverage().last().map_or(Revision(0), |(_, range)| *range.end())
+    }
+
+    /// Returns `requested_revision`, or else the newest revision, and fails if that cannot be restored.
+    pub fn select_revision(&self, requested_revision: Option<Revision>) -> Result<Revision> {
+        let ranges = self.list_ranges(Coverage::Restorable);
+        let oldest_revision = *ranges.first().context("the archive has no complete snapshot")?.start();
+        let revision = requested_revision.unwrap_or_else(|| self.get_newest_revision());
+        let Some(&safe_revision) =
+            ranges.iter().rfind(|range| *range.start() <= revision).map(|range| range.end())
+        else {
+            bail!(
+                "revision {revision} is not in the archive, whose oldest snapshot has revision {oldest_revision}"
+            );
+        };
+        if revision <= safe_revision {
+            return Ok(revision);
+        }
+        match self.list_ranges(Coverage::Missing).iter().find(|gap| *gap.start() > safe_revision) {
+            Some(gap) => bail!(
+                "revision {revision} cannot be restored, because the log of revisions {} to {} is not in the archive; \
+                 --revision {safe_revision} restores the last state before this gap",
+                gap.start(),
+                gap.end()
+            ),
+            None => {
+                bail!("revision {revision} is not in the archive, which ends at revision {safe_revision}")
             }
         }
     }
@@ -110,28 +181,44 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    #[test]
-    fn restores_across_overlaps_but_not_across_gaps() {
+    fn build_catalog(snapshot_revisions: &[u64]) -> Catalog {
         let log_ranges = [(5, 20), (15, 18), (15, 30), (35, 45), (45, 60)]
             .map(|(after, last)| LogRange { after_revision: Revision(after), last_revision: Revision(last) });
-        let catalog =
-            Catalog { snapshot_revisions: [10, 25, 50].map(Revision).into(), log_ranges: log_ranges.into() };
+        let revisions = snapshot_revisions.iter().copied().map(Revision);
+        let snapshots = revisions.map(|revision| SnapshotId { revision, start_revision: revision }).collect();
+        Catalog { snapshots, log_ranges: log_ranges.into() }
+    }
+
+    #[test]
+    fn restores_across_overlaps_but_not_across_gaps() {
+        let catalog = build_catalog(&[10, 25, 50, 65]);
+        let expected = [
+            (Coverage::Disconnected, 6, 9),
+            (Coverage::Restorable, 10, 30),
+            (Coverage::Missing, 31, 35),
+            (Coverage::Disconnected, 36, 49),
+            (Coverage::Restorable, 50, 60),
+            (Coverage::Missing, 61, 64),
+            (Coverage::Restorable, 65, 65),
+        ];
         assert_eq!(
-            catalog.list_restorable_ranges(),
-            [Revision(10)..=Revision(30), Revision(50)..=Revision(60)]
+            catalog.list_coverage(),
+            expected.map(|(coverage, first, last)| (coverage, Revision(first)..=Revision(last)))
         );
         for revision in 0..70 {
             assert_eq!(
-                catalog.plan_restore(Some(Revision(revision))).is_ok(),
-                matches!(revision, 10..=30 | 50..=60)
+                catalog.select_revision(Some(Revision(revision))).is_ok(),
+                matches!(revision, 10..=30 | 50..=60 | 65)
             );
         }
-        let expected = RestorePlan {
-            snapshot_revision: Revision(10),
-            revision: Revision(24),
-            log_ranges: vec![log_ranges[0], log_ranges[2]],
-        };
-        assert_eq!(catalog.plan_restore(Some(Revision(24))).unwrap(), expected);
-        assert_eq!(catalog.plan_restore(None).unwrap().revision, Revision(60));
+        let ranges = &catalog.log_ranges;
+        assert_eq!(trace_log(ranges, Revision(10), Revision(24)), (Revision(24), vec![ranges[0], ranges[2]]));
+        assert_eq!(catalog.select_revision(None).unwrap(), Revision(65));
+    }
+
+    #[test]
+    fn newest_revision_behind_a_gap_is_an_error() {
+        let message = build_catalog(&[10]).select_revision(None).unwrap_err().to_string();
+        assert!(message.contains("revisions 31 to 35") && message.contains("--revision 30 "), "{message}");
     }
 }

@@ -5,15 +5,22 @@
 
 mod archive;
 mod catalog;
+mod epochs;
 mod follow;
+mod log;
+mod manifest;
 mod restore;
 mod snapshot;
 mod source;
 mod store;
+mod timeline;
 
 pub use archive::Archive;
-pub use catalog::{Catalog, RestorePlan};
+pub use catalog::{Catalog, Coverage};
+pub use epochs::EpochReservation;
 pub use follow::{FollowEvent, follow_log};
-pub use restore::execute_restore;
-pub use snapshot::{Manifest, write_snapshot};
+pub use manifest::Manifest;
+pub use restore::{RestoreOutcome, execute_restore};
+pub use snapshot::write_snapshot;
 pub use source::Source;
+pub use timeline::Timeline;

@@ -1,17 +1,84 @@
 //! Loads a snapshot and the log after it into the shards of a new cluster.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use folkring_book::Slot;
+use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::shard::restore::{ClusterRestore, StateDigest};
+use folkring_protocol::map::SlotSet;
+use folkring_protocol::shard::restore::{ClusterRestore, RestoreError, StateDigest};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
-use crate::catalog::format_manifest_name;
-use crate::{Archive, Manifest, RestorePlan};
+use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId, trace_log};
+use crate::manifest::format_snapshot_prefix;
+use crate::{Archive, Catalog, Manifest};
 
 const PREFETCHED_OBJECT_COUNT: usize = 4;
+const END_SLOT: Slot = Slot(SLOT_COUNT as u16);
+
+pub struct RestoreOutcome<S> {
+    /// What `begin_restore` returned for the attempt that succeeded.
+    pub staging: S,
+    pub digest: StateDigest,
+    /// Why each newer snapshot was unusable.
+    pub snapshot_errors: Vec<String>,
+}
+
+/// Restores `revision`, which [`Catalog::select_revision`] has accepted, from the newest intact snapshot that the log
+/// connects to it. Writes one replica of each shard, blocking the calling task on their disks.
+///
+/// `begin_restore` creates empty shards for each attempt. `report_progress` receives the numbers of loaded and of all
+/// objects.
+pub async fn execute_restore<S>(
+    archive: &Archive,
+    catalog: &Catalog,
+    revision: Revision,
+    begin_restore: impl Fn() -> Result<(S, ClusterRestore)>,
+    report_progress: impl Fn(u64, u64),
+) -> Result<RestoreOutcome<S>> {
+    let mut snapshot_errors = Vec::new();
+    for &snapshot in catalog.snapshots.iter().rev().filter(|snapshot| snapshot.revision <= revision) {
+        let (reached_revision, log_ranges) = trace_log(&catalog.log_ranges, snapshot.revision, revision);
+        ensure!(
+            reached_revision == revision,
+            "{}; the log of the older snapshots ends earlier: --revision {reached_revision} restores its last state",
+            snapshot_errors.join("; ")
+        );
+        let (staging, restore) = begin_restore()?;
+        let mut loader = Loader {
+            archive,
+            restore,
+            revision: snapshot.revision,
+            loaded_count: 0,
+            object_count: log_ranges.len(),
+            report_progress: &report_progress,
+        };
+        match loader.load_snapshot(snapshot).await {
+            Ok(()) => {}
+            Err(error) if is_destination_error(&error) => return Err(error),
+            Err(error) => {
+                snapshot_errors
+                    .push(format!("the snapshot of revision {} is unusable: {error:#}", snapshot.revision));
+                continue;
+            }
+        }
+        match loader.apply_log(LOG_PREFIX, &log_ranges, revision).await {
+            Err(error) if !is_destination_error(&error) => {
+                bail!("{error:#}; --revision {} restores the last state before this damage", loader.revision)
+            }
+            result => result?,
+        }
+        let digest = loader.restore.compute_digest();
+        loader.restore.write_checkpoints(revision)?;
+        return Ok(RestoreOutcome { staging, digest, snapshot_errors });
+    }
+    bail!("{}; the archive has no older snapshot", snapshot_errors.join("; "))
+}
+
+/// Whether the new cluster's disk failed, which no other snapshot or revision would avoid.
+fn is_destination_error(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(RestoreError::Storage(_)))
+}
 
 /// Downloads on other tasks, and yields the objects in order.
 fn read_objects<T: DeserializeOwned + Send + 'static>(
@@ -25,45 +92,80 @@ fn read_objects<T: DeserializeOwned + Send + 'static>(
     stream::iter(names).map(spawn_read).buffered(PREFETCHED_OBJECT_COUNT).map(|result| result?)
 }
 
-/// Writes one replica of each shard, blocking the calling task on their disks. `report_progress` receives
-/// the numbers of loaded and of all objects.
-pub async fn execute_restore(
-    archive: &Archive,
-    plan: &RestorePlan,
-    mut restore: ClusterRestore,
-    report_progress: impl Fn(u64, u64),
-) -> Result<StateDigest> {
-    let manifest: Manifest = archive.read_json(&format_manifest_name(plan.snapshot_revision)).await?;
-    let (mut loaded_count, object_count) = (0, (manifest.parts.len() + plan.log_ranges.len()) as u64);
-    let mut count_object = || {
-        loaded_count += 1;
-        report_progress(loaded_count, object_count);
-    };
+struct Loader<'a> {
+    archive: &'a Archive,
+    restore: ClusterRestore,
+    /// The revision of the slots to which the log is applied.
+    revision: Revision,
+    loaded_count: usize,
+    object_count: usize,
+    report_progress: &'a dyn Fn(u64, u64),
+}
 
-    let mut parts = read_objects::<Vec<(Slot, Bytes)>>(archive, manifest.parts);
-    while let Some(chunks) = parts.try_next().await? {
-        chunks.iter().try_for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk))?;
-        count_object();
-    }
-    let (digest, expected) = (restore.compute_digest(), manifest.digest);
-    ensure!(digest == expected, "the snapshot gives {digest:?}, but its manifest states {expected:?}");
-
-    let mut revision = manifest.revision;
-    let names = plan.log_ranges.iter().map(|range| range.format_name()).collect();
-    let mut objects = read_objects::<Vec<CommittedBatch>>(archive, names);
-    while let Some(batches) = objects.try_next().await? {
-        for batch in batches.iter().take_while(|batch| batch.previous.revision < plan.revision) {
-            ensure!(
-                batch.previous.revision <= revision,
-                "the archived log has a gap after revision {revision}"
-            );
-            restore.apply_batch(batch, revision, plan.revision)?;
-            revision = revision.max(batch.position.revision.min(plan.revision));
+impl Loader<'_> {
+    async fn load_snapshot(&mut self, snapshot: SnapshotId) -> Result<()> {
+        let manifest: Manifest = self.archive.read_json(&snapshot.format_manifest_name()).await?;
+        ensure!(manifest.revision == snapshot.revision, "its manifest states revision {}", manifest.revision);
+        let segments = &manifest.earlier_segments;
+        self.object_count += manifest.parts.len()
+            + manifest.log_ranges.len()
+            + segments.iter().map(|segment| segment.parts.len()).sum::<usize>();
+        self.import_parts(&manifest.parts, END_SLOT).await?;
+        for segment in segments {
+            self.import_parts(&segment.parts, segment.slots.end).await?;
         }
-        count_object();
+        let (digest, expected) = (self.restore.compute_digest(), manifest.digest);
+        ensure!(digest == expected, "its parts give {digest:?}, but its manifest states {expected:?}");
+
+        // Each segment joins the slots that follow the log when the log reaches its revision.
+        let (prefix, mut slots) = (format_snapshot_prefix(snapshot.start_revision), SlotSet::default());
+        for (index, segment) in segments.iter().enumerate() {
+            ensure!(segment.slots.end <= END_SLOT, "its manifest names slot {}", segment.slots.end);
+            (segment.slots.start.0..segment.slots.end.0).for_each(|slot| slots.insert(Slot(slot)));
+            self.restore.select_log_slots(&slots);
+            self.revision = segment.revision;
+            let target = segments.get(index + 1).map_or(manifest.revision, |next| next.revision);
+            self.apply_log(&prefix, &manifest.log_ranges, target).await?;
+        }
+        self.restore.select_log_slots(&(0..END_SLOT.0).map(Slot).collect());
+        Ok(())
     }
-    ensure!(revision == plan.revision, "the archived log ends at revision {revision}, not {}", plan.revision);
-    let digest = restore.compute_digest();
-    restore.write_checkpoints(revision)?;
-    Ok(digest)
+
+    /// Imports the slots before `end_slot`.
+    async fn import_parts(&mut self, names: &[String], end_slot: Slot) -> Result<()> {
+        let mut parts = read_objects::<Vec<(Slot, Bytes)>>(self.archive, names.to_vec());
+        while let Some(chunks) = parts.try_next().await? {
+            for (slot, chunk) in chunks.iter().filter(|(slot, _)| *slot < end_slot) {
+                self.restore.import_chunk(*slot, chunk)?;
+            }
+            self.count_object();
+        }
+        Ok(())
+    }
+
+    async fn apply_log(&mut self, prefix: &str, ranges: &[LogRange], target: Revision) -> Result<()> {
+        let (_, ranges) = trace_log(ranges, self.revision, target);
+        let names = ranges.iter().map(|range| range.format_name(prefix)).collect();
+        let mut objects = read_objects::<Vec<CommittedBatch>>(self.archive, names);
+        while let Some(batches) = objects.try_next().await? {
+            for batch in batches.iter().take_while(|batch| batch.previous.revision < target) {
+                let revision = self.revision;
+                ensure!(
+                    batch.previous.revision <= revision,
+                    "the archived log has a gap after revision {revision}"
+                );
+                (self.restore.apply_batch(batch, revision, target))
+                    .with_context(|| format!("cannot apply the log after revision {revision}"))?;
+                self.revision = revision.max(batch.position.revision.min(target));
+            }
+            self.count_object();
+        }
+        ensure!(self.revision == target, "the archived log ends at revision {}, not {target}", self.revision);
+        Ok(())
+    }
+
+    fn count_object(&mut self) {
+        self.loaded_count += 1;
+        (self.report_progress)(self.loaded_count as u64, self.object_count.max(self.loaded_count) as u64);
+    }
 }

@@ -6,6 +6,13 @@ use folkring_protocol::codec::encode_value;
 use folkring_protocol::shard::backup::{BackupRequest, BackupStart};
 use serde::de::DeserializeOwned;
 
+pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<folkring_client::Error>()
+        .is_some_and(|error| error.reason == v1::Reason::RevisionExpired)
+}
+
+#[derive(Clone)]
 pub struct Source {
     client: Client,
     pub cluster_id: String,

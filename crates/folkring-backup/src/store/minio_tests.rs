@@ -110,3 +110,16 @@ async fn distinguishes_a_missing_object_from_a_missing_bucket_and_a_wrong_key() 
     }
     server.stop().await;
 }
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn creates_an_object_only_while_it_is_absent() {
+    let server = Server::start().await;
+    let store = server.open_store("bucket/archive");
+    assert!(store.create_object("restores/1.json", "first".into()).await.unwrap());
+    assert!(!store.create_object("restores/1.json", "second".into()).await.unwrap());
+    assert_eq!(store.read_object("restores/1.json").await.unwrap(), "first");
+    store.delete_object("restores/1.json").await.unwrap();
+    assert!(store.create_object("restores/1.json", "third".into()).await.unwrap());
+    server.stop().await;
+}

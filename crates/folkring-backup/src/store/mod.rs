@@ -15,7 +15,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 
 const MAX_SMALL_OBJECT_BYTES: usize = 1 << 20;
 /// The library's timeout, 30 s by default, includes the transfer. With this one, four snapshot parts and a log
@@ -35,7 +35,7 @@ impl StoreError {
 
     pub fn is_transient(&self) -> bool {
         match &self.0 {
-            // The library's name for status 409, with which S3 asks for a retry. No write here is conditional.
+            // The library's name for status 409, with which S3 asks for a retry.
             object_store::Error::AlreadyExists { .. } => true,
             // S3 reports an expired session token with status 400, and only a new process can get another.
             object_store::Error::Generic { .. } => !self.to_string().contains("ExpiredToken"),
@@ -98,6 +98,19 @@ impl Store {
         let store =
             if contents.len() <= MAX_SMALL_OBJECT_BYTES { &self.small_objects } else { &self.large_objects };
         store.put(&name.into(), contents.into()).await.map(drop).map_err(StoreError)
+    }
+
+    /// Returns `false` if the object exists. Of concurrent calls for one name, at most one returns `true`.
+    pub async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool, StoreError> {
+        match self.small_objects.put_opts(&name.into(), contents.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(StoreError(error)),
+        }
+    }
+
+    pub async fn delete_object(&self, name: &str) -> Result<(), StoreError> {
+        self.small_objects.delete(&name.into()).await.map_err(StoreError)
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes, StoreError> {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use folkring_backup::{Archive, Catalog, FollowEvent, Source, follow_log, write_snapshot};
+use folkring_backup::{
+    Archive, Catalog, Coverage, FollowEvent, Source, Timeline, follow_log, write_snapshot,
+};
 use folkring_book::SLOT_COUNT;
 use rustix::fs::Mode;
 use serde_json::json;
@@ -49,16 +51,20 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         let manifest =
             write_snapshot(&source, &archive, &start, |slot_count| progress.inc(slot_count)).await?;
         drop(progress);
-        let (revision, offer_count) = (manifest.revision, manifest.digest.offer_count);
-        let state_hash = format!("{:016x}", manifest.digest.state_hash);
+        let (revision, digest) = (manifest.revision, manifest.get_state_digest());
+        let offer_count = digest.map(|digest| digest.offer_count);
+        let state_hash = digest.map(|digest| format!("{:016x}", digest.state_hash));
         let result = json!({
             "revision": revision.to_string(),
             "offer_count": offer_count,
             "state_hash": state_hash,
             "byte_count": manifest.byte_count,
         });
-        globals.print_result(&result, || {
-            format!("Backed up revision {revision} to {location}: {offer_count} open offers, state hash {state_hash}.")
+        globals.print_result(&result, || match offer_count.zip(state_hash) {
+            Some((count, hash)) => format!(
+                "Backed up revision {revision} to {location}: {count} open offers, state hash {hash}."
+            ),
+            None => format!("Backed up revision {revision} to {location}."),
         })
     })
 }
@@ -73,14 +79,35 @@ async fn follow_until_signal(source: &Source, archive: &Archive, interval: Durat
 }
 
 async fn print_ranges(archive: &Archive, globals: &Globals) -> Result<()> {
-    let ranges = Catalog::read(archive).await?.list_restorable_ranges();
-    let ranges = ranges.iter().map(|range| (range.start().to_string(), range.end().to_string()));
-    let objects: Vec<_> = ranges
-        .clone()
-        .map(|(first, last)| json!({ "first_revision": first, "last_revision": last }))
-        .collect();
-    globals.print_result(&json!({ "ranges": objects }), || match objects.len() {
-        0 => "The archive has no complete snapshot.".to_owned(),
-        _ => ranges.map(|(first, last)| format!("Revisions {first} to {last} can be restored.\n")).collect(),
-    })
+    let catalog = Catalog::read(archive).await?;
+    let timeline = Timeline { archive, catalog: &catalog };
+    let (mut ranges, mut disconnected_ranges, mut gaps) = (Vec::new(), Vec::new(), Vec::new());
+    let mut text = String::new();
+    for (coverage, range) in catalog.list_coverage() {
+        let (first, last) = range.into_inner();
+        let mut object = json!({ "first_revision": first.to_string(), "last_revision": last.to_string() });
+        let (objects, description) = match coverage {
+            Coverage::Restorable => {
+                let mut times = Vec::new();
+                for (field, revision) in [("first_time", first), ("last_time", last)] {
+                    // A damaged object must not hide the rest of the archive.
+                    let time = timeline.read_time(revision).await.map(folkring_csv::format_time);
+                    object[field] = json!(time.as_ref().ok());
+                    times.push(time.unwrap_or_else(|error| format!("an unknown time ({error:#})")));
+                }
+                (&mut ranges, format!("can be restored: from {}", times.join(" to ")))
+            }
+            Coverage::Disconnected => {
+                (&mut disconnected_ranges, "are in the log, but no snapshot connects to them".to_owned())
+            }
+            Coverage::Missing => (&mut gaps, "are not in the archive".to_owned()),
+        };
+        objects.push(object);
+        text += &format!("Revisions {first} to {last} {description}.\n");
+    }
+    if ranges.is_empty() {
+        text += "The archive has no complete snapshot.";
+    }
+    let result = json!({ "ranges": ranges, "disconnected_ranges": disconnected_ranges, "gaps": gaps });
+    globals.print_result(&result, || text)
 }

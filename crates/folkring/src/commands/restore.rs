@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use folkring_backup::{Archive, Catalog, execute_restore};
-use folkring_book::Revision;
+use anyhow::Result;
+use folkring_backup::{Archive, Catalog, EpochReservation, RestoreOutcome, Timeline, execute_restore};
+use folkring_book::epoch::get_epoch_number;
+use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::ClusterMap;
 use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 use folkring_server::bundle::ClusterConfig;
@@ -25,6 +26,12 @@ pub struct Arguments {
     /// The revision to restore [default: the newest in the archive]
     #[arg(long)]
     revision: Option<u64>,
+    /// Restore the transactions that committed up to this time, such as 2030-01-31T18:00:00Z
+    #[arg(long, conflicts_with = "revision", value_parser = folkring_csv::parse_time)]
+    time: Option<UnixMillis>,
+    /// For a read-only archive: an odd epoch number that no other restore of this cluster has used
+    #[arg(long, value_name = "N")]
+    epoch: Option<u32>,
     /// Without hosts: the number of machines of the new local cluster
     #[arg(long = "machines", value_name = "N", default_value_t = DEFAULT_MACHINE_COUNT)]
     #[arg(conflicts_with_all = ["hosts", "hosts_file"])]
@@ -37,13 +44,7 @@ pub struct Arguments {
     settings: Vec<String>,
 }
 
-fn plan_map(arguments: &Arguments, revision: Revision) -> Result<ClusterMap> {
-    let epoch = revision.epoch() + 1;
-    ensure!(
-        epoch <= folkring_book::epoch::MAX_EPOCH_NUMBER,
-        "revision {revision} already descends from {} restores",
-        folkring_book::epoch::MAX_EPOCH_NUMBER
-    );
+fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
     let mut addresses = arguments.hosts.read_addresses()?;
     let is_local = addresses.is_empty();
     if is_local {
@@ -51,7 +52,7 @@ fn plan_map(arguments: &Arguments, revision: Revision) -> Result<ClusterMap> {
     }
     let options =
         TopologyOptions { is_local, shard_count: arguments.shard_count, ..TopologyOptions::default() };
-    let map = ClusterMap { epoch, ..plan_cluster(addresses, &options)? };
+    let map = plan_cluster(addresses, &options)?;
     if !is_local {
         check_addresses(&map, &[])?;
     }
@@ -62,25 +63,36 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     let mut config = ClusterConfig::default();
     config.assign_settings(&arguments.settings)?;
-    let (revision, map, digest) = crate::block_on(async {
+    let (revision, map, digest, snapshot_errors) = crate::block_on(async {
         let archive = Archive::open_existing(&arguments.location).await?;
-        let plan = Catalog::read(&archive).await?.plan_restore(arguments.revision.map(Revision))?;
-        let map = Arc::new(plan_map(&arguments, plan.revision)?);
-        let (staged, restore) = StagedRestore::begin(directory.clone(), map.clone(), config)?;
+        let catalog = Catalog::read(&archive).await?;
+        let revision = catalog.select_revision(match arguments.time {
+            Some(time) => Some(Timeline { archive: &archive, catalog: &catalog }.find_revision(time).await?),
+            None => arguments.revision.map(Revision),
+        })?;
+        let map = plan_map(&arguments)?;
+        let reservation = EpochReservation::create(&archive, &catalog, revision, arguments.epoch).await?;
+        let map = Arc::new(ClusterMap { epoch: reservation.epoch, ..map });
+        let begin_restore = || StagedRestore::begin(directory.clone(), map.clone(), config.clone());
         let progress = create_progress_bar(0, "Restoring {wide_bar} {percent}% {elapsed}");
         let report_progress = |loaded_count, object_count| {
             progress.set_length(object_count);
             progress.set_position(loaded_count);
         };
-        let digest = execute_restore(&archive, &plan, restore, report_progress).await?;
-        staged.create_cluster()?;
-        Ok((plan.revision, map, digest))
+        let result = execute_restore(&archive, &catalog, revision, begin_restore, report_progress).await;
+        if result.is_err() {
+            reservation.cancel_reservation(&archive).await;
+        }
+        let RestoreOutcome { staging, digest, snapshot_errors } = result?;
+        staging.create_cluster()?;
+        Ok((revision, map, digest, snapshot_errors))
     })?;
 
     let (offer_count, state_hash) = (digest.offer_count, format!("{:016x}", digest.state_hash));
     let result = json!({
         "revision": revision.to_string(),
-        "epoch": map.epoch,
+        "epoch": get_epoch_number(map.epoch),
+        "snapshot_errors": snapshot_errors,
         "offer_count": offer_count,
         "state_hash": state_hash,
         "token_file": directory.admin_token_file(),
@@ -95,6 +107,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
                  host N (counted from 0). Then run `folkring machine` as for a new cluster."
             )
         };
-        format!("Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\n{next_step}")
+        let fallbacks: String = snapshot_errors.iter().map(|error| format!("Used an older snapshot, because {error}.\n")).collect();
+        format!("{fallbacks}Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\n{next_step}")
     })
 }

@@ -1,8 +1,11 @@
 //! Backup, log archiving and restore, through the command line.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use folkring_backup::{Archive, Source, write_snapshot};
+use folkring_client::{Client, ClientOptions};
 use folkring_server::directory::ClusterDirectory;
 use folkring_server::local::LocalCluster;
 use folkring_server::token::Role;
@@ -131,4 +134,158 @@ fn refuses_other_roles_and_damaged_archives() {
     std::fs::remove_file(part).unwrap();
     assert_command_fails(&target, &format!("restore {}", archive.display()), "cannot read snapshots/");
     assert!(list_files(target.path()).is_empty());
+}
+
+/// Archives a snapshot and then four loops, each in other log objects. Returns their receipts.
+fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
+    let api = Api::for_gateway(cluster, 0);
+    api.post_offer(json!({}));
+    let _archiver = Archiver::start(cluster, location);
+    wait_until_archived(cluster, location);
+    let clear_loop = |_| {
+        let receipt = api.clear_loop(&api.post_ring(3, json!({})), 40);
+        wait_until_archived(cluster, location);
+        receipt
+    };
+    (0..4).map(clear_loop).collect()
+}
+
+fn list_sorted_files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths = list_files(directory);
+    paths.sort_unstable();
+    paths
+}
+
+/// Restores into a temporary directory, without starting the cluster.
+fn run_restore(arguments: &str) -> Result<Value, String> {
+    let target = tempfile::tempdir().unwrap();
+    run_command(&ClusterDirectory::new(target.path().join("new")), &format!("restore {arguments} --shards 2"))
+}
+
+#[test]
+fn no_restore_accepts_the_receipt_positions_or_offer_ids_of_another() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [archive, copy] = ["archive", "copy"].map(|name| temporary.path().join(name));
+    run_command(cluster.directory(), &format!("backup {}", archive.display())).unwrap();
+    copy_directory(&archive, &copy);
+    let (mut epochs, mut earlier_offers) = (Vec::new(), Vec::<Value>::new());
+    for source in [&archive, &archive, &copy] {
+        destroy_cluster(&cluster);
+        let restore = format!("restore {} --shards 2", source.display());
+        epochs.push(run_command(cluster.directory(), &restore).unwrap()["epoch"].take());
+        run_command(cluster.directory(), "cluster start").unwrap();
+        let api = Api::for_gateway(&cluster, 0);
+        let offer = api.post_offer(json!({ "member_id": 1 }));
+        for earlier in &earlier_offers {
+            let receipts =
+                api.get(&format!("/v1/receipts?after_revision={}", parse_u64(&earlier["version"])));
+            assert_ne!(receipts.status, 200, "{receipts:?}");
+            api.change_offer(earlier, "cancel", json!({})).expect_error(404, "OFFER_NOT_FOUND", "");
+        }
+        assert_eq!(api.get_offer(&offer), offer);
+        earlier_offers.push(offer);
+    }
+    assert_ne!(epochs[0], epochs[1]);
+}
+
+#[test]
+fn restore_names_a_gap_or_damage_and_falls_back_to_an_older_snapshot() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = archive.path().to_str().unwrap();
+    let last_revision = archive_loops(&cluster, location)[3]["revision"].clone();
+    let log_object = &list_sorted_files(&archive.path().join("log"))[1];
+    let (after, last) = log_object.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let [safe_revision, gap_end] = [after, last].map(|text| text.parse::<u64>().unwrap());
+    let (contents, advice) = (std::fs::read(log_object).unwrap(), format!("--revision {safe_revision}"));
+    let assert_restore_fails = |expected_cause: &str| {
+        let message = run_restore(location).unwrap_err();
+        assert!(message.contains(expected_cause) && message.contains(&format!("{advice} ")), "{message}");
+    };
+
+    std::fs::remove_file(log_object).unwrap();
+    assert_restore_fails(&format!("revisions {} to {gap_end}", safe_revision + 1));
+    let listing = run_command(cluster.directory(), &format!("backup {location} --list")).unwrap();
+    assert_eq!(parse_u64(&listing["gaps"][0]["last_revision"]), gap_end);
+    assert_eq!(listing["disconnected_ranges"][0]["last_revision"], last_revision);
+    std::fs::write(log_object, "damaged contents").unwrap();
+    assert_restore_fails("checksum");
+    let restored = run_restore(&format!("{location} {advice}")).unwrap();
+    assert_eq!((parse_u64(&restored["revision"]), &restored["epoch"]), (safe_revision, &json!(1)));
+
+    let expected = run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    std::fs::write(list_sorted_files(&archive.path().join("snapshots")).pop().unwrap(), "").unwrap();
+    std::fs::remove_file(log_object).unwrap();
+    assert_restore_fails("truncated");
+    std::fs::write(log_object, contents).unwrap();
+    let restored = run_restore(location).unwrap();
+    assert_eq!((&restored["revision"], &restored["state_hash"]), (&last_revision, &expected["state_hash"]));
+    assert!(restored["snapshot_errors"][0].as_str().unwrap().contains("truncated"));
+}
+
+#[test]
+fn restores_the_state_at_a_time() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = archive.path().to_str().unwrap();
+    let receipts = archive_loops(&cluster, location);
+    let restore_time = |time: &Value| run_restore(&format!("{location} --time {}", time.as_str().unwrap()));
+    let range = &wait_until_archived(&cluster, location)[0];
+    for (time, expected) in [
+        (&range["first_time"], &range["first_revision"]),
+        (&receipts[1]["committed_at"], &receipts[1]["revision"]),
+        (&range["last_time"], &receipts[3]["revision"]),
+    ] {
+        assert_eq!(&restore_time(time).unwrap()["revision"], expected, "{time}");
+    }
+    assert!(restore_time(&json!("2001-01-01")).unwrap_err().contains("before the archive's oldest"));
+    let message = restore_time(&json!("2999-01-01")).unwrap_err();
+    assert!(message.contains(&format!("--revision {} ", parse_u64(&range["last_revision"]))), "{message}");
+}
+
+#[test]
+fn snapshot_outlasts_max_pin_and_restores_every_offer_and_receipt() {
+    let cluster = start_custom_cluster(3, &["revision_retention_ms=4000", "max_pin_ms=4000"]);
+    let (api, temporary) = (Api::for_gateway(&cluster, 0), tempfile::tempdir().unwrap());
+    let location = temporary.path().to_str().unwrap();
+    let rings: Vec<_> = (0..12).map(|_| api.post_ring(3, json!({}))).collect();
+    // Changes slots that have been copied and others, and then delays the backup until its revision has expired.
+    let expire_revision = || {
+        let path = format!("/v1/snapshot?revision={}", api.get_revision());
+        for ring in &rings {
+            api.clear_loop(&Vec::from_iter(ring.iter().map(|offer| api.get_offer(offer))), 10);
+            api.post_offer(json!({}));
+        }
+        wait_until(|| (0..3).all(|index| Api::for_gateway(&cluster, index).get(&path).status == 410));
+    };
+    let completed_slot_count = std::cell::Cell::new(0);
+    let report_slots = |slot_count| {
+        completed_slot_count.update(|count| count + slot_count);
+        if [1024, 2560].contains(&completed_slot_count.get()) {
+            expire_revision();
+        }
+    };
+    let manifest = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+        let source = Source::new(Client::connect(options).await.unwrap()).await.unwrap();
+        let archive = Archive::open_for_cluster(location, &source.cluster_id).await.unwrap();
+        write_snapshot(&source, &archive, &source.start_snapshot().await.unwrap(), report_slots)
+            .await
+            .unwrap()
+    });
+    assert_eq!(manifest.revision.0, api.get_revision());
+
+    let read_state = || {
+        [("snapshot", "offers"), ("fills", "fills"), ("receipts?after_revision=0", "receipts")].map(
+            |(path, field)| {
+                let page = Api::for_gateway(&cluster, 0).get(&format!("/v1/{path}")).expect_success();
+                assert_eq!(page["next_page_token"].as_str().unwrap_or_default(), "");
+                page[field].as_array().unwrap().clone()
+            },
+        )
+    };
+    let expected = read_state();
+    assert_eq!(expected.each_ref().map(Vec::len), [60, 72, 24]);
+    destroy_cluster(&cluster);
+    run_command(cluster.directory(), &format!("restore {location} --shards 3")).unwrap();
+    run_command(cluster.directory(), "cluster start").unwrap();
+    assert_eq!(read_state(), expected);
 }

@@ -1,0 +1,114 @@
+//! Gives each restore of an archive an epoch of its own; see [`folkring_book::epoch`].
+//!
+//! A restore reserves its epoch number by creating `restores/NUMBER.json`, which fails if that object exists.
+
+use anyhow::{Result, bail, ensure};
+use folkring_book::Revision;
+use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch, list_restore_numbers};
+
+use crate::{Archive, Catalog};
+
+const RECORD_PREFIX: &str = "restores";
+
+pub struct EpochReservation {
+    pub epoch: u32,
+    /// `None` if the archive is read-only.
+    record_name: Option<String>,
+}
+
+impl EpochReservation {
+    /// Reserves `requested_number`, or else the lowest free number, for a restore of `revision`. Only a requested number
+    /// is used without a record.
+    pub async fn create(
+        archive: &Archive,
+        catalog: &Catalog,
+        revision: Revision,
+        requested_number: Option<u32>,
+    ) -> Result<Self> {
+        let newest_revision = catalog.get_newest_revision();
+        let mut numbers = list_restore_numbers(newest_revision);
+        let Some(&first_number) = numbers.first() else {
+            bail!("revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}");
+        };
+        if let Some(number) = requested_number {
+            ensure!(
+                numbers.contains(&number),
+                "--epoch {number} is not an odd number from {first_number} to {MAX_EPOCH_NUMBER}"
+            );
+            numbers = vec![number];
+        }
+        // The upper half remains for the restores and recoveries of the new cluster.
+        numbers.truncate(numbers.len().div_ceil(2));
+        let recorded_names = archive.list_names(RECORD_PREFIX).await?;
+        let record = serde_json::json!({ "revision": revision }).to_string();
+        for &number in numbers.iter().filter(|number| !recorded_names.contains(&format!("{number}.json"))) {
+            let name = format!("{RECORD_PREFIX}/{number}.json");
+            let record_name = match archive.create_object(&name, record.clone().into()).await {
+                Ok(true) => Some(name),
+                Ok(false) => continue,
+                Err(_) if requested_number.is_some() => None,
+                Err(error) => bail!(
+                    "{error:#}; to restore from a read-only archive, pass --epoch with an odd number that no other restore \
+                     of this cluster has used ({number} is the lowest that the archive does not record)"
+                ),
+            };
+            return Ok(Self { epoch: build_restore_epoch(number, rand::random()), record_name });
+        }
+        match requested_number {
+            Some(number) => bail!(
+                "an earlier restore has used --epoch {number}, as {RECORD_PREFIX}/{number}.json records"
+            ),
+            None => bail!(
+                "earlier restores have used all {} epochs from {first_number}; delete the objects in {RECORD_PREFIX}/ of \
+                 restores whose clusters never served a client",
+                numbers.len()
+            ),
+        }
+    }
+
+    /// Frees the number of a restore that created no cluster. If that fails, the number only stays unused.
+    pub async fn cancel_reservation(self, archive: &Archive) {
+        if let Some(name) = self.record_name {
+            let _ = archive.delete_object(&name).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::epoch::get_epoch_number;
+
+    use super::*;
+
+    async fn reserve_number(archive: &Archive, requested_number: Option<u32>) -> Result<u32, String> {
+        let catalog = Catalog::read(archive).await.unwrap();
+        let result = EpochReservation::create(archive, &catalog, Revision(0), requested_number).await;
+        result.map(|reservation| get_epoch_number(reservation.epoch)).map_err(|error| error.to_string())
+    }
+
+    #[tokio::test]
+    async fn concurrent_restores_get_different_numbers_and_leave_half_of_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let mut numbers =
+            futures::future::try_join_all((0..64).map(|_| reserve_number(&archive, None))).await.unwrap();
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter((1..128).step_by(2)));
+        for (requested_number, expected) in
+            [(None, "used all 64"), (Some(3), "has used"), (Some(130), "not an odd")]
+        {
+            assert!(reserve_number(&archive, requested_number).await.unwrap_err().contains(expected));
+        }
+        assert_eq!(reserve_number(&archive, Some(129)).await, Ok(129));
+    }
+
+    #[tokio::test]
+    async fn archive_that_refuses_the_record_needs_a_requested_number() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        // Unlike a file mode, this also stops a privileged process.
+        std::fs::write(directory.path().join(RECORD_PREFIX), "").unwrap();
+        assert!(reserve_number(&archive, None).await.unwrap_err().contains("pass --epoch"));
+        assert_eq!(reserve_number(&archive, Some(5)).await, Ok(5));
+    }
+}
