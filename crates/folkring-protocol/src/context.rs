@@ -46,6 +46,8 @@ pub struct Context {
     /// Distinguishes this process from earlier ones with the same `node_id`.
     pub incarnation: u64,
     pub now: Instant,
+    /// Like `now`, but it also advances while the machine is suspended, and its origin is arbitrary.
+    pub boot_clock: Instant,
     /// May jump in either direction.
     pub wall_clock: UnixMillis,
     pub settings: Arc<Settings>,
@@ -63,6 +65,7 @@ impl Context {
             node_id,
             incarnation,
             now: Instant::default(),
+            boot_clock: Instant::default(),
             wall_clock: 0,
             settings,
             cluster_clock: RemoteClock::default(),

@@ -1,6 +1,7 @@
 //! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
 
 mod extension;
+mod time_rewinds;
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,7 @@ use folkring_book::{SLOT_COUNT, Slot, Subject, UnixMillis, define_id};
 use serde::{Deserialize, Serialize};
 
 pub use self::extension::MapExtension;
+pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
 define_id! { MachineId(u32) }
 define_id! {

@@ -84,8 +84,10 @@ impl Node {
         Ok(Self { context, role, health_pacer: Pacer::default(), keepalive_pacer: Pacer::default() })
     }
 
+    /// A caller whose machine can be suspended must then also set [`Context::boot_clock`].
     pub fn set_time(&mut self, now: Instant, wall_clock: UnixMillis) {
         self.context.now = now;
+        self.context.boot_clock = now;
         self.context.wall_clock = wall_clock;
     }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct MapExtension {
     /// Machines were added, and the controller has not yet raised the role counts.
     pub is_growth_pending: bool,
+    pub time_rewinds: super::TimeRewinds,
 }
 
 /// To change a released layout, freeze its variant's type and append another variant.

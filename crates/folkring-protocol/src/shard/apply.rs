@@ -67,13 +67,16 @@ impl ShardState {
                 }
                 dropped_slots.into_iter().for_each(|slot| self.clear_slot(slot));
             }
-            Some(Control::IdHorizon(horizon)) => {
-                self.metadata.horizons.id_time = self.metadata.horizons.id_time.max(*horizon)
-            }
+            Some(Control::IdHorizon(horizon)) => self.set_id_horizon(*horizon, batch.log_time),
             Some(Control::FillHorizon(horizon)) => self.metadata.horizons.fill_time = *horizon,
             Some(Control::CompareHashes) | None => {}
         }
         Ok(transaction_count)
+    }
+
+    fn set_id_horizon(&mut self, horizon: UnixMillis, current_time: UnixMillis) {
+        self.metadata.horizons.id_time = horizon;
+        self.metadata.deleted_ids.limit_unrecorded_times(current_time);
     }
 
     /// Applies the transactions after `after_revision` to `slots`, or else to the held slots.

@@ -13,13 +13,16 @@ use folkring_storage::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::history::DeletedIdTimes;
 use super::state::{ShardState, StateMetadata};
 use crate::codec::{encode_value, take_value};
 
 const CHECKPOINT_NAME: &str = "checkpoint";
-/// The first byte of each record: any number of offer records, then one summary.
+/// The first byte of each record: any number of offer records, the deleted ids, and one summary.
 const OFFERS_RECORD: u8 = 0;
 const SUMMARY_RECORD: u8 = 1;
+/// Absent in storage format 2.
+const DELETED_IDS_RECORD: u8 = 2;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -50,6 +53,7 @@ fn decode_offers(mut data: &[u8]) -> impl Iterator<Item = OfferRecord> {
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
+    let mut deleted_ids = None;
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
             Some((&OFFERS_RECORD, data)) => {
@@ -57,10 +61,18 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "an offer is invalid or out of order")
                 })?
             }
+            Some((&DELETED_IDS_RECORD, data)) => {
+                deleted_ids = Some(postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the deleted ids do not decode")
+                })?)
+            }
             Some((&SUMMARY_RECORD, data)) => {
-                let summary = postcard::from_bytes(data).map_err(|_| {
+                let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
                 })?;
+                let id_horizon = summary.metadata.horizons.id_time;
+                summary.metadata.deleted_ids =
+                    deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
                 return Ok(Some((summary, offers)));
             }
             _ => break,
@@ -148,6 +160,7 @@ impl CheckpointFile {
 
     /// Returns the file's length.
     pub fn commit(mut self, summary: &CheckpointSummary) -> Result<u64> {
+        self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()
     }

@@ -3,8 +3,11 @@
 //!
 //! The three replicas act at increasing delays. While the first one works, the others find nothing.
 
+mod rewound;
+
 use folkring_book::{OfferId, UnixMillis};
 
+use self::rewound::RewoundExpiryScan;
 use super::state::ShardState;
 use crate::{Context, Instant, Message};
 
@@ -22,10 +25,12 @@ pub struct ExpiryNotifier {
     /// The first offer of the last notice that started at the earliest expiry.
     first_reported: Option<OfferId>,
     target_index: usize,
+    rewound_scan: RewoundExpiryScan,
 }
 
 impl ExpiryNotifier {
     pub fn poll(&mut self, context: &mut Context, state: &ShardState) {
+        self.rewound_scan.poll(context, state);
         if state.offers.list_expiries(Default::default()).next().is_none()
             || !context.is_due(self.next_check_at)
         {

@@ -12,7 +12,9 @@ use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_storage::{HistoryKey, Indexing};
 use serde::{Deserialize, Serialize};
 
-use super::history::{EntryStamp, TABLE_BITS, Table, is_loop_result, parse_id_time, parse_key};
+use super::history::{
+    DeletedIdTimes, EntryStamp, TABLE_BITS, Table, is_loop_result, parse_id_time, parse_key,
+};
 use super::query::{QueryPlan, get_slot_start};
 use super::state::{Horizons, ShardState};
 use crate::DiskLane;
@@ -34,10 +36,16 @@ pub enum SlotRecord<'a> {
         #[serde(serialize_with = "crate::codec::serialize_bytes")]
         value: &'a [u8],
     },
+    /// Only in backups of format 2.
+    Format2Horizons {
+        log_time: UnixMillis,
+        horizons: Horizons,
+    },
     /// What the source may already have deleted. It can be ahead of the scan's revision.
     Horizons {
         log_time: UnixMillis,
         horizons: Horizons,
+        deleted_ids: DeletedIdTimes,
     },
 }
 
@@ -80,6 +88,7 @@ impl ShardState {
         let horizons = SlotRecord::Horizons {
             log_time: self.metadata.log_time,
             horizons: self.metadata.horizons.clone(),
+            deleted_ids: self.metadata.deleted_ids.clone(),
         };
         for slot in (scan.cursor.slot.0..end_cursor.slot.0).map(Slot) {
             append_value(chunks.entry(slot).or_default(), &horizons);
@@ -104,14 +113,23 @@ impl ShardState {
         })
     }
 
+    fn import_horizons(&mut self, log_time: UnixMillis, horizons: Horizons, deleted_ids: DeletedIdTimes) {
+        self.imported_log_time = self.imported_log_time.max(log_time);
+        self.metadata.horizons.merge(horizons);
+        self.metadata.deleted_ids.merge(deleted_ids);
+    }
+
     /// A slot's chunks must arrive in order, once each, into an empty slot.
     pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), InvariantError> {
         for record in decode_values(chunk) {
             match record {
                 SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
-                SlotRecord::Horizons { log_time, horizons } => {
-                    self.imported_log_time = self.imported_log_time.max(log_time);
-                    self.metadata.horizons.merge(horizons);
+                SlotRecord::Format2Horizons { log_time, horizons } => {
+                    let deleted_ids = DeletedIdTimes::from_format_2_horizon(horizons.id_time);
+                    self.import_horizons(log_time, horizons, deleted_ids);
+                }
+                SlotRecord::Horizons { log_time, horizons, deleted_ids } => {
+                    self.import_horizons(log_time, horizons, deleted_ids)
                 }
                 SlotRecord::History { table, key: (high, low), id_time, value } => {
                     let key = table.build_key(slot, high, low);

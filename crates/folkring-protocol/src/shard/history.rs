@@ -4,6 +4,8 @@
 //! indexed by revision; that index is derived from the results and is not copied. Every value begins
 //! with an [`EntryStamp`].
 
+mod deleted_ids;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use folkring_book::{
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryView, Indexing};
 use serde::{Deserialize, Serialize};
 
+pub use self::deleted_ids::DeletedIdTimes;
 use super::sweep::DeletableOffers;
 use crate::batch::{Detail, Transaction, take_transaction};
 use crate::codec::{decode_value, take_value};
@@ -77,8 +80,9 @@ pub fn parse_id_time(indexing: Indexing) -> Option<UnixMillis> {
     }
 }
 
-pub fn is_id_retained(indexing: Indexing, id_horizon: UnixMillis) -> bool {
-    parse_id_time(indexing).is_none_or(|id_time| id_time >= id_horizon)
+/// The time of a result's id, if it is before `id_horizon`.
+pub fn find_expired_id_time(indexing: Indexing, id_horizon: UnixMillis) -> Option<UnixMillis> {
+    parse_id_time(indexing).filter(|&id_time| id_time < id_horizon)
 }
 
 pub fn build_closed_offer_key(offer_id: OfferId) -> HistoryKey {
@@ -173,6 +177,8 @@ pub struct RetentionPolicy {
     pub deletable_offers: Option<Arc<DeletableOffers>>,
     /// An output: the newest receipt that was dropped for its age.
     pub receipt_horizon: Revision,
+    /// An output: the ids that were dropped for their age.
+    pub deleted_ids: DeletedIdTimes,
 }
 
 impl RetentionPolicy {
@@ -192,8 +198,9 @@ impl RetentionPolicy {
             && match table {
                 // A copy of the slot derives its receipt index from the results of loops.
                 Table::Results => {
-                    is_id_retained(entry.indexing, self.id_horizon)
-                        || is_recent() && is_loop_result(entry.value)
+                    let deleted_time = find_expired_id_time(entry.indexing, self.id_horizon)
+                        .filter(|_| !(is_recent() && is_loop_result(entry.value)));
+                    deleted_time.inspect(|&id_time| self.deleted_ids.insert(id_time)).is_none()
                 }
                 Table::ClosedOffers => self.deletable_offers.as_ref().is_none_or(|offers| {
                     let offer_id = OfferId::new(Revision(entry.key.high), slot);

@@ -210,7 +210,7 @@ impl Maintenance {
             id_horizon: metadata.horizons.id_time,
             fill_horizon: metadata.horizons.fill_time,
             deletable_offers: self.sweep.deletable_offers.clone(),
-            receipt_horizon: Revision(0),
+            ..RetentionPolicy::default()
         };
         let create_limit = if job.is_merge() { SpaceLimit::for_merge } else { SpaceLimit::new };
         let space_limit = create_limit(&context.settings, &self.file_system);
@@ -294,6 +294,7 @@ impl Maintenance {
         }
         let mut summary = checkpoint.scan.summary.clone();
         summary.metadata.horizons.receipt_revision = state.metadata.horizons.receipt_revision;
+        summary.metadata.deleted_ids = state.metadata.deleted_ids.clone();
         if has_expired {
             summary.oldest_revision = revision;
         }
@@ -370,12 +371,14 @@ impl Maintenance {
             HistoryTask::Write(job, policy, _) => (job, policy),
             HistoryTask::Sweep(scan) => {
                 context.add_to_counter("shard_history_sweeps", is_complete.into());
+                state.metadata.deleted_ids.merge(scan.deleted_ids.clone());
                 return self.sweep.finish_scan(scan, is_complete);
             }
         };
         let is_flush = job.is_flush();
         context.count_event(if is_flush { "shard_history_flushes" } else { "shard_history_compactions" });
         state.history.finish_job(*job);
+        state.metadata.deleted_ids.merge(policy.deleted_ids);
         let horizons = &mut state.metadata.horizons;
         horizons.receipt_revision = horizons.receipt_revision.max(policy.receipt_horizon);
         if let Some(checkpoint) = self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)

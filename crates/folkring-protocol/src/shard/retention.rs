@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_book::Revision;
+use folkring_book::{Revision, UnixMillis};
 
 use super::state::ShardState;
 use crate::{Context, Instant, Settings};
@@ -17,10 +17,11 @@ struct Pin {
     renewed_at: Instant,
 }
 
-/// Its clock is the log time during recovery, and continues from there at the rate of the monotonic clock.
+/// Its clock advances with the log time during recovery, and continues from there at the rate of the monotonic clock.
 #[derive(Debug, Default)]
 pub struct Retention {
     clock_offset_ms: u64,
+    replayed_log_time: UnixMillis,
     next_mark_ms: u64,
     has_backlog: bool,
     pins: BTreeMap<Revision, Pin>,
@@ -37,7 +38,8 @@ impl Retention {
 
     /// Call it after each batch that recovery replays.
     pub fn collect_during_replay(&mut self, settings: &Settings, state: &mut ShardState) {
-        self.clock_offset_ms = state.metadata.log_time;
+        let previous_time = std::mem::replace(&mut self.replayed_log_time, state.metadata.log_time);
+        self.clock_offset_ms += state.metadata.log_time.saturating_sub(previous_time);
         if self.mark_revision(settings, state, self.clock_offset_ms) {
             while collect_garbage(settings, state, self.clock_offset_ms, None) {}
         }

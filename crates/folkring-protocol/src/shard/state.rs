@@ -8,7 +8,7 @@ use folkring_storage::{HistoryKey, HistoryStore, Indexing};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::history::{EntryStamp, build_receipt_key, parse_key, select_result_indexing};
+use super::history::{DeletedIdTimes, EntryStamp, build_receipt_key, parse_key, select_result_indexing};
 use super::loader::HistoryLoader;
 use super::slots::SlotOwnership;
 use crate::ShardId;
@@ -21,7 +21,7 @@ const EPOCH_START_FLAG: u64 = 1 << 63;
 /// The parts of the history that are missing on purpose.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Horizons {
-    /// UUIDv7 ids before this time may have been deleted.
+    /// UUIDv7 ids before this time may be deleted, and are not executed. The log can also lower it.
     pub id_time: UnixMillis,
     /// Fills, receipts and closed offers before this time may be deleted. Only the log advances it.
     pub fill_time: UnixMillis,
@@ -34,7 +34,10 @@ pub struct Horizons {
 
 impl Horizons {
     pub fn merge(&mut self, other: Self) {
-        self.id_time = self.id_time.max(other.id_time);
+        // A replica that has an id horizon follows the log, which may have lowered it since `other` was read.
+        if self.id_time == 0 {
+            self.id_time = other.id_time;
+        }
         self.receipt_revision = self.receipt_revision.max(other.receipt_revision);
         self.restored_revisions.extend(other.restored_revisions);
     }
@@ -69,6 +72,9 @@ pub struct StateMetadata {
     pub(super) log_time: UnixMillis,
     pub(super) slots: SlotOwnership,
     pub(super) horizons: Horizons,
+    /// A checkpoint stores it in a record of its own.
+    #[serde(skip)]
+    pub(super) deleted_ids: DeletedIdTimes,
     pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
 }
 

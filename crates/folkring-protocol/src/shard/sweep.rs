@@ -11,7 +11,7 @@ use std::sync::Arc;
 use folkring_book::{OfferId, SLOT_COUNT, Slot, UnixMillis};
 use folkring_storage::{HistoryKey, HistoryView, Result};
 
-use super::history::{Table, find_cancelled_offer, is_id_retained, parse_key};
+use super::history::{DeletedIdTimes, Table, find_cancelled_offer, find_expired_id_time, parse_key};
 use super::state::ShardState;
 use crate::map::SlotSet;
 
@@ -40,6 +40,8 @@ pub struct ReferenceScan {
     next_key: HistoryKey,
     id_horizon: UnixMillis,
     offers: DeletableOffers,
+    /// The expired cancels, whose results become unreadable when their offers are deleted.
+    pub deleted_ids: DeletedIdTimes,
 }
 
 impl ReferenceScan {
@@ -51,10 +53,13 @@ impl ReferenceScan {
                 return ControlFlow::Break(entry.key);
             }
             entry_count -= 1;
-            if parse_key(entry.key).1 == Table::Results && is_id_retained(entry.indexing, self.id_horizon) {
-                self.offers
-                    .referenced_offer_ids
-                    .extend(find_cancelled_offer(entry.value, self.offers.horizon));
+            if parse_key(entry.key).1 == Table::Results
+                && let Some(offer_id) = find_cancelled_offer(entry.value, self.offers.horizon)
+            {
+                match find_expired_id_time(entry.indexing, self.id_horizon) {
+                    Some(id_time) => self.deleted_ids.insert(id_time),
+                    None => self.offers.referenced_offer_ids.push(offer_id),
+                }
             }
             ControlFlow::Continue(())
         })?;
@@ -82,14 +87,20 @@ impl Sweep {
         let horizon = state.metadata.horizons.fill_time.min(id_horizon);
         let is_due = !self.is_scanning
             && self.deletable_offers.is_none()
-            && horizon > self.last_horizon + (log_time - horizon) / SWEEPS_PER_RETENTION_PERIOD
+            && horizon > self.last_horizon + log_time.saturating_sub(horizon) / SWEEPS_PER_RETENTION_PERIOD
             && state.history.has_expired_run(horizon);
         self.is_scanning |= is_due;
         is_due.then(|| {
             let slots = state.slots().held.clone();
             let offers = DeletableOffers { horizon, slots, referenced_offer_ids: Vec::new() };
             let next_key = Table::Results.build_key(Slot(0), 0, 0);
-            Box::new(ReferenceScan { history: state.history.create_view(), next_key, id_horizon, offers })
+            Box::new(ReferenceScan {
+                history: state.history.create_view(),
+                next_key,
+                id_horizon,
+                offers,
+                deleted_ids: DeletedIdTimes::default(),
+            })
         })
     }
 

@@ -172,7 +172,12 @@ impl ShardState {
     fn answer_id_check(&mut self, settings: &Settings, key: RequestKey) -> Answer {
         let (id_time, key) = (get_id_time(&key), build_result_key(&key));
         let answer_if_absent = match id_time {
-            Some(id_time) if id_time < self.metadata.horizons.id_time => Answer::IdExpired,
+            Some(id_time)
+                if id_time < self.metadata.horizons.id_time
+                    || self.metadata.deleted_ids.contains(id_time) =>
+            {
+                Answer::IdExpired
+            }
             None if self.permanent_id_count >= settings.permanent_ids_per_shard => Answer::IdAbsentOverQuota,
             _ => Answer::IdAbsent,
         };

@@ -68,6 +68,26 @@ fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
 }
 
 #[test]
+fn lowered_id_horizon_admits_new_ids_but_no_deleted_id() {
+    let mut cluster = Cluster::with_history(3, create_settings());
+    advance_horizons(&mut cluster, &[|time| Control::IdHorizon(time + 365 * 86_400_000)]);
+    let old_results = cluster.get_model().results;
+    cluster.commit_batch(0, Some(Control::IdHorizon(1_000)));
+    // More log causes checkpoints, which make the compactions durable.
+    cluster.commit_transactions(1_500);
+    cluster.run_for(3 * RETENTION_MS);
+    cluster.restart_all();
+    let new_key = cluster.generator.generate_key(Slot(0));
+    let new_key = folkring_book::RequestKey { time_s: Some(cluster.generator.log_time / 1_000), ..new_key };
+    let mut check_id = |key: folkring_book::RequestKey| {
+        cluster.validate_checks(cluster.find_replica(key.slot, 0), &[Check::Id(key)]).unwrap().remove(0)
+    };
+    assert_eq!(check_id(new_key), Answer::IdAbsent);
+    let answers = Vec::from_iter(old_results.into_iter().map(|(key, _)| check_id(key)));
+    assert!(answers.contains(&Answer::IdExpired) && !answers.contains(&Answer::IdAbsent));
+}
+
+#[test]
 fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
     let mut cluster = Cluster::with_history(4, create_settings());
     advance_horizons(&mut cluster, &[Control::FillHorizon, Control::IdHorizon]);

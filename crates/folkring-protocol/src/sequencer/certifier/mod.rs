@@ -41,6 +41,8 @@ pub struct Output<'a> {
 
 /// The state of one leader in one term.
 pub struct Certifier {
+    /// Includes a rewind that has not committed yet.
+    pub time_rewinds: crate::map::TimeRewinds,
     revision: Revision,
     offers: Window<OfferState>,
     /// Keyed by the slot and the fingerprint. A collision only causes another validation.
@@ -61,6 +63,7 @@ impl Certifier {
             recent_terms: RecentTerms::new(window_entry_count),
             offer_buffer: Vec::new(),
             terms_buffer: Vec::new(),
+            time_rewinds: Default::default(),
             slot_loads: vec![0; SLOT_COUNT],
         }
     }
@@ -223,7 +226,8 @@ impl Certifier {
                 }
             }
             let leg_index = matches!(header.kind, CandidateKind::Loop { .. }).then_some(index);
-            match candidate.state.apply_operation(&candidate.operation, revision, log_time) {
+            let offer_time = log_time.max(self.time_rewinds.find_peak_time(candidate.state.version));
+            match candidate.state.apply_operation(&candidate.operation, revision, offer_time) {
                 Err(cause) => return Err(build_rejection(candidate, cause, leg_index)),
                 // A leg that names a version newer than its validation had its price checked against other terms.
                 Ok(_) if leg_index.is_some() && offer.newer_terms_version.is_some() => {
