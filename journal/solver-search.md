@@ -93,3 +93,8 @@ to 2.10 s before and 1.73 to 1.90 s after. Not measured: 6 million offers, more 
 Iteration from the remainders finds the greatest solution, but can need one round per unit when the rate product is
 1. That case is solved with greatest common divisors. The greatest solution gives one member the whole surplus, so a
 second iteration finds the least solution above the equal-share target. 10,000 random triples agree with brute force.
+
+**A false proof.** `truncated_search_count` was set only when the solver became idle, so a run that `--duration-s` stopped
+reported the default, 0, which the manual calls proof that no loop remains. Every published report now has the count and
+`is_complete`. `null` for an unfinished search was rejected: `if not result["truncated_search_count"]` would still take
+it for a proof. An unfinished search counts all open offers, and at least 1, so existing scripts get the right answer.

@@ -34,7 +34,7 @@ pub enum StopCondition {
     Never,
 }
 
-#[derive(Debug, Clone, Default, Serialize)]
+#[derive(Debug, Clone, Serialize)]
 pub struct SolverReport {
     pub cleared_count: u64,
     /// Proposals that have a result.
@@ -48,8 +48,27 @@ pub struct SolverReport {
     pub open_offer_count: usize,
     /// The replica's revision.
     pub revision: u64,
-    /// The offers from which the final sweep reached its step limit. 0 means that the search was complete.
+    /// An exhaustive sweep has shown that no loop remains at `revision`.
+    pub is_complete: bool,
+    /// The offers from which the final sweep reached its step limit. Before that sweep has ended, all open offers,
+    /// and at least 1. So it is 0 exactly if `is_complete`.
     pub truncated_search_count: u64,
+}
+
+impl Default for SolverReport {
+    fn default() -> Self {
+        Self {
+            cleared_count: 0,
+            proposal_count: 0,
+            win_rate: 0.0,
+            reason_counts: BTreeMap::new(),
+            has_book: false,
+            open_offer_count: 0,
+            revision: 0,
+            is_complete: false,
+            truncated_search_count: 1,
+        }
+    }
 }
 
 struct Runner {
@@ -120,19 +139,20 @@ impl Runner {
             let is_idle = self.search_loops(|| !updates.is_empty());
             self.report.open_offer_count = self.solver.book().len();
             self.report.revision = self.solver.book().revision().0;
-            progress.send_modify(|report| report.clone_from(&self.report));
             let has_reservations =
                 !(self.proposals.is_empty() && self.cleared.is_empty() && self.rejected.is_empty());
-            if stop == StopCondition::Idle
-                && self.report.has_book
+            let has_sweep_ended = self.report.has_book
                 && is_idle
                 && !has_reservations
-                && self.solver.book().revision() >= start_revision
-            {
-                return Ok(SolverReport {
-                    truncated_search_count: self.solver.truncated_search_count(),
-                    ..self.report
-                });
+                && self.solver.book().revision() >= start_revision;
+            self.report.truncated_search_count = match has_sweep_ended {
+                true => self.solver.truncated_search_count(),
+                false => self.report.open_offer_count.max(1) as u64,
+            };
+            self.report.is_complete = self.report.truncated_search_count == 0;
+            progress.send_modify(|report| report.clone_from(&self.report));
+            if stop == StopCondition::Idle && has_sweep_ended {
+                return Ok(self.report);
             }
             let can_search = !is_idle && self.count_free_proposals() > 0;
             tokio::select! {

@@ -58,9 +58,9 @@ fn format_report(report: &SolverReport) -> String {
     if !report.reason_counts.is_empty() {
         text += &format!(" Not cleared: {}.", format_reason_counts(&report.reason_counts));
     }
-    if report.truncated_search_count > 0 {
+    if !report.is_complete {
         text += &format!(
-            " The search from {} offers reached its step limit, so loops may remain.",
+            " The search from {} offers did not finish, so loops may remain.",
             report.truncated_search_count
         );
     }

@@ -7,7 +7,7 @@ use folkring_server::local::Fault;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::api::wait_until;
+use crate::api::{Api, wait_until};
 use crate::support::{assert_command_fails, build_command, list_files, run_command, start_cluster};
 
 #[test]
@@ -84,4 +84,18 @@ fn status_shows_a_slot_move_in_progress() {
     run_command(cluster.directory(), "cluster move-slots 0 4095 --shard-id 1").unwrap();
     let expected = serde_json::json!({ "slot_counts": [2048, 2048], "moving_slot_count": 2048 });
     assert_eq!(run_command(cluster.directory(), "cluster status").unwrap()["slots"], expected);
+}
+
+#[test]
+fn solve_reports_a_complete_search_only_after_its_final_sweep() {
+    let cluster = start_cluster();
+    Api::for_gateway(&cluster, 0).post_ring(3, serde_json::json!({}));
+    let run_solve = |arguments| run_command(cluster.directory(), arguments).unwrap();
+    // If the process stalls, the search can end before the timer is observed.
+    let stopped = run_solve("solve --until-idle --duration-s 0");
+    assert!(stopped["truncated_search_count"] != 0 || stopped["cleared_count"] == 1, "{stopped}");
+    assert_eq!(stopped["is_complete"], stopped["truncated_search_count"] == 0);
+    let finished = run_solve("solve --until-idle");
+    assert_eq!(finished["is_complete"], true);
+    assert!(finished["truncated_search_count"] == 0 && finished["open_offer_count"] == 0, "{finished}");
 }
