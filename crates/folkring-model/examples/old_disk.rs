@@ -26,6 +26,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         max_restart_count,
         max_delayed_count,
         max_copy_count,
+        has_supervisors: true,
+        has_disk_losses: true,
         removed_guard: None,
     };
     let search = search_with_symmetry(model);

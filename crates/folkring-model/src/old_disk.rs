@@ -4,6 +4,10 @@
 //! and a quorum that counts a recovering voter needs one extra member. That rule alone is not safe: see
 //! [`Guard::IncarnationCheck`] and [`Guard::UnusedTerm`], which this model showed to be necessary.
 //!
+//! A supervisor that outlives a process keeps a mark of its disk, and a successor whose disk contains the mark is not
+//! recovering. A voter that has lost its disk counts in no quorum until it is rebuilt. A copy from before the rebuild
+//! is then an old disk like any other.
+//!
 //! An append carries the leader's whole log. A request and its response are one step, except for a bounded
 //! number that are delayed arbitrarily. Pre-vote, snapshots and membership changes are not modelled.
 
@@ -26,6 +30,14 @@ pub enum Guard {
     /// A recovering candidate gets a vote only in a term that is new to the voter, so that it cannot lead
     /// a term that it has led before.
     UnusedTerm,
+    /// A process that its supervisor restarts skips recovery only if its disk has the mark's term and vote.
+    MarkedVote,
+    /// ... and the mark's last entry.
+    MarkedEntry,
+    /// A recovering process leaves no mark.
+    MarkAfterRecovery,
+    /// Only an old disk resumes its voter's identity, and an empty one does not.
+    ProvenRollback,
     /// The fault assumption: no disk rolls back until the last voter whose disk did has recovered.
     SingleRollback,
 }
@@ -39,6 +51,8 @@ pub struct OldDiskModel {
     pub max_delayed_count: u8,
     /// How often a disk may be copied. A voter's first copy is its initial disk.
     pub max_copy_count: u8,
+    pub has_supervisors: bool,
+    pub has_disk_losses: bool,
     pub removed_guard: Option<Guard>,
 }
 
@@ -86,6 +100,8 @@ struct Voter {
     recovery_entry_id: Option<u8>,
     /// Known to the fault assumption, not to the voter.
     is_rolled_back: bool,
+    /// It has lost its disk. It receives the log, but neither responds nor campaigns until its recovery ends.
+    is_learner: bool,
 }
 
 impl Voter {
@@ -140,6 +156,11 @@ pub enum Action {
     CopyDisk(usize),
     Restart(usize),
     RestartFromOldDisk(usize),
+    RestartUnderSupervisor {
+        index: usize,
+        is_disk_old: bool,
+    },
+    RestartWithEmptyDisk(usize),
 }
 
 impl OldDiskModel {
@@ -156,6 +177,10 @@ impl OldDiskModel {
     }
 
     fn handle_request(&self, state: &mut State, call: &Call) -> Option<Response> {
+        self.apply_request(state, call).filter(|_| !state.voters[call.to].is_learner)
+    }
+
+    fn apply_request(&self, state: &mut State, call: &Call) -> Option<Response> {
         let voter = &mut state.voters[call.to];
         let is_new_term = call.term > voter.disk.term;
         if call.term < voter.disk.term {
@@ -229,15 +254,27 @@ impl OldDiskModel {
                     && (state.committed.contains(entry) || !self.has_guard(Guard::RecoveryEntryCommitted))
             };
             if voter.disk.log.iter().any(ends_recovery) {
-                (voter.recovery_entry_id, voter.is_rolled_back) = (None, false);
+                (voter.recovery_entry_id, voter.is_rolled_back, voter.is_learner) = (None, false, false);
             }
         }
+    }
+
+    /// Whether `disk` contains the mark that the process `previous` has left with its supervisor.
+    fn verify_mark(&self, previous: &Voter, disk: &Disk) -> bool {
+        let mark = &previous.disk;
+        let has_vote = disk.term > mark.term
+            || (disk.term == mark.term && (mark.vote.is_none() || mark.vote == disk.vote));
+        let get_last_term = |log: &Log| Some(log.get(..mark.log.len())?.last().map(|entry| entry.term));
+        (previous.recovery_entry_id.is_none() || !self.has_guard(Guard::MarkAfterRecovery))
+            && (has_vote || !self.has_guard(Guard::MarkedVote))
+            && (get_last_term(&disk.log) == get_last_term(&mark.log) || !self.has_guard(Guard::MarkedEntry))
     }
 
     /// Whether `leader` could confirm a ReadIndex below the commit index.
     fn can_serve_stale_read(&self, state: &State, leader: &Voter) -> bool {
         let Role::Leader { commit_length: commit_length @ 1.. } = leader.role else { return false };
-        let supporters = state.voters.iter().filter(|voter| voter.disk.term <= leader.disk.term);
+        let supporters =
+            state.voters.iter().filter(|voter| !voter.is_learner && voter.disk.term <= leader.disk.term);
         usize::from(commit_length) < state.committed.len()
             && self.is_quorum(Guard::ExtraReadMember, supporters.map(|voter| voter.create_response(0)))
     }
@@ -257,6 +294,17 @@ impl State {
             log: disk.log.clone(),
             response: None,
         }
+    }
+
+    fn restart_voter(&mut self, index: usize, is_disk_old: bool) -> &mut Voter {
+        self.restart_count += 1;
+        let voter = &mut self.voters[index];
+        if is_disk_old {
+            (voter.disk, voter.is_rolled_back, voter.is_learner) = (voter.old_disk.clone(), true, false);
+        }
+        voter.set_role(Role::Follower);
+        (voter.incarnation, voter.recovery_entry_id) = (voter.incarnation + 1, Some(self.entry_count));
+        voter
     }
 
     fn has_matching_logs(&self) -> bool {
@@ -292,18 +340,25 @@ impl Model for OldDiskModel {
         for (index, voter) in state.voters.iter().enumerate() {
             let mut add_if = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
             let is_leader = matches!(voter.role, Role::Leader { .. });
-            add_if(!is_leader && voter.disk.term < self.max_term, Action::Campaign(index));
+            add_if(
+                !is_leader && !voter.is_learner && voter.disk.term < self.max_term,
+                Action::Campaign(index),
+            );
             add_if(is_leader && state.entry_count < self.max_entry_count, Action::Propose(index));
             for peer in (0..self.voter_count).filter(|&peer| peer != index && voter.role != Role::Follower) {
                 add_if(true, Action::Call(index, peer));
                 add_if(state.delayed_count < self.max_delayed_count, Action::SendDelayed(index, peer));
             }
             add_if(may_restart, Action::Restart(index));
+            let build_restart = |is_disk_old| Action::RestartUnderSupervisor { index, is_disk_old };
+            add_if(may_restart && self.has_supervisors, build_restart(false));
+            add_if(may_restart && self.has_disk_losses, Action::RestartWithEmptyDisk(index));
             if may_restart && voter.disk != voter.old_disk {
                 let is_allowed =
                     voter.is_rolled_back || !has_rollback || !self.has_guard(Guard::SingleRollback);
                 add_if(is_allowed, Action::RestartFromOldDisk(index));
-                add_if(state.copy_count < self.max_copy_count, Action::CopyDisk(index));
+                add_if(is_allowed && self.has_supervisors, build_restart(true));
+                add_if(state.copy_count < self.max_copy_count && !voter.is_learner, Action::CopyDisk(index));
             }
         }
     }
@@ -342,15 +397,17 @@ impl Model for OldDiskModel {
                 state.voters[index].old_disk = state.voters[index].disk.clone();
                 state.copy_count += 1;
             }
-            Action::Restart(index) | Action::RestartFromOldDisk(index) => {
-                let voter = &mut state.voters[index];
-                if action != Action::Restart(index) {
-                    (voter.disk, voter.is_rolled_back) = (voter.old_disk.clone(), true);
+            Action::Restart(index) => _ = state.restart_voter(index, false),
+            Action::RestartFromOldDisk(index) => _ = state.restart_voter(index, true),
+            Action::RestartUnderSupervisor { index, is_disk_old } => {
+                let voter = state.restart_voter(index, is_disk_old);
+                if self.verify_mark(&previous.voters[index], &voter.disk) {
+                    voter.recovery_entry_id = None;
                 }
-                voter.set_role(Role::Follower);
-                (voter.incarnation, voter.recovery_entry_id) =
-                    (voter.incarnation + 1, Some(state.entry_count));
-                state.restart_count += 1;
+            }
+            Action::RestartWithEmptyDisk(index) => {
+                let voter = state.restart_voter(index, false);
+                (voter.disk, voter.is_learner) = (Disk::default(), self.has_guard(Guard::ProvenRollback));
             }
         }
         self.end_recoveries(&mut state);

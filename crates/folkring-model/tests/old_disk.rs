@@ -12,6 +12,8 @@ const MODEL: OldDiskModel = OldDiskModel {
     max_restart_count: 1,
     max_delayed_count: 0,
     max_copy_count: 0,
+    has_supervisors: false,
+    has_disk_losses: false,
     removed_guard: None,
 };
 
@@ -47,6 +49,22 @@ fn restarted_leader_must_not_lead_its_old_term_again() {
     assert_guards_are_necessary_and_sufficient(
         OldDiskModel { max_delayed_count: 1, ..MODEL },
         &[Guard::UnusedTerm, Guard::IncarnationCheck],
+    );
+}
+
+#[test]
+fn supervisor_confirms_only_a_disk_with_every_promise_of_a_recovered_process() {
+    assert_guards_are_necessary_and_sufficient(
+        OldDiskModel { has_supervisors: true, max_restart_count: 2, ..MODEL },
+        &[Guard::MarkedVote, Guard::MarkedEntry, Guard::MarkAfterRecovery],
+    );
+}
+
+#[test]
+fn copy_from_before_a_rebuild_may_vote_but_an_empty_disk_may_not() {
+    assert_guards_are_necessary_and_sufficient(
+        OldDiskModel { has_disk_losses: true, max_restart_count: 2, ..MODEL },
+        &[Guard::ProvenRollback],
     );
 }
 
