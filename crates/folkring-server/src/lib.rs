@@ -13,6 +13,7 @@ pub mod host_usage;
 pub mod local;
 pub mod logging;
 pub mod machine;
+mod mark_file;
 pub mod node;
 pub mod operator;
 pub mod process_usage;

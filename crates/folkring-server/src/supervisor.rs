@@ -4,6 +4,7 @@
 //! recovery path runs on every start. The supervisor carries no traffic and sleeps between events.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::File;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
@@ -27,6 +28,7 @@ use uuid::Uuid;
 use crate::files::{create_private_directory, open_private_file, remove_directory, write_unsynced_file};
 use crate::logging::start_logging;
 use crate::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
+use crate::mark_file::create_mark_file;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
@@ -156,12 +158,13 @@ impl Supervisor<'_> {
         let map = self.machine.read_map()?.map;
         self.stop_nodes(|node_id| !map.nodes.contains_key(&node_id)).await;
         for (node_id, role) in self.machine.list_nodes(&map) {
-            self.nodes.entry(node_id).or_insert_with(|| {
-                let command = build_node_command(self.machine, node_id, role);
+            if let Entry::Vacant(entry) = self.nodes.entry(node_id) {
+                let command = build_node_command(self.machine, node_id, role)?;
                 let cancellation = CancellationToken::new();
                 let task = supervise_node(node_id, command, cancellation.clone(), self.state_sender.clone());
-                SupervisedNode { state: ProcessState::default(), cancellation, task: tokio::spawn(task) }
-            });
+                let task = tokio::spawn(task);
+                entry.insert(SupervisedNode { state: ProcessState::default(), cancellation, task });
+            }
         }
         // Node ids are never reused, and an outdated map lacks only ids from its `next_node_id` upward.
         self.delete_removed_data(|node_id| node_id < map.next_node_id && !map.nodes.contains_key(&node_id))
@@ -203,13 +206,14 @@ impl Supervisor<'_> {
     }
 }
 
-fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Command {
+fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Result<Command> {
     // This path names the supervisor's own binary even after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("folkring").args(["node", role.as_str(), &node_id.to_string()]);
     command.args(["--supervisor-pid", &std::process::id().to_string()]).args(machine.to_arguments());
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
-    command
+    let input = if role == Role::Sequencer { create_mark_file()?.into() } else { Stdio::null() };
+    command.stdin(input).stdout(Stdio::null()).stderr(Stdio::piped());
+    Ok(command)
 }
 
 /// Restarts one node with exponential backoff until `cancellation`.

@@ -14,7 +14,7 @@ use rand::{
 };
 
 use crate::{
-    Cluster, CrashKind, MILLISECOND, Microseconds, SECOND, Simulation,
+    Cluster, MILLISECOND, Microseconds, SECOND, Simulation,
     cluster::{create_machine_address, generate_long_delay},
     queue::EventQueue,
     trace,
@@ -232,7 +232,7 @@ impl FaultInjector {
                 }
             }
             _ => {
-                cluster.crash_node(node_id, CrashKind::PowerLoss);
+                cluster.crash_node(node_id, crash_kind);
                 let snapshot = self.disk_snapshots.get(&node_id).filter(|_| kind == FaultKind::OldDisk);
                 cluster
                     .get_damaged_disk(node_id)

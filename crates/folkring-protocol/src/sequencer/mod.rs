@@ -21,7 +21,7 @@ use bytes::Bytes;
 use folkring_storage::Result;
 
 use self::consensus::Consensus;
-pub use self::consensus::SequencerMessage;
+pub use self::consensus::{DurableMark, SequencerMessage};
 use self::entry::{EntryHeader, LogEntry};
 use self::health::MapSender;
 use self::leader::{Leader, Plan};

@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
+use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::status::CONTENTION_GAUGE;
 use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
@@ -25,6 +26,7 @@ use crate::bundle::SavedMap;
 use crate::gateway::FrontEnd;
 use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage};
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
+use crate::mark_file::MarkFile;
 use crate::operator::{Envelope, NodeReport};
 use crate::process_usage::read_process_usage;
 use crate::transport::{Event, Transport};
@@ -36,6 +38,8 @@ pub struct EventLoop {
     transport: Transport,
     front_end: Option<FrontEnd>,
     faults: FaultInjector,
+    /// Only a sequencer has one.
+    mark_file: Option<MarkFile>,
     disk_lanes: DiskLanes,
     affinity: NodeAffinity,
     timer: DeadlineTimer,
@@ -50,7 +54,7 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn new(
-        node: Node,
+        mut node: Node,
         machine: Machine,
         cluster_id: Uuid,
         transport: Transport,
@@ -59,6 +63,7 @@ impl EventLoop {
         affinity: NodeAffinity,
     ) -> Result<Self> {
         Ok(Self {
+            mark_file: open_mark_file(&mut node)?,
             node,
             machine,
             cluster_id,
@@ -159,6 +164,9 @@ impl EventLoop {
     }
 
     fn execute_actions(&mut self) -> Result<()> {
+        if let Some((file, (sequencer, _))) = self.mark_file.as_mut().zip(self.node.as_role::<Sequencer>()) {
+            file.write_mark(sequencer.get_durable_mark())?;
+        }
         let node_id = self.node.context.node_id;
         for action in self.node.context.drain_actions() {
             match action {
@@ -210,6 +218,16 @@ impl EventLoop {
         };
         self.transport.send_message(operator, Channel::Bulk, &reply);
     }
+}
+
+/// If `node` is a sequencer, gives it the mark of its previous process.
+fn open_mark_file(node: &mut Node) -> Result<Option<MarkFile>> {
+    let Some((sequencer, context)) = node.as_role::<Sequencer>() else { return Ok(None) };
+    let file = MarkFile::from_standard_input()?;
+    if let Some(mark) = file.mark() {
+        sequencer.verify_durable_mark(context, mark);
+    }
+    Ok(Some(file))
 }
 
 /// Stores `map` outside the disk lanes, so that it neither delays the log nor waits behind a checkpoint.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{
     Action, DiskJob, DiskLane, Instant, NodeId,
     gateway::{PageKey, ReadRequest},
@@ -122,11 +123,13 @@ impl Cluster {
             process.immediate_poll_count < MAXIMUM_IMMEDIATE_POLL_COUNT,
             "node {node_id} ({role:?}) is in a busy loop"
         );
+        let durable_mark = process.node.as_role::<Sequencer>().and_then(|(role, _)| role.get_durable_mark());
         let actions: Vec<Action> = process.node.context.drain_actions().collect();
         if let Some((gateway, _)) = process.node.as_gateway() {
             let outputs: Vec<_> = gateway.drain_outputs().map(|output| (node_id, output)).collect();
             self.gateway_outputs.extend(outputs);
         }
+        self.get_host(node_id).durable_mark = durable_mark;
         self.schedule_poll(delay.max(1), node_id);
         for action in actions {
             match action {

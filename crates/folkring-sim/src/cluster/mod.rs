@@ -13,6 +13,7 @@ use std::{
 };
 
 use folkring_book::{Revision, UnixMillis};
+use folkring_protocol::sequencer::DurableMark;
 use folkring_protocol::{
     ClusterMap, DiskCompletion, DiskJob, DiskLane, MachineId, Message, Node, NodeId, Role,
     gateway::{GatewayOutput, PreparedWrite, ReadRequest},
@@ -83,6 +84,8 @@ pub struct Host {
     /// The highest revision that any of its processes has reported as durable.
     reported_revision: Revision,
     process: Option<Process>,
+    /// In the supervisor's memory, so it does not survive a power loss.
+    durable_mark: Option<DurableMark>,
     is_founder: bool,
     has_started: bool,
     is_held_down: bool,

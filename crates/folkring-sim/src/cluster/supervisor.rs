@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{ClusterMap, MachineId, Node, NodeConfig, NodeId};
 use folkring_storage::MemoryFileSystem;
 use rand::RngExt;
@@ -11,7 +12,7 @@ use crate::{MILLISECOND, Microseconds, trace};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrashKind {
-    /// Unsynced writes stay in the page cache.
+    /// Unsynced writes stay in the page cache, and the supervisor keeps running.
     Kill,
     /// Unsynced writes are kept, torn or dropped.
     PowerLoss,
@@ -147,6 +148,7 @@ impl Cluster {
                 reported_revision: Default::default(),
                 start_count: 0,
                 process: None,
+                durable_mark: None,
                 is_founder: map.version == 1,
                 has_started: false,
                 is_held_down: false,
@@ -175,10 +177,13 @@ impl Cluster {
             is_first_start: host.is_founder && !host.has_started,
         };
         self.get_host(node_id).start_count += 1;
-        let node = match Node::open(config) {
+        let mut node = match Node::open(config) {
             Ok(node) => node,
             Err(error) => return self.handle_stop(node_id, &format!("cannot start: {error}")),
         };
+        if let Some((mark, (sequencer, context))) = self.hosts[&node_id].durable_mark.zip(node.as_role()) {
+            Sequencer::verify_durable_mark(sequencer, context, mark);
+        }
         self.get_host(node_id).process = Some(Process {
             node,
             started_at: self.now,
@@ -219,7 +224,10 @@ impl Cluster {
         }
         match kind {
             CrashKind::Kill => self.hosts[&node_id].disk.clear_pending_failures(),
-            CrashKind::PowerLoss => self.hosts[&node_id].disk.lose_power(),
+            CrashKind::PowerLoss => {
+                self.get_host(node_id).durable_mark = None;
+                self.hosts[&node_id].disk.lose_power();
+            }
         }
     }
 }

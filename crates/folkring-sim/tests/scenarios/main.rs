@@ -19,6 +19,7 @@ mod log_time;
 mod old_maps;
 mod placement;
 mod recovery;
+mod restarts;
 mod retries;
 mod slow_nodes;
 mod snapshots;

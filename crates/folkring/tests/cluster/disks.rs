@@ -6,6 +6,7 @@ use std::path::Path;
 
 use folkring_protocol::MachineId;
 use folkring_server::local::{Fault, LocalCluster};
+use folkring_server::status::ClusterStatus;
 
 use crate::api::wait_until;
 use crate::support::*;
@@ -56,6 +57,28 @@ fn roll_back_directory(path: &Path) {
     // A recursive removal would fail if a running node created a file meanwhile.
     fs::rename(path, path.with_extension("discarded")).unwrap();
     fs::rename(path.with_extension("old"), path).unwrap();
+}
+
+/// Returns once the supervisor has started the next process.
+fn kill_sequencer(cluster: &LocalCluster, machine_id: u32) {
+    let find_pid = |status: &ClusterStatus| {
+        status.machines[machine_id as usize].nodes.iter().find(|node| node.role == "sequencer")?.pid
+    };
+    let pid = find_pid(&wait_for_status(cluster.directory(), |status| find_pid(status).is_some())).unwrap();
+    send_sigkill(pid);
+    wait_for_status(cluster.directory(), |status| find_pid(status).is_some_and(|other| other != pid));
+}
+
+#[test]
+fn clears_while_one_machine_is_down_and_supervisors_restart_the_other_sequencers() {
+    let cluster = start_cluster();
+    let workload = Workload::start(cluster.directory());
+    cluster.inject_fault(&[2], Fault::Kill).unwrap();
+    for machine_id in [0, 1, 0] {
+        kill_sequencer(&cluster, machine_id);
+        workload.wait_for_progress();
+    }
+    workload.verify_results();
 }
 
 #[test]

@@ -5,11 +5,13 @@
 //! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
 
 mod catch_up;
+mod durable_mark;
 mod forwarding;
 mod peers;
 mod recovery;
 mod replication;
 mod storage;
+mod superseded_id;
 mod timers;
 mod wire;
 
@@ -21,6 +23,8 @@ use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 
 use self::catch_up::CatchUpTimers;
+pub use self::durable_mark::DurableMark;
+use self::durable_mark::MarkQueue;
 use self::forwarding::ChainSwitch;
 use self::peers::Peer;
 use self::recovery::Recovery;
@@ -52,6 +56,7 @@ pub(super) struct Consensus {
     membership: Arc<Membership>,
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
+    durable_marks: MarkQueue,
     timers: Timers,
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
@@ -79,6 +84,7 @@ impl Consensus {
             membership: Arc::default(),
             peers: BTreeMap::new(),
             recovery: Recovery::default(),
+            durable_marks: MarkQueue::default(),
             timers: Timers::default(),
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
@@ -87,6 +93,7 @@ impl Consensus {
         };
         consensus.install_membership();
         consensus.expire_lease();
+        consensus.queue_durable_mark();
         consensus
     }
 
@@ -183,7 +190,9 @@ impl Consensus {
                 self.accept_own_disk(context, raft_id, sender.log_end)
             }
             Body::RequestLeadership => self.begin_handover(context, sender.raft_id),
-            Body::AcceptDisk(_) | Body::Hello => {}
+            Body::Hello => self.report_superseded_id(context, sender),
+            Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),
+            Body::AcceptDisk(_) => {}
         }
     }
 
@@ -219,6 +228,7 @@ impl Consensus {
     fn collect_output(&mut self, context: &mut Context) {
         self.limit_commit_index();
         self.record_unstable_state(context);
+        self.queue_durable_mark();
         while self.applied().index() < self.raft.raft_log.committed {
             let (batch, names_incarnation) = self.log_mut().apply_next_entry(context);
             if names_incarnation {

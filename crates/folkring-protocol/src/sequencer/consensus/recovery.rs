@@ -34,9 +34,13 @@ impl Recovery {
 
     pub fn observe_persisted_index(&mut self, context: &mut Context, persisted_index: u64) {
         if !self.is_complete && self.entry_index.is_some_and(|index| index <= persisted_index) {
-            context.count_event("sequencer_recoveries_completed");
-            self.is_complete = true;
+            self.finish_recovery(context);
         }
+    }
+
+    pub fn finish_recovery(&mut self, context: &mut Context) {
+        context.count_event("sequencer_recoveries_completed");
+        self.is_complete = true;
     }
 
     pub fn start_campaign(&mut self) {
@@ -227,10 +231,7 @@ impl Consensus {
         context.count_event("sequencer_disks_accepted");
         (self.recovery.is_complete, self.recovery.min_log_end) = (true, min_log_end);
         if raft_id != self.raft_id() {
-            self.raft.id = raft_id.0;
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-            self.install_membership();
-            self.collect_output(context);
+            self.set_raft_id(context, raft_id);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Raft messages in our own encoding, so that no bytes from the network reach the library's protobuf parser.
 
+use std::sync::Arc;
+
 use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use super::storage::convert_snapshot;
 use crate::codec::decode_value;
 use crate::sequencer::entry::LogEntry;
 use crate::sequencer::log::Snapshot;
-use crate::sequencer::membership::RaftId;
+use crate::sequencer::membership::{Membership, RaftId};
 use folkring_book::UnixMillis;
 
 /// The message types that peers may send, indexed by their code. Append only.
@@ -81,6 +83,11 @@ pub(super) enum Body {
     AcceptDisk(RaftId),
     /// From a follower that hears nodes which cannot reach the leader.
     RequestLeadership,
+    /// The sender's committed membership and its log index. Another voter has replaced the recipient's Raft id in it.
+    Membership {
+        index: u64,
+        membership: Arc<Membership>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

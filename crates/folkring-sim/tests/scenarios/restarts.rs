@@ -1,0 +1,114 @@
+//! Restarts of sequencers that need no operator, and similar ones that must still wait.
+
+use folkring_protocol::NodeId;
+use folkring_sim::{CrashKind, MILLISECOND, SECOND};
+use folkring_storage::MemoryDiskSnapshot;
+
+use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
+
+fn stop_machine_of(fixture: &mut Fixture, node_id: NodeId) {
+    for node_id in fixture.cluster.list_machine_nodes(fixture.get_machine(node_id)) {
+        fixture.cluster.crash_node(node_id, CrashKind::PowerLoss);
+    }
+}
+
+fn restart_process(fixture: &mut Fixture, node_id: NodeId) {
+    fixture.cluster.crash_node(node_id, CrashKind::Kill);
+    fixture.cluster.restart_node(node_id);
+}
+
+/// Returns a copy of the disk from before the rebuild.
+fn rebuild_sequencer(fixture: &mut Fixture, node_id: NodeId) -> MemoryDiskSnapshot {
+    let snapshot = fixture.cluster.hosts[&node_id].disk.take_snapshot();
+    fixture.cycle_power([node_id]);
+    fixture.cluster.get_damaged_disk(node_id).wipe_disk();
+    fixture.wait_until_healthy();
+    snapshot
+}
+
+#[test]
+fn six_machines_commit_after_one_dies_and_the_leader_loses_power() {
+    run_configured_scenario(
+        |config| config.machine_count = 6,
+        |fixture| {
+            let sequencers = fixture.list_sequencers();
+            stop_machine_of(fixture, sequencers[1]);
+            fixture.cycle_power([sequencers[0]]);
+            fixture.assert_loop_cleared_once();
+        },
+    );
+}
+
+#[test]
+fn three_machines_commit_after_one_dies_and_the_other_sequencers_restart_under_their_supervisors() {
+    run_scenario(|fixture| {
+        let sequencers = fixture.list_sequencers();
+        stop_machine_of(fixture, sequencers[2]);
+        for restarted in [&sequencers[..1], &sequencers[1..2], &sequencers[..2]] {
+            fixture.run_workload(20, MILLISECOND);
+            restarted.iter().for_each(|&node_id| restart_process(fixture, node_id));
+            fixture.post_offers(1);
+        }
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn disk_that_is_rolled_back_under_a_running_supervisor_forms_no_majority() {
+    for damaged_index in 0..2 {
+        run_scenario(|fixture| {
+            let sequencers = fixture.list_sequencers();
+            let (damaged, intact) = (sequencers[damaged_index], sequencers[1 - damaged_index]);
+            let snapshot = fixture.cluster.hosts[&damaged].disk.take_snapshot();
+            fixture.isolate_node(sequencers[2]);
+            let original = expect_commit(fixture.execute_proposal(None));
+            fixture.cluster.crash_node(intact, CrashKind::Kill);
+            restart_process(fixture, damaged);
+            fixture.cluster.get_damaged_disk(damaged).restore_snapshot(&snapshot);
+            fixture.isolate_node(intact);
+            // The second process finds the disk exactly as the first one left it.
+            for _ in 0..2 {
+                fixture.run_for(3 * SECOND);
+                assert_eq!(fixture.cluster.find_leader(), None);
+                restart_process(fixture, damaged);
+            }
+            fixture.cluster.clear_faults();
+            assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+            fixture.assert_branch_reached("sequencer_durable_marks_refused");
+        });
+    }
+}
+
+#[test]
+fn cluster_restarts_with_one_disk_copy_from_before_a_rebuild() {
+    for (damaged_index, rebuild_count) in [(0, 1), (1, 1), (2, 2)] {
+        run_scenario(|fixture| {
+            let damaged = fixture.list_sequencers()[damaged_index];
+            let snapshots: Vec<_> = (0..rebuild_count).map(|_| rebuild_sequencer(fixture, damaged)).collect();
+            let original = expect_commit(fixture.execute_proposal(None));
+            for snapshot in &snapshots {
+                fixture.cycle_cluster_power();
+                fixture.cluster.get_damaged_disk(damaged).restore_snapshot(snapshot);
+                fixture.wait_until_healthy();
+                assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+            }
+            fixture.assert_branch_reached("sequencer_successor_ids_adopted");
+        });
+    }
+}
+
+/// The membership on the old disk names the rebuilt sequencer's former id.
+#[test]
+fn cluster_restarts_with_one_disk_copy_from_before_the_rebuild_of_another_sequencer() {
+    run_scenario(|fixture| {
+        let sequencers = fixture.list_sequencers();
+        let snapshot = fixture.cluster.hosts[&sequencers[0]].disk.take_snapshot();
+        rebuild_sequencer(fixture, sequencers[1]);
+        expect_commit(fixture.execute_proposal(None));
+        fixture.cycle_cluster_power();
+        fixture.cluster.get_damaged_disk(sequencers[0]).restore_snapshot(&snapshot);
+        fixture.wait_until_healthy();
+        fixture.assert_loop_cleared_once();
+        assert!(!fixture.cluster.collect_counters().contains_key("sequencer_successor_ids_adopted"));
+    });
+}
