@@ -9,7 +9,7 @@ use folkring_book::{OfferChange, Revision};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::replica::{BookReplica, ReplicaOffer};
+use crate::replica::{BookReplica, GoodsFilter, ReplicaOffer};
 use crate::{Client, Error, Feed, Result};
 
 const UPDATE_QUEUE_LENGTH: usize = 256;
@@ -134,6 +134,13 @@ impl LiveBook {
         self.status.borrow().clone().transpose()?;
         let mut replica = self.replica.write().expect("the update task does not panic");
         Ok(std::iter::from_fn(|| replica.pop_changed_offer().cloned()).take(max_count).collect())
+    }
+
+    /// Copies up to `limit` offers from [`BookReplica::list_best_offers`].
+    pub fn list_best_offers(&self, filter: GoodsFilter, limit: usize) -> Result<Vec<ReplicaOffer>> {
+        self.status.borrow().clone().transpose()?;
+        let mut replica = self.replica.write().expect("the update task does not panic");
+        Ok(replica.list_best_offers(filter).take(limit).cloned().collect())
     }
 
     /// Waits until the replica has reached `revision`, and returns its revision then.

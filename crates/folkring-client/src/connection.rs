@@ -1,16 +1,22 @@
 //! One authenticated gRPC connection to one gateway, without retries.
 
+mod credentials;
+
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_api::MAX_RESPONSE_BYTES;
 use folkring_api::v1::Reason;
 use folkring_api::v1::clearing_house_client::ClearingHouseClient;
+use rustls::client::WebPkiServerVerifier;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 
+pub use self::credentials::CredentialSource;
+use self::credentials::{Credential, parse_authorities, parse_token};
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,11 +30,11 @@ const MAX_FRAME_BYTES: u32 = 1 << 20;
 pub type Stub = ClearingHouseClient<InterceptedService<Channel, BearerToken>>;
 
 #[derive(Clone)]
-pub struct BearerToken(AsciiMetadataValue);
+pub struct BearerToken(Arc<Credential<AsciiMetadataValue>>);
 
 impl Interceptor for BearerToken {
     fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
-        request.metadata_mut().insert("authorization", self.0.clone());
+        request.metadata_mut().insert("authorization", self.0.read_value());
         Ok(request)
     }
 }
@@ -37,20 +43,23 @@ impl Interceptor for BearerToken {
 #[derive(Clone)]
 pub struct Connector {
     token: BearerToken,
-    tls: ClientTlsConfig,
+    /// `None` uses the system's authorities.
+    verifier: Option<Arc<Credential<Arc<WebPkiServerVerifier>>>>,
 }
 
 impl Connector {
     /// Without `ca_certificate_pem`, `https` endpoints are verified against the system's authorities.
     pub fn new(token: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
-        let mut header = AsciiMetadataValue::try_from(format!("Bearer {}", token.trim()))
-            .map_err(|_| Error::new(Reason::InvalidArgument, "token must be one line of printable ASCII"))?;
-        header.set_sensitive(true);
-        let tls = match ca_certificate_pem {
-            Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
-            None => ClientTlsConfig::new().with_native_roots(),
-        };
-        Ok(Self { token: BearerToken(header), tls: tls.timeout(CONNECT_TIMEOUT) })
+        let authorities = ca_certificate_pem.map(|pem| pem.to_owned().into());
+        Self::from_sources(&token.to_owned().into(), authorities.as_ref())
+    }
+
+    /// Like [`Self::new`], for credentials that may be in files.
+    pub fn from_sources(token: &CredentialSource, authorities: Option<&CredentialSource>) -> Result<Self> {
+        Ok(Self {
+            token: BearerToken(Credential::open(token, parse_token)?),
+            verifier: authorities.map(|source| Credential::open(source, parse_authorities)).transpose()?,
+        })
     }
 
     /// Creates a stub with a connection of its own, which opens on first use and reopens after a failure.
@@ -68,7 +77,12 @@ impl Connector {
     pub fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
         let mut endpoint = parse_endpoint(url)?;
         if endpoint.uri().scheme_str() == Some("https") {
-            endpoint = (endpoint.tls_config(self.tls.clone()))
+            let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
+            let result = match self.verifier.clone() {
+                Some(verifier) => endpoint.tls_config_with_verifier(tls, verifier),
+                None => endpoint.tls_config(tls.with_native_roots()),
+            };
+            endpoint = result
                 .map_err(|error| reject_url(url, &format!("has no usable TLS configuration: {error:?}")))?;
         }
         Ok(endpoint

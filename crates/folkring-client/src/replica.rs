@@ -3,11 +3,16 @@
 //! Offers are stored in one array, and the indexes hold 4-byte positions. The terms that most offers lack
 //! are boxed, so a single-want offer takes 80 bytes and no allocation.
 
+mod ranking;
+
 use std::hash::BuildHasher;
 
 use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, UnixMillis, Want};
 use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+
+pub use self::ranking::GoodsFilter;
+use self::ranking::Rankings;
 
 /// An offer's position in a replica. It is stable while the offer is open, and reused afterwards.
 pub type OfferIndex = u32;
@@ -90,6 +95,7 @@ pub struct BookReplica {
     by_id: HashTable<OfferIndex>,
     by_give_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
     by_want_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
+    rankings: Rankings,
 }
 
 impl BookReplica {
@@ -186,6 +192,7 @@ impl BookReplica {
             None => self.offers.push(entry),
         }
         self.mark_changed(index);
+        self.rankings.insert_offer(index, &self.offers[index as usize]);
         let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
         self.by_id.insert_unique(hash_index(&index), index, hash_index);
         self.by_give_good.entry(offer.give_good).or_default().insert(index);
@@ -200,6 +207,7 @@ impl BookReplica {
         let Ok(entry) = self.by_id.find_entry(FxBuildHasher.hash_one(offer_id), has_id) else { return };
         let (index, _) = entry.remove();
         let offer = &mut self.offers[index as usize];
+        self.rankings.remove_offer(index, offer);
         remove_from_index(&mut self.by_give_good, offer.give_good, index);
         for want in offer.wants() {
             remove_from_index(&mut self.by_want_good, want.good, index);

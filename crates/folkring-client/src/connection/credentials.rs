@@ -1,0 +1,145 @@
+//! Credentials in files that an operator replaces while the client runs.
+//!
+//! A file is read each time that its content is needed: the token for each call, and the authorities for each TLS
+//! handshake. That costs microseconds, and unlike a timer or a notification it cannot be late. While a file is
+//! missing or unusable, as it may be during its replacement, its last usable content applies.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use folkring_api::v1::Reason;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tonic::metadata::AsciiMetadataValue;
+
+use crate::{Error, Result};
+
+/// Where a token or the certificates of the trusted authorities come from.
+#[derive(Clone)]
+pub enum CredentialSource {
+    Text(String),
+    /// A running client follows changes of the file.
+    File(PathBuf),
+}
+
+impl From<String> for CredentialSource {
+    fn from(text: String) -> Self {
+        Self::Text(text)
+    }
+}
+
+type Parser<T> = fn(&str) -> Result<T, String>;
+
+#[derive(Debug)]
+pub(super) struct Credential<T> {
+    path: Option<PathBuf>,
+    parse_text: Parser<T>,
+    last_value: Mutex<T>,
+}
+
+fn read_file<T>(path: &Path, parse_text: Parser<T>) -> Result<T, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    text.and_then(|text| parse_text(&text))
+        .map_err(|cause| format!("cannot read {}: {cause}", path.display()))
+}
+
+impl<T: Clone> Credential<T> {
+    pub fn open(source: &CredentialSource, parse_text: Parser<T>) -> Result<Arc<Self>> {
+        let (path, value) = match source {
+            CredentialSource::Text(text) => (None, parse_text(text)),
+            // The process may change its working directory later.
+            CredentialSource::File(path) => (std::path::absolute(path).ok(), read_file(path, parse_text)),
+        };
+        let value = value.map_err(|message| Error::new(Reason::InvalidArgument, message))?;
+        Ok(Arc::new(Self { path, parse_text, last_value: Mutex::new(value) }))
+    }
+
+    pub fn read_value(&self) -> T {
+        let new_value = self.path.as_ref().and_then(|path| read_file(path, self.parse_text).ok());
+        let mut last_value = self.last_value.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(value) = new_value {
+            *last_value = value;
+        }
+        last_value.clone()
+    }
+}
+
+/// Returns the value of the `authorization` header.
+pub(super) fn parse_token(text: &str) -> Result<AsciiMetadataValue, String> {
+    let token = text.trim();
+    let header = AsciiMetadataValue::try_from(format!("Bearer {token}")).ok().filter(|_| !token.is_empty());
+    let mut header = header.ok_or("token must be one line of printable ASCII")?;
+    header.set_sensitive(true);
+    Ok(header)
+}
+
+pub(super) fn parse_authorities(pem: &str) -> Result<Arc<WebPkiServerVerifier>, String> {
+    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(
+        certificates.map_err(|error| format!("the CA certificate is not valid PEM: {error}"))?,
+    );
+    WebPkiServerVerifier::builder_with_provider(roots.into(), rustls::crypto::ring::default_provider().into())
+        .build()
+        .map_err(|_| "expected at least one CA certificate in PEM format".to_owned())
+}
+
+/// Every check is that of the standard verifier for the current authorities.
+impl ServerCertVerifier for Credential<Arc<WebPkiServerVerifier>> {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.read_value().verify_server_cert(end_entity, intermediates, server_name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.read_value().verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.read_value().verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.read_value().supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_a_replaced_file_and_ignores_an_unusable_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("token");
+        let source = CredentialSource::File(path.clone());
+        assert!(Credential::open(&source, parse_token).unwrap_err().message.contains("/token: No such file"));
+        std::fs::write(&path, "first\n").unwrap();
+        let token = Credential::open(&source, parse_token).unwrap();
+        for (text, expected) in [("", "first"), ("second", "second"), ("two\nlines", "second")] {
+            std::fs::write(&path, text).unwrap();
+            assert_eq!(token.read_value(), format!("Bearer {expected}"));
+        }
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(token.read_value(), "Bearer second");
+    }
+}
