@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
 use crate::call::{Call, convert_error};
+use crate::fork::ProcessBound;
 
 #[pyclass(frozen, module = "folkring")]
 pub struct BookOffer(ReplicaOffer);
@@ -78,7 +79,7 @@ impl BookOffer {
 }
 
 #[pyclass(frozen)]
-pub struct Replica(pub Arc<LiveBook>);
+pub struct Replica(pub ProcessBound<Arc<LiveBook>>);
 
 impl Replica {
     fn query_book<T: Send>(
@@ -86,7 +87,8 @@ impl Replica {
         python: Python<'_>,
         query: impl FnOnce(&BookReplica) -> T + Send,
     ) -> PyResult<T> {
-        python.detach(|| self.0.read().map(|book| query(&book))).map_err(convert_error)
+        let book = self.0.get()?;
+        python.detach(|| book.read().map(|book| query(&book))).map_err(convert_error)
     }
 }
 
@@ -128,17 +130,18 @@ impl Replica {
     }
 
     fn take_changed_offers(&self, python: Python<'_>, max_count: usize) -> PyResult<Vec<BookOffer>> {
-        let offers = python.detach(|| self.0.take_changed_offers(max_count)).map_err(convert_error)?;
+        let book = self.0.get()?;
+        let offers = python.detach(|| book.take_changed_offers(max_count)).map_err(convert_error)?;
         Ok(offers.into_iter().map(BookOffer).collect())
     }
 
     /// Yields whether the revision was reached in time.
-    fn wait_for_revision(&self, revision: u64, timeout_s: f64) -> Call {
-        let book = self.0.clone();
+    fn wait_for_revision(&self, revision: u64, timeout_s: f64) -> PyResult<Call> {
+        let book = self.0.get()?.clone();
         let timeout = std::time::Duration::from_micros((timeout_s * 1e6) as u64);
-        Call::new(async move {
+        Ok(Call::new(async move {
             let result = tokio::time::timeout(timeout, book.wait_for_revision(Revision(revision))).await;
             Ok(result.ok().transpose()?.is_some())
-        })
+        }))
     }
 }

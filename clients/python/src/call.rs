@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 
+use crate::fork::check_not_forked;
 use crate::notifier::schedule_callback;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime's threads start"));
@@ -53,11 +54,7 @@ impl Call {
     }
 
     fn take_future(&self) -> PyResult<BoxFuture<'static, PyResult<Output>>> {
-        if is_forked() {
-            return Err(PyRuntimeError::new_err(
-                "the parent process connected before fork(); connect only after forking, or use the spawn start method",
-            ));
-        }
+        check_not_forked()?;
         self.0
             .lock()
             .ok()
@@ -99,10 +96,4 @@ impl Task {
     fn cancel(&self) {
         self.0.abort();
     }
-}
-
-/// A forked child has none of the runtime's threads, so its calls would never complete.
-pub fn is_forked() -> bool {
-    static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
-    *RUNTIME_PROCESS_ID.get_or_init(std::process::id) != std::process::id()
 }

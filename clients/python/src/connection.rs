@@ -7,9 +7,10 @@ use pyo3::prelude::*;
 
 use crate::book::Replica;
 use crate::call::Call;
+use crate::fork::ProcessBound;
 
 #[pyclass(frozen)]
-pub struct Connection(Client);
+pub struct Connection(ProcessBound<Client>);
 
 fn decode_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> PyResult<T> {
     serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_slice(json)).map_err(|error| {
@@ -36,12 +37,12 @@ impl Connection {
     ) -> Call {
         let mut options = ClientOptions::new(endpoints, token, ca_certificate_pem);
         options.retry.request_timeout_us = (request_timeout_s * 1e6) as u64;
-        Call::new(async { Ok(Self(Client::connect(options).await?)) })
+        Call::new(async { Ok(Self(ProcessBound::new(Client::connect(options).await?))) })
     }
 
     /// Takes a `WriteBatch` and returns a list of `WriteResult` in the same order.
     fn write_batch(&self, batch: &[u8]) -> PyResult<Call> {
-        let (client, batch) = (self.0.clone(), decode_json::<v1::WriteBatch>(batch)?);
+        let (client, batch) = (self.0.get()?.clone(), decode_json::<v1::WriteBatch>(batch)?);
         Ok(Call::new(async move {
             let (mut pending, mut results) = (Vec::new(), Vec::new());
             for write in batch.writes {
@@ -58,7 +59,7 @@ impl Connection {
     }
 
     fn call_method(&self, name: &str, request: &[u8]) -> PyResult<Call> {
-        let client = self.0.clone();
+        let client = self.0.get()?.clone();
         macro_rules! dispatch_reads {
             ($($method:ident),*) => {$(
                 if name == stringify!($method) {
@@ -87,8 +88,8 @@ impl Connection {
         })
     }
 
-    fn open_replica(&self) -> Call {
-        let client = self.0.clone();
-        Call::new(async move { Ok(Replica(LiveBook::open(&client).await?.into())) })
+    fn open_replica(&self) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { Ok(Replica(ProcessBound::new(LiveBook::open(&client).await?.into()))) }))
     }
 }

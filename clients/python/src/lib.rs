@@ -5,6 +5,7 @@ mod book;
 mod call;
 mod connection;
 mod cycle;
+mod fork;
 mod notifier;
 
 #[pyo3::pymodule]

@@ -34,7 +34,7 @@ fn run_callbacks(callbacks: &mpsc::Receiver<Py<PyAny>>) {
 
 #[pyfunction]
 pub fn stop_callbacks(python: Python<'_>) {
-    if !crate::call::is_forked() {
+    if !crate::fork::is_forked() {
         python.detach(|| *IS_STOPPED.lock().expect("the notifier does not panic") = true);
     }
 }

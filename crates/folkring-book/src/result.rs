@@ -52,7 +52,10 @@ pub enum Refusal {
 pub enum UnknownCause {
     #[error("the write is not acknowledged and may still commit; retry with the same id")]
     Timeout,
-    #[error("the UUIDv7 id is older than the history retention; it will not be executed again")]
+    #[error(
+        "the time in the UUIDv7 id is more than id_retention_ms before the cluster's time, so the id is not executed; \
+         if the id is new, compare the clock that generated it with cluster_time of GET /v1/gateways"
+    )]
     IdExpired,
 }
 

@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::pool::GatewayPool;
 use crate::retry::RetryPolicy;
 use crate::writer::{Submission, build_failure_result, spawn_writer};
-use crate::{Error, Operation, Result};
+use crate::{Error, Operation, Result, generate_request_id};
 
 /// Receives each write with its result and the time of its first attempt. It must not block.
 pub type WriteObserver = Arc<dyn Fn(&Operation, &v1::WriteResult, std::time::Instant) + Send + Sync>;
@@ -100,11 +100,6 @@ impl Client {
             })
         })
     }
-}
-
-/// Returns a new UUIDv7.
-pub fn generate_request_id() -> String {
-    uuid::Uuid::now_v7().to_string()
 }
 
 pub(crate) fn is_cancel(operation: &Operation) -> bool {

@@ -11,11 +11,12 @@ mod feed;
 mod pool;
 mod reads;
 pub mod replica;
+mod request_id;
 mod snapshot;
 mod writer;
 
 pub use book_follower::{BookUpdate, LiveBook};
-pub use client::{Client, ClientOptions, WriteObserver, generate_request_id};
+pub use client::{Client, ClientOptions, WriteObserver};
 pub use connection::{Connector, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;
@@ -23,3 +24,4 @@ pub use folkring_api::v1;
 pub use folkring_api::v1::tagged_write::Operation;
 pub use folkring_client_core::{cursor, retry};
 pub use reads::ReceiptFollower;
+pub use request_id::generate_request_id;

@@ -109,7 +109,9 @@ impl GatewayPool {
                 }
             }));
         }
-        let endpoints = select_ok(calls).await?.0?.into_inner().endpoints;
+        let list = select_ok(calls).await?.0?.into_inner();
+        crate::request_id::record_cluster_time(&list);
+        let endpoints = list.endpoints;
         // An advertised endpoint that this client may not use is skipped: the configured ones remain.
         endpoints.iter().for_each(|endpoint| drop(self.add_gateway(endpoint, false)));
         let has_left =

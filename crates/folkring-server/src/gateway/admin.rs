@@ -21,7 +21,10 @@ const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 
 impl Service {
     pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
-        Ok(v1::GatewayList { endpoints: list_endpoints(&self.cluster, &self.core.view.borrow().map) })
+        Ok(v1::GatewayList {
+            endpoints: list_endpoints(&self.cluster, &self.core.view.borrow().map),
+            cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
+        })
     }
 
     pub async fn get_identity(&self, caller: &Caller, _: v1::GetIdentityRequest) -> ApiResult<v1::Identity> {

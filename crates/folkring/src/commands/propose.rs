@@ -40,17 +40,19 @@ fn parse_leg(text: &str) -> Result<v1::Leg> {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let Arguments { legs, proposal_id, same_terms, dry_run, lookup } = arguments;
-    let proposal_id = lookup.or(proposal_id).unwrap_or_else(generate_request_id);
-    ensure!(!proposal_id.is_empty(), "the proposal id is empty; give 1 to 64 bytes");
-    let id_option = format!("--proposal-id {proposal_id}");
+    let proposal_id = lookup.or(proposal_id);
+    ensure!(proposal_id.as_deref() != Some(""), "the proposal id is empty; give 1 to 64 bytes");
     let version_check = if same_terms { v1::VersionCheck::SameTerms } else { v1::VersionCheck::Exact }.into();
-    let result = run_with_client(globals, async |client| {
-        if legs.is_empty() {
-            return (client.get_proposal(&proposal_id).await?).with_context(|| {
+    run_with_client(globals, async |client| {
+        let proposal_id = proposal_id.unwrap_or_else(generate_request_id);
+        let id_option = format!("--proposal-id {proposal_id}");
+        let result = if legs.is_empty() {
+            (client.get_proposal(&proposal_id).await?).with_context(|| {
                 format!("no proposal of this token's subject has committed as {proposal_id:?}")
-            });
-        }
-        Ok(client.write(Operation::Propose(v1::Proposal { proposal_id, legs, version_check, dry_run })).await)
-    })?;
-    print_write_result(globals, &result, &id_option)
+            })?
+        } else {
+            client.write(Operation::Propose(v1::Proposal { proposal_id, legs, version_check, dry_run })).await
+        };
+        print_write_result(globals, &result, &id_option)
+    })
 }

@@ -86,11 +86,14 @@ async fn answers_unary_calls_like_http() {
         ),
         (call!(get_snapshot, json!({ "revision": revision })), &format!("/v1/snapshot?revision={revision}")),
         (call!(list_member_fills, member), &format!("/v1/members/{member_id}/fills")),
-        (call!(list_gateways, empty), "/v1/gateways"),
         (call!(get_identity, empty), "/v1/identity"),
     ] {
         assert_eq!(result, api.get(path).expect_success(), "{path}");
     }
+    assert_eq!(
+        call!(list_gateways, empty)["endpoints"],
+        api.get("/v1/gateways").expect_success()["endpoints"]
+    );
     assert_eq!(call!(list_member_offers, member)["offers"], json!([]));
     wait_until(|| {
         api.get("/v1/receipts").body["receipts"] != json!([])

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use folkring_api::classify_result;
-use folkring_book::{Refusal, WriteResult};
+use folkring_book::{Refusal, UnixMillis, WriteResult};
 use folkring_protocol::gateway::{Gateway, GatewayOutput};
 use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
 use rustc_hash::FxHashSet;
@@ -41,6 +41,7 @@ pub struct FrontEnd {
     result_pacer: ResultPacer,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
+    log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
     recorder: WriteRecorder,
     timing_sampler: TimingSampler,
     overload: Arc<Overload>,
@@ -50,9 +51,15 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
     let ((submissions, submission_receiver), (cancels, cancel_receiver)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (log_events, log_receiver) = mpsc::unbounded_channel();
-    let view = watch::Sender::default();
+    let (view, log_time) = (watch::Sender::default(), watch::Sender::default());
     let overload = Arc::new(Overload::new());
-    let handle = CoreHandle { submissions, cancels, view: view.subscribe(), overload: overload.clone() };
+    let handle = CoreHandle {
+        submissions,
+        cancels,
+        view: view.subscribe(),
+        log_time: log_time.subscribe(),
+        overload: overload.clone(),
+    };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
         channels,
@@ -63,6 +70,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         result_pacer: ResultPacer::default(),
         log_events,
         view,
+        log_time,
         recorder,
         timing_sampler: TimingSampler::default(),
         overload,
@@ -156,6 +164,7 @@ impl FrontEnd {
                     drop(self.reads.remove(ticket as usize).send(result))
                 }
                 GatewayOutput::Batch(batch, summary) => {
+                    self.log_time.send_replace((batch.log_time > 0).then_some((batch.log_time, now)));
                     drop(self.log_events.send(LogEvent::Batch(batch, summary)))
                 }
                 GatewayOutput::FeedStarted(revision) => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use folkring_api::v1::Reason;
-use folkring_book::{UnknownCause, WriteResult};
+use folkring_book::{UnixMillis, UnknownCause, WriteResult};
 use folkring_protocol::gateway::{PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass};
 use folkring_protocol::{ClusterMap, Settings, StageTimes};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -68,6 +68,8 @@ pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
     cancels: mpsc::UnboundedSender<Submission>,
     pub view: watch::Receiver<CoreView>,
+    /// The time of the last log entry, and when that entry arrived.
+    log_time: watch::Receiver<Option<(UnixMillis, Instant)>>,
     pub overload: Arc<Overload>,
 }
 
@@ -95,6 +97,12 @@ impl Batch {
 }
 
 impl CoreHandle {
+    /// Does not depend on this machine's wall clock. `None` before the first log entry.
+    pub fn estimate_log_time(&self) -> Option<UnixMillis> {
+        let (log_time, received_at) = (*self.log_time.borrow())?;
+        Some(log_time + received_at.elapsed().as_millis() as u64)
+    }
+
     pub async fn submit_write(
         &self,
         fleet: Arc<Fleet>,
