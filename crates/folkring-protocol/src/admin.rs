@@ -13,9 +13,15 @@ pub enum AdminCommand {
         token_id: String,
         expires_at: UnixMillis,
     },
+    /// Depends on the clocks of the tokens' issuers, unlike [`Self::RevokeIssuedTokens`].
     RevokeSubject {
         subject: Subject,
         issued_before: UnixMillis,
+    },
+    /// Revokes the subject's tokens whose issuer knew no revocation version above `max_revocation_version`.
+    RevokeIssuedTokens {
+        subject: Subject,
+        max_revocation_version: u64,
     },
     /// Adds each address that is not in the map yet as a gateway machine. The controller assigns other
     /// roles once the machines run.

@@ -1,14 +1,16 @@
 //! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
 
 mod extension;
+mod revocation;
 mod time_rewinds;
 
 use std::collections::BTreeMap;
 
-use folkring_book::{SLOT_COUNT, Slot, Subject, UnixMillis, define_id};
+use folkring_book::{SLOT_COUNT, Slot, define_id};
 use serde::{Deserialize, Serialize};
 
 pub use self::extension::MapExtension;
+pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
 define_id! { MachineId(u32) }
@@ -134,14 +136,6 @@ pub struct NodeSpec {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSpec {
     pub replicas: [NodeId; REPLICA_COUNT],
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocations {
-    /// Token id to the token's expiry, after which the entry can be dropped.
-    pub tokens: BTreeMap<String, UnixMillis>,
-    /// Subject to the time before which its tokens are invalid.
-    pub subjects: BTreeMap<Subject, UnixMillis>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

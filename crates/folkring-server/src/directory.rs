@@ -25,6 +25,7 @@ use crate::files::{
     create_private_directory, read_text, remove_file, sync_files, write_file, write_unsynced_file,
 };
 use crate::machine::Machine;
+use crate::operator::Operator;
 use crate::tls::CertificateAuthority;
 use crate::token::{self, IssuedToken};
 
@@ -125,6 +126,14 @@ impl ClusterDirectory {
         })
     }
 
+    /// Asks the cluster. If no node answers, the result is that of the saved map. An outdated value is safe: it only
+    /// makes a new token invalid if its subject has been revoked since.
+    pub fn fetch_revocation_version(&self) -> Result<u64> {
+        let mut operator = Operator::open(self)?;
+        operator.refresh_map()?;
+        Ok(operator.map().get_revocation_version())
+    }
+
     pub fn create_token(
         &self,
         role: token::Role,
@@ -132,7 +141,26 @@ impl ClusterDirectory {
         member_id: Option<u64>,
         lifetime: Duration,
     ) -> Result<IssuedToken> {
-        token::create_token(&self.read_secret("token.key")?, role, subject, member_id, lifetime)
+        self.create_token_at_version(role, subject, member_id, lifetime, self.fetch_revocation_version()?)
+    }
+
+    /// Like [`Self::create_token`], but contacts no node.
+    pub fn create_token_at_version(
+        &self,
+        role: token::Role,
+        subject: &str,
+        member_id: Option<u64>,
+        lifetime: Duration,
+        revocation_version: u64,
+    ) -> Result<IssuedToken> {
+        token::create_token(
+            &self.read_secret("token.key")?,
+            role,
+            subject,
+            member_id,
+            lifetime,
+            revocation_version,
+        )
     }
 
     /// Creates the directory and excludes other commands that change it, until the result is dropped.
@@ -163,7 +191,7 @@ impl ClusterDirectory {
 
         let token_keys = token::generate_key_pair()?;
         write_file(&self.secret_file("token.key"), token_keys.secret_key)?;
-        self.write_admin_token()?;
+        self.write_admin_token(&map)?;
         let authority = CertificateAuthority::generate()?;
         write_file(&self.secret_file("ca.key"), authority.to_key_pem())?;
         write_file(&bundle.ca_certificate_file(), authority.issue_root_certificate()?)?;
@@ -203,8 +231,10 @@ impl ClusterDirectory {
         sync_files(&paths)
     }
 
-    pub(crate) fn write_admin_token(&self) -> Result<()> {
-        let issued = self.create_token(token::Role::Admin, "admin", None, ADMIN_TOKEN_LIFETIME)?;
+    pub(crate) fn write_admin_token(&self, map: &ClusterMap) -> Result<()> {
+        let version = map.get_revocation_version();
+        let issued =
+            self.create_token_at_version(token::Role::Admin, "admin", None, ADMIN_TOKEN_LIFETIME, version)?;
         write_file(&self.admin_token_file(), issued.token)
     }
 

@@ -62,6 +62,9 @@ pub struct Claims {
     pub member_id: Option<u64>,
     pub issued_at_ms: u64,
     pub expires_at_ms: u64,
+    /// That of the newest cluster map that the issuer knew. Any later revocation of the subject covers the token.
+    #[serde(default)]
+    pub revocation_version: u64,
 }
 
 /// Both keys in PASERK text form.
@@ -89,6 +92,7 @@ pub fn create_token(
     subject: &str,
     member_id: Option<u64>,
     lifetime: Duration,
+    revocation_version: u64,
 ) -> anyhow::Result<IssuedToken> {
     ensure!(
         (1..=MAX_SUBJECT_BYTES).contains(&subject.len()) && !subject.contains(char::is_control),
@@ -98,20 +102,41 @@ pub fn create_token(
         member_id.is_none() || role == Role::Trader,
         "member_id applies only to role trader, not to {role}"
     );
-    let secret_key = AsymmetricSecretKey::<V4>::try_from(secret_key.trim())
-        .context("the token secret key is not a PASERK k4.secret key")?;
     let issued_at_ms = get_unix_time_ms();
+    let expires_at_ms = issued_at_ms + lifetime.min(MAX_LIFETIME).as_millis() as u64;
     let claims = Claims {
-        token_id: format!("{:032x}", rand::random::<u128>()),
+        token_id: generate_token_id(expires_at_ms),
         subject: subject.to_owned(),
         role,
         member_id,
         issued_at_ms,
-        expires_at_ms: issued_at_ms + lifetime.min(MAX_LIFETIME).as_millis() as u64,
+        expires_at_ms,
+        revocation_version,
     };
-    let token = PublicToken::sign(&secret_key, &serde_json::to_vec(&claims)?, None, None)
-        .context("cannot sign the token")?;
-    Ok(IssuedToken { token, token_id: claims.token_id })
+    Ok(IssuedToken { token: sign_claims(secret_key, &claims)?, token_id: claims.token_id })
+}
+
+/// `claims` must serialize as [`Claims`] do.
+pub fn sign_claims(secret_key: &str, claims: &impl Serialize) -> anyhow::Result<String> {
+    let secret_key = AsymmetricSecretKey::<V4>::try_from(secret_key.trim())
+        .context("the token secret key is not a PASERK k4.secret key")?;
+    PublicToken::sign(&secret_key, &serde_json::to_vec(claims)?, None, None).context("cannot sign the token")
+}
+
+/// Ends each token id that contains an expiry. One in 2^32 of the random ids of release 0.1 ends so too.
+const TOKEN_ID_SUFFIX: &str = "f01c0002";
+
+/// Returns 60 random bits, the expiry in seconds and the suffix. With the expiry in the id, the cluster can drop a
+/// revocation although the operator names only the id.
+fn generate_token_id(expires_at_ms: u64) -> String {
+    format!("{:015x}{:09x}{TOKEN_ID_SUFFIX}", rand::random::<u64>() >> 4, expires_at_ms.div_ceil(1_000))
+}
+
+/// Returns a Unix time in milliseconds at which the token has expired, if `token_id` contains one.
+pub(crate) fn decode_expiry(token_id: &str) -> Option<u64> {
+    let (digits, suffix) = token_id.get(15..)?.split_at_checked(9)?;
+    let expires_at_s = u64::from_str_radix(digits, 16).ok()?;
+    suffix.eq_ignore_ascii_case(TOKEN_ID_SUFFIX).then_some(expires_at_s * 1_000)
 }
 
 /// Keeps every expiry within the range of RFC 3339.
@@ -159,7 +184,7 @@ mod tests {
     #[test]
     fn verifies_token_with_any_configured_key_and_no_other() {
         let (old_keys, new_keys) = (generate_key_pair().unwrap(), generate_key_pair().unwrap());
-        let issued = create_token(&new_keys.secret_key, Role::Trader, "shop", Some(7), LIFETIME).unwrap();
+        let issued = create_token(&new_keys.secret_key, Role::Trader, "shop", Some(7), LIFETIME, 0).unwrap();
         let public_keys = [old_keys.public_key, new_keys.public_key];
 
         let claims = Verifier::new(&public_keys).unwrap().verify_token(&issued.token).unwrap();
@@ -172,11 +197,20 @@ mod tests {
     }
 
     #[test]
+    fn token_id_contains_the_expiry_unless_it_is_wholly_random() {
+        for (expires_at_ms, expected) in [(1, 1_000), (40_000_000_000_000, 40_000_000_000_000)] {
+            let token_id = generate_token_id(expires_at_ms).to_uppercase();
+            assert_eq!((token_id.len(), decode_expiry(&token_id)), (32, Some(expected)));
+        }
+        assert_eq!(decode_expiry("8c1f6b0e5a7d4f3200000000a4b5c6d7"), None);
+    }
+
+    #[test]
     fn refuses_invalid_subject_and_member_id_on_other_roles() {
         let secret_key = generate_key_pair().unwrap().secret_key;
-        assert!(create_token(&secret_key, Role::Solver, "fleet", Some(7), LIFETIME).is_err());
+        assert!(create_token(&secret_key, Role::Solver, "fleet", Some(7), LIFETIME, 0).is_err());
         for subject in ["", "a\nb", &"x".repeat(65)] {
-            assert!(create_token(&secret_key, Role::Solver, subject, None, LIFETIME).is_err());
+            assert!(create_token(&secret_key, Role::Solver, subject, None, LIFETIME, 0).is_err());
         }
     }
 }

@@ -7,6 +7,7 @@ use thiserror::Error;
 
 use crate::admin::AdminCommand;
 use crate::batch::{CommittedBatch, RequestDigest};
+use crate::map::Authorization;
 use crate::query::{Scan, ScanCursor, ScanItems};
 use crate::status::ClusterStatus;
 
@@ -16,6 +17,7 @@ use crate::status::ClusterStatus;
 pub struct PreparedWrite {
     pub(crate) digest: RequestDigest,
     pub(crate) request: WriteRequest,
+    pub(crate) authorization: Authorization,
 }
 
 impl PreparedWrite {
@@ -23,7 +25,13 @@ impl PreparedWrite {
     pub fn new(request: WriteRequest, buffer: &mut Vec<u8>) -> Result<Self, Rejection> {
         request.check_structure()?;
         let body_hash = request.operation.compute_body_hash(buffer);
-        Ok(Self { digest: RequestDigest { key: request.compute_key(), body_hash }, request })
+        let digest = RequestDigest { key: request.compute_key(), body_hash };
+        Ok(Self { digest, request, authorization: Authorization::default() })
+    }
+
+    #[inline]
+    pub fn with_authorization(self, authorization: Authorization) -> Self {
+        Self { authorization, ..self }
     }
 }
 

@@ -8,11 +8,14 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::revocation::RevocationVersions;
+
 /// A map of storage format 2 has the default value of every field but `is_growth_pending`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapExtension {
     /// Machines were added, and the controller has not yet raised the role counts.
     pub is_growth_pending: bool,
+    pub revocation_versions: RevocationVersions,
     pub time_rewinds: super::TimeRewinds,
 }
 

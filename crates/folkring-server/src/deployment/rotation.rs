@@ -45,7 +45,7 @@ pub fn rotate_keys(directory: &ClusterDirectory, step: RotationStep) -> Result<(
             let mut operator = Operator::open(directory)?;
             operator.refresh_map()?;
             directory.issue_certificates(operator.map(), |_| true)?;
-            directory.write_admin_token()?;
+            directory.write_admin_token(operator.map())?;
             remove_file(&directory.secret_file("ca.next.key"))?;
             remove_file(&directory.secret_file("token.next.key"))
         }

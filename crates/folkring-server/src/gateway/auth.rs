@@ -2,13 +2,18 @@
 //!
 //! A signature check costs as much as dozens of requests, so verified tokens are cached. Expiry and revocation are
 //! checked on every request and on every message of an open stream.
+//!
+//! The gateway's map may lack an acknowledged revocation. A write therefore carries an [`Authorization`], which the
+//! proxy checks. A linearizable read returns only once the map is current, and the token is then checked again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use axum::http::{HeaderMap, header};
 use folkring_api::Timestamp;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{MemberId, Subject};
+use folkring_protocol::map::{Authorization, TokenIdentity, compute_fingerprint};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -25,6 +30,9 @@ pub struct Caller {
     pub claims: Claims,
     pub subject: Subject,
     pub fleet: Arc<Fleet>,
+    token_fingerprint: u32,
+    /// The highest revocation version at which the token was valid.
+    checked_version: AtomicU64,
 }
 
 pub struct Authenticator {
@@ -61,7 +69,8 @@ impl Authenticator {
         // Members can number in the millions, and neither propose nor follow the feed.
         let fleet =
             if claims.member_id.is_some() { Arc::default() } else { self.fleets.get_or_create(&subject) };
-        let caller = Arc::new(Caller { claims, subject, fleet });
+        let (token_fingerprint, checked_version) = (compute_fingerprint(&claims.token_id), AtomicU64::new(0));
+        let caller = Arc::new(Caller { claims, subject, fleet, token_fingerprint, checked_version });
         let mut callers = self.callers.write();
         if callers.len() >= MAX_CACHED_TOKEN_COUNT {
             callers.clear();
@@ -71,20 +80,42 @@ impl Authenticator {
     }
 
     pub fn check_validity(&self, caller: &Caller) -> ApiResult<()> {
-        let Claims { token_id, issued_at_ms, expires_at_ms, .. } = &caller.claims;
-        if get_unix_time_ms() >= *expires_at_ms {
+        let Claims {
+            ref token_id,
+            ref subject,
+            issued_at_ms: issued_at,
+            expires_at_ms: expires_at,
+            revocation_version,
+            ..
+        } = caller.claims;
+        if get_unix_time_ms() >= expires_at {
             return Err(create_token_error(format_args!("token_id {token_id} has expired")));
         }
-        let revocations = &self.view.borrow().map.revocations;
-        if revocations.tokens.contains_key(token_id)
-            || revocations
-                .subjects
-                .get(&caller.subject)
-                .is_some_and(|issued_before| issued_at_ms < issued_before)
-        {
+        let map = &self.view.borrow().map;
+        if map.is_token_revoked(TokenIdentity {
+            token_id,
+            subject,
+            issued_at,
+            expires_at,
+            revocation_version,
+        }) {
             return Err(create_token_error(format_args!("token_id {token_id} was revoked")));
         }
+        // The load keeps the cache line shared between threads.
+        if caller.checked_version.load(Relaxed) < map.get_revocation_version() {
+            caller.checked_version.fetch_max(map.get_revocation_version(), Relaxed);
+        }
         Ok(())
+    }
+
+    /// Returns the result of `read`, unless the token has become invalid meanwhile.
+    pub async fn authorize_result<T>(
+        &self,
+        caller: &Caller,
+        read: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<T> {
+        let result = read.await;
+        self.check_validity(caller).and(result)
     }
 }
 
@@ -93,6 +124,13 @@ fn create_token_error(cause: impl std::fmt::Display) -> ApiError {
 }
 
 impl Caller {
+    pub fn get_authorization(&self) -> Authorization {
+        Authorization {
+            revocation_version: self.checked_version.load(Relaxed),
+            token_fingerprint: self.token_fingerprint,
+        }
+    }
+
     pub fn is_admin(&self) -> bool {
         self.claims.role == Role::Admin
     }

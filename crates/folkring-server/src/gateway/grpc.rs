@@ -102,6 +102,13 @@ impl Router {
     ) -> ApiResult<Response> {
         let service = self.service.clone();
         macro_rules! call_unary {
+            ($method:ident) => {{
+                let read = service.$method(&caller, Message::decode(request)?);
+                create_unary_response(&service.authenticator.authorize_result(&caller, read).await?)
+            }};
+        }
+        // A command may revoke its own caller.
+        macro_rules! call_command {
             ($method:ident) => {
                 create_unary_response(&service.$method(&caller, Message::decode(request)?).await?)
             };
@@ -119,9 +126,9 @@ impl Router {
             "GetFleetStatistics" => call_unary!(get_fleet_statistics),
             "GetActivity" => call_unary!(get_activity),
             "GetClusterStatus" => call_unary!(get_cluster_status),
-            "RunAdminCommand" => call_unary!(run_admin_command),
+            "RunAdminCommand" => call_command!(run_admin_command),
             "ReadBackup" => call_unary!(read_backup),
-            "RevokeToken" => call_unary!(revoke_token),
+            "RevokeToken" => call_command!(revoke_token),
             "StreamSnapshot" => {
                 create_response(service.stream_snapshot(caller, Message::decode(request)?).await?)
             }

@@ -35,7 +35,8 @@ macro_rules! get_route {
                 let mut request: $request = request;
                 apply_path_id(&uri, stringify!($id_field), &mut request.$id_field)?;
             )?
-            ApiResult::Ok(create_json_response(StatusCode::OK, &service.$method(&caller, request).await?))
+            let response = service.authenticator.authorize_result(&caller, service.$method(&caller, request));
+            ApiResult::Ok(create_json_response(StatusCode::OK, &response.await?))
         })
     };
 }

@@ -66,6 +66,11 @@ impl Service {
         Ok(revision)
     }
 
+    /// Checks the token against every revocation that has been acknowledged so far.
+    pub async fn confirm_caller(&self, caller: &Caller) -> ApiResult<()> {
+        self.authenticator.authorize_result(caller, self.read_revision()).await.map(drop)
+    }
+
     pub async fn get_proposal(
         &self,
         caller: &Caller,
@@ -83,6 +88,7 @@ impl Service {
                 format!("proposal_id byte length {length} is outside the range 1 to {MAX_REQUEST_ID_BYTES}");
             return Err(ApiError::invalid_argument(message));
         }
+        self.confirm_caller(caller).await?;
         let request = ReadRequest::Proposal { subject, proposal_id: proposal_id.as_str().into() };
         read_core!(let ReadResponse::Proposal(result) = self, request);
         result.map(|result| (&*result).into()).ok_or_else(|| {

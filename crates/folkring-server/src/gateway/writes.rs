@@ -71,13 +71,13 @@ impl Service {
         }
         let kind = OperationKind::from(&operation);
         let request = WriteRequest { subject: caller.subject.clone(), request_id, operation };
-        Ok(PreparedWrite::new(request, buffer).map(|prepared| Write { prepared, kind }).inspect_err(
-            |rejection| {
-                let reason = rejection.reason().into();
-                caller.fleet.count_result(kind, reason);
-                self.metrics.get_write_counter(kind, Outcome::Rejected, reason).inc();
-            },
-        ))
+        let prepared = PreparedWrite::new(request, buffer)
+            .map(|write| write.with_authorization(caller.get_authorization()));
+        Ok(prepared.map(|prepared| Write { prepared, kind }).inspect_err(|rejection| {
+            let reason = rejection.reason().into();
+            caller.fleet.count_result(kind, reason);
+            self.metrics.get_write_counter(kind, Outcome::Rejected, reason).inc();
+        }))
     }
 
     /// Yields framed `WriteResultBatch` messages. Requests are read only while this stream is polled, so a client

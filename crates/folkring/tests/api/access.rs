@@ -11,7 +11,8 @@ use crate::support::*;
 fn requires_valid_token_on_every_documented_route() {
     let document: Value = serde_json::from_str(&read_project_file("docs/openapi.json")).unwrap();
     let foreign_token =
-        create_token(&generate_key_pair().unwrap().secret_key, Role::Admin, "admin", None, TIMEOUT).unwrap();
+        create_token(&generate_key_pair().unwrap().secret_key, Role::Admin, "admin", None, TIMEOUT, 0)
+            .unwrap();
     let expired_token = CLUSTER.directory().create_token(Role::Admin, "admin", None, Duration::ZERO).unwrap();
     for (token, message_part) in
         [("", "Bearer"), (&foreign_token.token, "not signed"), (&expired_token.token, "expired")]

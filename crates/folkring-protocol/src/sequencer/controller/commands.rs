@@ -7,30 +7,27 @@ use crate::map::{MachineAddress, MachineSpec, REPLICA_COUNT, Retirement};
 use crate::topology::{MAX_MACHINE_COUNT, MIN_VOTER_COUNT, add_node, assign_links};
 use crate::{ClusterMap, MachineId, Role, ShardId};
 
-/// Every node holds the revocations, and every map entry repeats them.
-const MAX_REVOCATION_COUNT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 255;
 
 /// Leaves `map` unchanged if it returns an error.
 pub(in crate::sequencer) fn execute_command(
     map: &mut ClusterMap,
     command: AdminCommand,
-    log_time: UnixMillis,
+    now: UnixMillis,
 ) -> Result<(), String> {
     let mut next = map.clone();
     match command {
         AdminCommand::RevokeToken { token_id, expires_at } => {
             check_name("token_id", &token_id)?;
-            let expiry = next.revocations.tokens.entry(token_id).or_default();
-            *expiry = expires_at.max(*expiry);
-            next.revocations.tokens.retain(|_, expires_at| *expires_at >= log_time);
-            check_revocation_count("tokens", next.revocations.tokens.len())?;
+            next.revoke_token(token_id, expires_at, now)?;
         }
         AdminCommand::RevokeSubject { subject, issued_before } => {
             check_name("subject", &subject)?;
-            let time = next.revocations.subjects.entry(subject).or_default();
-            *time = issued_before.max(*time);
-            check_revocation_count("subjects", next.revocations.subjects.len())?;
+            next.revoke_subject_by_time(subject, issued_before)?;
+        }
+        AdminCommand::RevokeIssuedTokens { subject, max_revocation_version } => {
+            check_name("subject", &subject)?;
+            next.revoke_subject_by_version(subject, max_revocation_version)?;
         }
         AdminCommand::AddMachines { addresses } => add_machines(&mut next, addresses)?,
         AdminCommand::DrainMachine { machine_id } => {
@@ -58,15 +55,6 @@ fn check_name(field_name: &str, value: &str) -> Result<(), String> {
         1..=MAX_NAME_BYTES => Ok(()),
         length => Err(format!("{field_name} has {length} bytes, outside the range 1 to {MAX_NAME_BYTES}")),
     }
-}
-
-fn check_revocation_count(kind: &str, count: usize) -> Result<(), String> {
-    if count > MAX_REVOCATION_COUNT {
-        return Err(format!(
-            "{MAX_REVOCATION_COUNT} {kind} are already revoked; rotate the token key instead"
-        ));
-    }
-    Ok(())
 }
 
 fn check_machine_id(map: &ClusterMap, machine_id: MachineId) -> Result<(), String> {

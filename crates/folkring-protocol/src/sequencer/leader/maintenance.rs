@@ -69,7 +69,7 @@ impl Leader {
         }
         self.maintenance.replies.drain(..).for_each(|(to, reply)| context.send_message(to, reply));
         let header = if !self.maintenance.commands.is_empty() {
-            Some(self.execute_commands(&consensus.applied().map))
+            Some(self.execute_commands(context, &consensus.applied().map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
             self.leave_contended_machine(context, consensus);
@@ -123,13 +123,13 @@ impl Leader {
     }
 
     /// Commands take an entry even if they change nothing, because a deposed leader's map may be outdated.
-    fn execute_commands(&mut self, map: &ClusterMap) -> EntryHeader {
+    fn execute_commands(&mut self, context: &Context, map: &ClusterMap) -> EntryHeader {
+        // Log time stays ahead after the clocks were set back.
+        let now = self.log_time.min(context.wall_clock);
         let mut next = map.clone();
         let commands = self.maintenance.commands.drain(..);
         let results: Vec<_> = commands
-            .map(|(from, tag, command)| {
-                (from, tag, controller::execute_command(&mut next, command, self.log_time))
-            })
+            .map(|(from, tag, command)| (from, tag, controller::execute_command(&mut next, command, now)))
             .collect();
         let version = map.version + u64::from(next != *map);
         for (from, tag, result) in results {

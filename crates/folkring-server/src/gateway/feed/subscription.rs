@@ -46,6 +46,7 @@ impl Service {
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
         let mut subscription =
             Subscription::open(self.clone(), request.after_revision.map(Revision), format).await?;
+        self.authenticator.check_validity(&caller)?;
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;

@@ -248,6 +248,15 @@ fn owner_changes_only_when_all_destination_replicas_hold_the_slot() {
 }
 
 #[test]
+fn revokes_a_token_after_ten_thousand_stored_revocations_without_an_expiry() {
+    let mut map = build_map(3);
+    map.revocations.tokens.extend((0..10_000).map(|index| (index.to_string(), u64::MAX)));
+    super::execute_command(&mut map, AdminCommand::RevokeToken { token_id: "new".into(), expires_at: 2 }, 1)
+        .unwrap();
+    assert_eq!(map.revocations.tokens.len(), 10_001);
+}
+
+#[test]
 fn invalid_command_names_its_field() {
     let mut model = Model::new(3);
     for (command, expected) in [
