@@ -1,9 +1,11 @@
 //! The reference solver: finds loops of 3 to 8 legs in a replica of the book and proposes them.
 //!
-//! [`Solver`] does no I/O; [`run_solver`] connects it to a cluster. [`compute_quantities`] is also useful to
-//! solvers with a search of their own.
+//! [`Solver`] does no I/O; [`run_solver`] connects it to a cluster, and [`LoopFinder`] leaves the proposals to its
+//! caller. [`compute_quantities`] is also useful to solvers with a search of their own.
 
+mod finder;
 mod graph;
+mod live_solver;
 mod quantities;
 mod reservations;
 mod round;
@@ -13,6 +15,8 @@ mod solver;
 mod sweep;
 mod valuation;
 
+pub use finder::LoopFinder;
+pub use live_solver::{LoopOutcome, MIN_ROUND_DURATION};
 pub use quantities::{LegLimits, Quantities, compute_quantities};
-pub use runner::{MIN_ROUND_DURATION, SolverReport, StopCondition, run_solver};
+pub use runner::{SolverReport, StopCondition, run_solver};
 pub use solver::{RoundResult, Solver};

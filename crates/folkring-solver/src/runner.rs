@@ -1,13 +1,10 @@
-//! Connects a [`Solver`] to a cluster: applies the feed, proposes loops and releases their offers.
-//!
-//! An offer stays reserved until the replica shows its proposal's result, so a solver never competes with
-//! itself.
+//! Connects a [`LiveSolver`] to a cluster: follows the feed and proposes every loop that it finds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use folkring_book::{Leg, OfferId, Revision};
+use folkring_book::{Leg, Revision};
 use folkring_client::v1::{self, Outcome, Reason};
 use folkring_client::{BookUpdate, Client, Error, Operation, Result, generate_request_id};
 use futures::future::BoxFuture;
@@ -16,15 +13,10 @@ use futures::{FutureExt, StreamExt};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use crate::{RoundResult, Solver};
+use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
+use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult};
 
 const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
-/// After this time, a round of searches ends as soon as it has a loop or the feed has a frame.
-pub const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
-/// Threads are idle while a round waits for its last search, so a quiet book gets long rounds.
-const MAX_ROUND_DURATION: Duration = Duration::from_millis(250);
-/// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.
-const REJECTION_BACKOFF: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StopCondition {
@@ -73,11 +65,8 @@ impl Default for SolverReport {
 
 struct Runner {
     client: Client,
-    solver: Solver,
+    live: LiveSolver,
     proposals: FuturesUnordered<BoxFuture<'static, (Vec<Leg>, v1::WriteResult)>>,
-    /// Cleared loops that the replica has yet to show.
-    cleared: BTreeMap<Revision, Vec<Leg>>,
-    rejected: VecDeque<(Instant, OfferId)>,
     report: SolverReport,
 }
 
@@ -88,22 +77,14 @@ pub async fn run_solver(
     thread_count: NonZeroUsize,
     progress: watch::Sender<SolverReport>,
 ) -> Result<SolverReport> {
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(thread_count.get())
-        .thread_name(|index| format!("solver-{index}"))
-        .build()
-        .map_err(|error| {
-            Error::new(
-                Reason::InvalidArgument,
-                format!("cannot start {thread_count} solver threads: {error}"),
-            )
-        })?;
+    let pool = create_thread_pool(thread_count)?;
+    let live = LiveSolver::new(Revision(client.get_revision().await?));
     let (_cancel_on_drop, cancelled) = oneshot::channel::<()>();
     let run_until_cancelled = async move {
         tokio::select! {
             biased;
             _ = cancelled => Ok(SolverReport::default()),
-            report = Runner::new(client).run(stop, progress) => report,
+            report = Runner::new(client, live).run(stop, progress) => report,
         }
     };
     let runtime = tokio::runtime::Handle::current();
@@ -112,15 +93,8 @@ pub async fn run_solver(
 }
 
 impl Runner {
-    fn new(client: Client) -> Self {
-        Self {
-            client,
-            solver: Solver::new(Default::default(), 0),
-            proposals: FuturesUnordered::new(),
-            cleared: BTreeMap::new(),
-            rejected: VecDeque::new(),
-            report: SolverReport::default(),
-        }
+    fn new(client: Client, live: LiveSolver) -> Self {
+        Self { client, live, proposals: FuturesUnordered::new(), report: SolverReport::default() }
     }
 
     async fn run(
@@ -128,25 +102,19 @@ impl Runner {
         stop: StopCondition,
         progress: watch::Sender<SolverReport>,
     ) -> Result<SolverReport> {
-        // A gateway's feed may lag, and a loop among offers acknowledged before the start must be found.
-        let start_revision = Revision(self.client.get_revision().await?);
         let mut updates = self.client.follow_book();
         loop {
             for _ in 0..updates.len() {
                 updates.try_recv().map_or(Ok(()), |update| self.handle_update(update, stop))?;
             }
-            self.release_offers();
+            self.live.release_offers();
+            self.report.has_book = self.live.has_book;
             let is_idle = self.search_loops(|| !updates.is_empty());
-            self.report.open_offer_count = self.solver.book().len();
-            self.report.revision = self.solver.book().revision().0;
-            let has_reservations =
-                !(self.proposals.is_empty() && self.cleared.is_empty() && self.rejected.is_empty());
-            let has_sweep_ended = self.report.has_book
-                && is_idle
-                && !has_reservations
-                && self.solver.book().revision() >= start_revision;
+            self.report.open_offer_count = self.live.solver.book().len();
+            self.report.revision = self.live.solver.book().revision().0;
+            let has_sweep_ended = is_idle && self.proposals.is_empty() && self.live.is_current();
             self.report.truncated_search_count = match has_sweep_ended {
-                true => self.solver.truncated_search_count(),
+                true => self.live.solver.truncated_search_count(),
                 false => self.report.open_offer_count.max(1) as u64,
             };
             self.report.is_complete = self.report.truncated_search_count == 0;
@@ -165,25 +133,19 @@ impl Runner {
                 }
                 Some(update) = updates.recv() => self.handle_update(update, stop)?,
                 () = tokio::task::yield_now(), if can_search => {}
-                () = wait_for_backoff(), if !can_search && !self.rejected.is_empty() => {}
+                () = wait_for_backoff(), if !can_search && self.live.has_rejected_offers() => {}
             }
         }
     }
 
     /// The number of further proposals that may be pending. A round can exceed it by one for each thread.
     fn count_free_proposals(&self) -> usize {
-        MAX_PENDING_PROPOSAL_COUNT.saturating_sub(self.proposals.len() + self.cleared.len())
+        MAX_PENDING_PROPOSAL_COUNT.saturating_sub(self.proposals.len() + self.live.count_unconfirmed_loops())
     }
 
     fn handle_update(&mut self, update: Result<BookUpdate>, stop: StopCondition) -> Result<()> {
         match update {
-            Ok(BookUpdate::Snapshot(book)) => {
-                self.solver = Solver::new(*book, rand::random());
-                self.report.has_book = true;
-            }
-            Ok(BookUpdate::Frame { changes, last_revision }) => {
-                self.solver.apply_frame(&changes, last_revision)
-            }
+            Ok(update) => self.live.apply_update(update),
             Err(error) if error.is_transient() && stop == StopCondition::Never => {}
             Err(error) => return Err(error),
         }
@@ -199,7 +161,7 @@ impl Runner {
                 || elapsed >= MAX_ROUND_DURATION
                 || (elapsed >= MIN_ROUND_DURATION && (loop_count > 0 || has_update()))
         };
-        let RoundResult::Loops(loops) = self.solver.search_loops(should_stop) else { return true };
+        let RoundResult::Loops(loops) = self.live.solver.search_loops(should_stop) else { return true };
         self.proposals.extend(loops.into_iter().map(|legs| propose_loop(self.client.clone(), legs).boxed()));
         false
     }
@@ -214,38 +176,17 @@ impl Runner {
         if is_denied || (has_timed_out && stop == StopCondition::Idle) {
             return Err(Error::new(result.reason(), result.message));
         }
-        if result.outcome() == Outcome::Committed {
+        let outcome = if result.outcome() == Outcome::Committed {
             self.report.cleared_count += 1;
-            self.cleared.insert(Revision(result.revision), legs);
+            LoopOutcome::Cleared(Revision(result.revision))
         } else {
             *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
-            for (index, leg) in (0..).zip(legs) {
-                if result.leg_index.is_none_or(|leg_index| leg_index == index) {
-                    self.rejected.push_back((Instant::now() + REJECTION_BACKOFF, leg.offer_id));
-                } else {
-                    self.solver.release_offer(leg.offer_id);
-                }
-            }
-        }
+            LoopOutcome::NotCleared { leg_index: result.leg_index }
+        };
+        self.live.record_outcome(legs.iter().map(|leg| leg.offer_id).collect(), outcome);
         self.report.proposal_count += 1;
         self.report.win_rate = self.report.cleared_count as f64 / self.report.proposal_count as f64;
         Ok(())
-    }
-
-    fn release_offers(&mut self) {
-        while let Some(entry) = self.cleared.first_entry()
-            && *entry.key() <= self.solver.book().revision()
-        {
-            let legs = entry.remove();
-            legs.iter().for_each(|leg| self.solver.release_offer(leg.offer_id));
-            // The remainder of a seed that had one loop is likely to have another.
-            self.solver.prioritize_offer(legs[legs.len() - 1].offer_id);
-        }
-        while let Some((_, offer_id)) =
-            self.rejected.pop_front_if(|(deadline, _)| *deadline <= Instant::now())
-        {
-            self.solver.release_offer(offer_id);
-        }
     }
 }
 

@@ -82,7 +82,9 @@ pub(super) fn parse_authorities(pem: &str) -> Result<Arc<WebPkiServerVerifier>, 
     roots.add_parsable_certificates(
         certificates.map_err(|error| format!("the CA certificate is not valid PEM: {error}"))?,
     );
-    WebPkiServerVerifier::builder_with_provider(roots.into(), rustls::crypto::ring::default_provider().into())
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let provider = rustls::crypto::ring::default_provider();
+    WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into())
         .build()
         .map_err(|_| "expected at least one CA certificate in PEM format".to_owned())
 }

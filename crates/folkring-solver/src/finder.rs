@@ -1,0 +1,136 @@
+//! The reference solver's search for a caller that decides which loops to propose, and proposes them itself.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use folkring_book::{Leg, OfferId, Revision};
+use folkring_client::v1::Reason;
+use folkring_client::{BookUpdate, Client, Error, Result};
+use tokio::sync::{Mutex, mpsc};
+
+use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
+use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, StopCondition};
+
+/// A call searches at least this long unless its batch is full, so that a caller that waits for the results of each
+/// batch spends most of its time searching.
+const BATCH_DURATION: Duration = Duration::from_millis(20);
+
+/// Has a replica of its own. It searches and applies the feed only during [`Self::find_loops`].
+pub struct LoopFinder {
+    state: Arc<Mutex<FinderState>>,
+    pool: Arc<rayon::ThreadPool>,
+    /// Holds at most one entry for each loop that was returned.
+    outcomes: mpsc::UnboundedSender<(Vec<OfferId>, LoopOutcome)>,
+}
+
+struct FinderState {
+    live: LiveSolver,
+    updates: mpsc::Receiver<Result<BookUpdate>>,
+    /// Precedes `updates`. A permanent error stays here.
+    next_update: Option<Result<BookUpdate>>,
+    outcomes: mpsc::UnboundedReceiver<(Vec<OfferId>, LoopOutcome)>,
+    /// Loops that no call has returned yet.
+    loops: VecDeque<Vec<Leg>>,
+    is_idle: bool,
+}
+
+impl LoopFinder {
+    /// Starts the download of the book. The search includes every write acknowledged before the call.
+    pub async fn open(client: &Client, thread_count: NonZeroUsize) -> Result<Self> {
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        let state = FinderState {
+            live: LiveSolver::new(Revision(client.get_revision().await?)),
+            updates: client.follow_book(),
+            next_update: None,
+            outcomes,
+            loops: VecDeque::new(),
+            is_idle: false,
+        };
+        Ok(Self {
+            state: Arc::new(state.into()),
+            pool: create_thread_pool(thread_count)?.into(),
+            outcomes: sender,
+        })
+    }
+
+    /// Waits for loops and returns up to `max_count`. No later loop has one of their offers until
+    /// [`Self::release_loop`]. The result is empty only if `stop` applies. Safe to cancel.
+    pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
+        let mut state = self.state.clone().lock_owned().await;
+        while state.loops.is_empty() {
+            let pool = self.pool.clone();
+            let search = move || pool.install(|| state.search_batch(max_count.get()).map(|()| state));
+            let result = tokio::task::spawn_blocking(search).await;
+            state = result.map_err(|error| Error::new(Reason::Unavailable, error))??;
+            if state.is_idle && state.loops.is_empty() {
+                if stop == StopCondition::Idle && state.live.is_current() {
+                    break;
+                }
+                state.wait_for_change().await;
+            }
+        }
+        let loop_count = state.loops.len().min(max_count.get());
+        Ok(state.loops.drain(..loop_count).collect())
+    }
+
+    /// Lets the search use the offers of a loop again, given in leg order, as soon as the replica reflects `outcome`.
+    pub fn release_loop(&self, offer_ids: Vec<OfferId>, outcome: LoopOutcome) {
+        self.outcomes.send((offer_ids, outcome)).expect("the finder owns the receiver");
+    }
+}
+
+impl FinderState {
+    /// Returns within about one round, so that a cancelled call stops searching.
+    fn search_batch(&mut self, max_count: usize) -> Result<()> {
+        let started_at = Instant::now();
+        let is_complete = |loop_count| {
+            let duration = if loop_count > 0 { BATCH_DURATION } else { MAX_ROUND_DURATION };
+            loop_count >= max_count || started_at.elapsed() >= duration
+        };
+        loop {
+            self.apply_changes()?;
+            let (round_started_at, earlier_count, updates) =
+                (Instant::now(), self.loops.len(), &self.updates);
+            let result = self.live.solver.search_loops(|loop_count| {
+                earlier_count + loop_count >= max_count
+                    || round_started_at.elapsed() >= MIN_ROUND_DURATION
+                        && (is_complete(earlier_count + loop_count) || !updates.is_empty())
+            });
+            self.is_idle = matches!(result, RoundResult::Idle);
+            if let RoundResult::Loops(loops) = result {
+                self.loops.extend(loops);
+            }
+            if self.is_idle || is_complete(self.loops.len()) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn apply_changes(&mut self) -> Result<()> {
+        for _ in 0..=self.updates.len() {
+            match self.next_update.take().or_else(|| self.updates.try_recv().ok()) {
+                Some(Ok(update)) => self.live.apply_update(update),
+                Some(Err(error)) if !error.is_transient() => {
+                    self.next_update = Some(Err(error.clone()));
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        while let Ok((offer_ids, outcome)) = self.outcomes.try_recv() {
+            self.live.record_outcome(offer_ids, outcome);
+        }
+        self.live.release_offers();
+        Ok(())
+    }
+
+    async fn wait_for_change(&mut self) {
+        tokio::select! {
+            Some(update) = self.updates.recv() => self.next_update = Some(update),
+            Some((offer_ids, outcome)) = self.outcomes.recv() => self.live.record_outcome(offer_ids, outcome),
+            () = tokio::time::sleep(REJECTION_BACKOFF), if self.live.has_rejected_offers() => {}
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A [`Solver`] whose loops are proposed to a cluster: it applies the feed and releases the offers of finished proposals.
+//!
+//! An offer stays reserved until the replica shows its proposal's result, so a solver never competes with itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use folkring_book::{OfferId, Revision};
+use folkring_client::v1::Reason;
+use folkring_client::{BookUpdate, Error, Result};
+
+use crate::Solver;
+
+/// After this time, a round of searches ends as soon as it has a loop or the feed has a frame.
+pub const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
+/// Threads are idle while a round waits for its last search, so a quiet book gets long rounds.
+pub(crate) const MAX_ROUND_DURATION: Duration = Duration::from_millis(250);
+/// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.
+pub(crate) const REJECTION_BACKOFF: Duration = Duration::from_millis(100);
+
+/// What became of a found loop.
+#[derive(Clone, Copy, Debug)]
+pub enum LoopOutcome {
+    Cleared(Revision),
+    /// It was rejected or not proposed. `leg_index` names the leg that caused a rejection.
+    NotCleared {
+        leg_index: Option<u32>,
+    },
+}
+
+pub(crate) fn create_thread_pool(thread_count: NonZeroUsize) -> Result<rayon::ThreadPool> {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get());
+    builder.thread_name(|index| format!("solver-{index}")).build().map_err(|error| {
+        Error::new(Reason::InvalidArgument, format!("cannot start {thread_count} solver threads: {error}"))
+    })
+}
+
+pub(crate) struct LiveSolver {
+    pub solver: Solver,
+    /// False until the first snapshot.
+    pub has_book: bool,
+    /// A gateway's feed may lag, and a loop among the offers acknowledged up to this revision must be found.
+    start_revision: Revision,
+    /// Cleared loops that the replica has yet to show.
+    cleared: BTreeMap<Revision, Vec<OfferId>>,
+    rejected: VecDeque<(Instant, OfferId)>,
+}
+
+impl LiveSolver {
+    pub fn new(start_revision: Revision) -> Self {
+        let solver = Solver::new(Default::default(), 0);
+        Self { solver, has_book: false, start_revision, cleared: BTreeMap::new(), rejected: VecDeque::new() }
+    }
+
+    pub fn apply_update(&mut self, update: BookUpdate) {
+        match update {
+            BookUpdate::Snapshot(book) => {
+                (self.solver, self.has_book) = (Solver::new(*book, rand::random()), true)
+            }
+            BookUpdate::Frame { changes, last_revision } => self.solver.apply_frame(&changes, last_revision),
+        }
+    }
+
+    pub fn count_unconfirmed_loops(&self) -> usize {
+        self.cleared.len()
+    }
+
+    pub fn has_rejected_offers(&self) -> bool {
+        !self.rejected.is_empty()
+    }
+
+    /// Whether the replica has reached the start revision and reflects every recorded outcome.
+    pub fn is_current(&self) -> bool {
+        self.has_book
+            && self.cleared.is_empty()
+            && self.rejected.is_empty()
+            && self.solver.book().revision() >= self.start_revision
+    }
+
+    pub fn record_outcome(&mut self, offer_ids: Vec<OfferId>, outcome: LoopOutcome) {
+        let leg_index = match outcome {
+            LoopOutcome::Cleared(revision) => {
+                return self.cleared.entry(revision).or_default().extend(offer_ids);
+            }
+            LoopOutcome::NotCleared { leg_index } => leg_index,
+        };
+        for (index, offer_id) in (0..).zip(offer_ids) {
+            if leg_index.is_none_or(|leg_index| leg_index == index) {
+                self.rejected.push_back((Instant::now() + REJECTION_BACKOFF, offer_id));
+            } else {
+                self.solver.release_offer(offer_id);
+            }
+        }
+    }
+
+    pub fn release_offers(&mut self) {
+        while let Some(entry) = self.cleared.first_entry()
+            && *entry.key() <= self.solver.book().revision()
+        {
+            let offer_ids = entry.remove();
+            offer_ids.iter().for_each(|&offer_id| self.solver.release_offer(offer_id));
+            // The remainder of a seed that had one loop is likely to have another.
+            offer_ids.last().inspect(|&&seed_id| self.solver.prioritize_offer(seed_id));
+        }
+        while let Some((_, offer_id)) =
+            self.rejected.pop_front_if(|(deadline, _)| *deadline <= Instant::now())
+        {
+            self.solver.release_offer(offer_id);
+        }
+    }
+}
