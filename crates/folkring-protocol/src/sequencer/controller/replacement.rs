@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Assessment;
 use super::placement::{Placement, STORAGE_RELAY};
 use crate::map::REPLICA_COUNT;
-use crate::topology::{DEDICATED_MACHINE_COUNT, compute_voter_count};
+use crate::topology::{DEDICATED_MACHINE_COUNT, MIN_VOTER_COUNT, compute_voter_count};
 use crate::{ClusterMap, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
@@ -82,6 +82,8 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
         let role = map.nodes[&node_id].role;
         let is_ready = match (role, predecessor) {
             (Role::Sequencer, Some(predecessor)) => !assessment.voters.contains(&predecessor),
+            // The cluster has shrunk again, so the node will not become a voter. It is then removed as surplus.
+            (Role::Sequencer, None) if compute_voter_count(map) == MIN_VOTER_COUNT => true,
             _ => assessment.healthy_nodes.contains(&node_id),
         };
         if !is_ready && !must_leave(map, assessment, node_id) {

@@ -153,6 +153,20 @@ fn voter_count_follows_the_machines_in_service() {
 }
 
 #[test]
+fn joining_sequencers_leave_if_the_cluster_shrinks_before_they_vote() {
+    let mut model = Model::new(4);
+    model.run_command(build_add_command(1)).unwrap();
+    while model.state.map.joining_nodes.is_empty() && model.map_age_s < 30 {
+        model.run_for(1);
+    }
+    assert_eq!(model.state.map.joining_nodes.len(), 2);
+    model.run_command(AdminCommand::DrainMachine { machine_id: MachineId(1) }).unwrap();
+    model.run_for(30);
+    assert_voter_count(&model, 3);
+    assert_eq!(model.list_roles(MachineId(1)), [Role::Gateway].into());
+}
+
+#[test]
 fn stored_cluster_with_three_voters_on_six_machines_gains_two() {
     let mut model = Model::new(6);
     let mut map = (*model.state.map).clone();
