@@ -85,7 +85,8 @@ fn answer_part(part: &ValidationPart, revision: Revision) -> ValidationReply {
             _ => append_value(&mut answers, &Answer::IdAbsent),
         }
     }
-    ValidationReply { replica: part.replica, revision, log_time: LOG_TIME, answers: Some(answers.into()) }
+    let position = folkring_protocol::batch::Position { revision, ..Default::default() };
+    ValidationReply { replica: part.replica, position, log_time: LOG_TIME, answers: Some(answers.into()) }
 }
 
 struct Benchmark {

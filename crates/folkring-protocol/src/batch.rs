@@ -2,6 +2,7 @@
 
 mod decoding;
 mod encoding;
+mod generation;
 mod positions;
 mod projection;
 mod request;
@@ -23,6 +24,7 @@ use smallvec::SmallVec;
 
 pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
+pub use self::generation::LogGeneration;
 pub use self::positions::RecentPositions;
 pub use self::projection::project_for_gateways;
 pub use self::request::{LoggedRequest, RequestDigest};
@@ -74,6 +76,10 @@ pub enum Control {
 }
 
 impl CommittedBatch {
+    pub fn starts_generation(&self) -> bool {
+        LogGeneration::from_index(self.previous.index) < LogGeneration::from_index(self.position.index)
+    }
+
     /// The approximate size in memory, for buffer limits.
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.transactions.len()

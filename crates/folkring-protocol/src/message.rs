@@ -7,6 +7,7 @@ use folkring_book::{OfferId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminCommand, AdminResult};
+use crate::batch::Position;
 use crate::certification::VerdictBatch;
 use crate::query::{ShardQuery, ShardReply};
 use crate::sequencer::{CommitNotice, SequencerMessage};
@@ -66,6 +67,8 @@ pub enum Message {
         term: u64,
         tick: u64,
         map_version: u64,
+        /// Of the replicas that validated `candidates`. The leader requires that they are on its log.
+        positions: Vec<Position>,
         candidates: Bytes,
     },
     Verdicts(VerdictBatch),

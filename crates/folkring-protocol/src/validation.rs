@@ -9,6 +9,7 @@ use folkring_book::{
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+use crate::batch::Position;
 use crate::codec::append_varints;
 
 /// Names a proxy's validation round or candidate batch.
@@ -32,8 +33,8 @@ pub struct ValidationPart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ValidationReply {
     pub replica: NodeId,
-    /// The applied revision at which every answer holds.
-    pub revision: Revision,
+    /// The applied position at which every answer holds.
+    pub position: Position,
     /// The log time of the last applied batch.
     pub log_time: UnixMillis,
     /// One encoded [`Answer`] per check, or `None` if the replica is catching up.

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use folkring_book::{Revision, UnixMillis, WriteResult};
-use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::batch::{CommittedBatch, Position};
 use folkring_protocol::gateway::{GatewayOutput, PreparedWrite};
 use folkring_protocol::status::CONTENTION_GAUGE;
 use folkring_protocol::stream::{FetchReply, PublisherMessage};
@@ -41,7 +41,7 @@ pub struct HostedNode {
     disk_lanes: DiskLanes,
     has_full_log: bool,
     /// The revision and log time of the newest batch received.
-    log_end: (Revision, UnixMillis),
+    log_end: (Position, UnixMillis),
     /// A gateway's requests, and the targets that they pass through.
     requests: Option<(RequestGenerator, Vec<MachineId>)>,
     candidates: Option<CandidateSource>,
@@ -229,7 +229,9 @@ impl HostedNode {
             | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => {
                 for batch in batches {
                     batch.transactions = Default::default();
-                    self.log_end = self.log_end.max((batch.position.revision, batch.log_time));
+                    if batch.position.index > self.log_end.0.index {
+                        self.log_end = (batch.position, batch.log_time);
+                    }
                 }
             }
             Message::Validate { round, parts } if is_shard() => {
@@ -242,12 +244,12 @@ impl HostedNode {
     }
 
     fn answer_part(&self, part: &ValidationPart) -> ValidationReply {
-        let (revision, log_time) = (self.log_end.0.max(part.min_revision), self.log_end.1);
+        let (position, log_time) = self.log_end;
         ValidationReply {
             replica: part.replica,
-            revision,
+            position,
             log_time,
-            answers: Some(answer_checks(&part.checks).into()),
+            answers: (position.revision >= part.min_revision).then(|| answer_checks(&part.checks).into()),
         }
     }
 

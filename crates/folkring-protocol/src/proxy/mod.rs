@@ -29,6 +29,7 @@ pub use self::request::{Response, Submission, Task, TimedResponse};
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
+use crate::batch::{LogGeneration, Position};
 use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::message::Origin;
@@ -51,6 +52,8 @@ pub struct Proxy {
     /// Requests that wait for a replica's disk, by the time of their next validation.
     loading: BTreeMap<Instant, Vec<Request>>,
     started_count: usize,
+    /// Of the newest verdicts. Their durability says nothing about a transaction that an earlier generation lost.
+    generation: LogGeneration,
     commit_revision: Revision,
     /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
     earlier_commit_revisions: [Revision; 2],
@@ -117,6 +120,10 @@ impl Proxy {
     }
 
     fn handle_validated(&mut self, context: &mut Context, request: Request) {
+        let is_outdated = |position: &Position| LogGeneration::from_index(position.index) < self.generation;
+        if request.positions.iter().any(is_outdated) {
+            return self.revalidate_request(context, request, self.commit_revision);
+        }
         match decide_next_step(&request, self.commit_revision) {
             Decision::Certify => self.submitter.add_candidate(context, request, None),
             Decision::CertifyRejection { rejection, is_permanent } => {
@@ -148,11 +155,22 @@ impl Proxy {
     }
 
     fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
+        let generation = LogGeneration::from_map_version(reply.durability.map_version);
+        if generation < self.generation {
+            return;
+        }
         let Some(batch) = self.submitter.take_batch(reply.name) else { return };
         self.submitter.observe_leader(context, from, reply.term, from);
         let mut stage_times = reply.stage_times;
         stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
+        if std::mem::replace(&mut self.generation, generation) < generation {
+            for mut request in self.responder.take_held_requests() {
+                context.count_event("proxy_results_of_lost_log_revalidated");
+                request.may_have_committed = true;
+                self.revalidate_request(context, request, self.commit_revision);
+            }
+        }
         self.responder.update_durability(context, reply.durability);
         let mut verdicts = decode_verdicts(&reply.verdicts);
         for mut request in batch.writers {

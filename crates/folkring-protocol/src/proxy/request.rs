@@ -4,8 +4,10 @@ use folkring_book::{
     OfferId, Operation, Refusal, RequestKey, Revision, UnixMillis, UnknownCause, WriteResult,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::cancel_all::build_completion_key;
+use crate::batch::Position;
 use crate::gateway::PreparedWrite;
 use crate::message::Origin;
 use crate::validation::{Answer, Check};
@@ -67,6 +69,8 @@ pub(super) struct RequestState {
     pub(super) read_revision: Option<Revision>,
     /// In the order of [`Task::visit_checks`].
     pub(super) observations: Vec<Observation>,
+    /// The distinct positions of the replicas that gave `observations`.
+    pub(super) positions: SmallVec<[Position; 3]>,
 }
 
 /// Boxed, because it moves through several queues.
@@ -85,6 +89,7 @@ impl RequestState {
             min_revision: Revision(0),
             read_revision: None,
             observations: Vec::new(),
+            positions: SmallVec::new(),
         }
     }
 

@@ -36,6 +36,10 @@ impl Responder {
         !self.held.is_empty()
     }
 
+    pub(super) fn take_held_requests(&mut self) -> Vec<Request> {
+        self.held.drain(..).map(|(request, _)| request).collect()
+    }
+
     /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
     pub(super) fn compute_durability_poll_interval(&self, context: &Context) -> Duration {
         let waited = context.now.duration_since(self.waiting_since.unwrap_or(context.now));

@@ -7,6 +7,7 @@ use folkring_book::Rejection;
 use super::allocate_batch_name;
 use super::candidate::CandidateEncoder;
 use super::request::Request;
+use crate::batch::Position;
 use crate::stream::LeaderTracker;
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId};
@@ -30,6 +31,8 @@ pub(super) struct Submitter {
     /// When the first batch after `last_heard` was sent.
     awaited_since: Option<Instant>,
     encoder: CandidateEncoder,
+    /// The distinct positions at which the open batch was validated.
+    positions: Vec<Position>,
     open_batch: Option<Batch>,
     sent_batches: BTreeMap<BatchName, Batch>,
     last_sequence: u64,
@@ -79,6 +82,11 @@ impl Submitter {
             }
             None => self.encoder.append_request(&context.settings, &request),
         }
+        for position in &request.positions {
+            if !self.positions.contains(position) {
+                self.positions.push(*position);
+            }
+        }
         self.open_batch(context).writers.push(request);
         if self.encoder.candidates.byte_count() >= MAX_BATCH_BYTES {
             self.send_batch(context);
@@ -90,6 +98,7 @@ impl Submitter {
         let Some(batch) = self.open_batch.take() else { return };
         let name = allocate_batch_name(context, &mut self.last_sequence);
         let candidates = self.encoder.candidates.take_bytes();
+        let positions = std::mem::take(&mut self.positions);
         if let Some(leader) = self.leader.leader() {
             context.send_message(
                 leader,
@@ -98,6 +107,7 @@ impl Submitter {
                     term: self.leader.term(),
                     tick: self.tick,
                     map_version: context.map().version,
+                    positions,
                     candidates,
                 },
             );

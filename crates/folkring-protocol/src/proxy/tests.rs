@@ -31,6 +31,7 @@ fn build_request(id_revision: u64, version: u64, offer_revision: u64) -> Request
         may_have_committed: false,
         min_revision: Revision(0),
         read_revision: None,
+        positions: Default::default(),
         observations: [observe(Answer::IdAbsent, id_revision)].into_iter().chain(legs).collect(),
     })
 }

@@ -94,7 +94,7 @@ impl Validator {
             else {
                 continue;
             };
-            if reply.answers.is_none() || reply.revision < lag_limit {
+            if reply.answers.is_none() || reply.position.revision < lag_limit {
                 self.selector.suspect_replica(reply.replica, Suspicion::Slow);
             }
             if reply.answers.is_some() {
@@ -162,6 +162,7 @@ impl Validator {
             let build_placeholder =
                 |_| Observation { answer: Answer::SlotNotOwned, revision: Revision(0), log_time: 0 };
             request.observations = checks.iter().map(build_placeholder).collect();
+            request.positions.clear();
             requests.push(Some((request, checks.len())));
         }
         if requests.is_empty() {
@@ -214,14 +215,18 @@ impl Round {
     }
 
     fn record_answers(&mut self, part: &Part, reply: &ValidationReply, validated: &mut Vec<Request>) {
-        assert!(reply.revision >= part.min_revision, "replica {} answered below min_revision", reply.replica);
+        let revision = reply.position.revision;
+        assert!(revision >= part.min_revision, "replica {} answered below min_revision", reply.replica);
         let mut answers = decode_values(reply.answers.as_deref().unwrap_or_default());
         for &(request_index, observation_index) in &part.targets {
             let entry = &mut self.requests[usize::from(request_index)];
             let (request, missing_count) = entry.as_mut().expect("a request stays until its last answer");
             let answer = answers.next().expect("a reply has one answer per check");
             request.observations[usize::from(observation_index)] =
-                Observation { answer, revision: reply.revision, log_time: reply.log_time };
+                Observation { answer, revision, log_time: reply.log_time };
+            if !request.positions.contains(&reply.position) {
+                request.positions.push(reply.position);
+            }
             *missing_count -= 1;
             validated
                 .extend(entry.take_if(|(_, missing_count)| *missing_count == 0).map(|(request, _)| request));

@@ -134,10 +134,7 @@ impl Sequencer {
         }
     }
 
-    fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, mut message: Message) {
-        if let (Some(_), Message::Durable(reports)) = (&self.leader, &mut message) {
-            reports.iter_mut().for_each(|report| report.clear_if_unproven(self.consensus.log().positions()));
-        }
+    fn handle_leader_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match (&mut self.leader, message) {
             (Some(_), Message::FromSubscriber(message)) => {
                 self.publication.handle_subscriber_message(context, from, message)

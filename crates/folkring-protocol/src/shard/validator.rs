@@ -67,8 +67,8 @@ impl Validator {
             if answers.is_none() {
                 context.count_event("shard_validations_refused");
             }
-            let (revision, log_time) = (state.revision(), state.metadata.log_time);
-            let replies = vec![ValidationReply { replica: context.node_id, revision, log_time, answers }];
+            let (position, log_time) = (state.position(), state.metadata.log_time);
+            let replies = vec![ValidationReply { replica: context.node_id, position, log_time, answers }];
             context.send_message(sender, Message::Validated { round, replies });
         }
         submit_loads(context, replica);

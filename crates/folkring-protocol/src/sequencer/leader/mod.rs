@@ -14,8 +14,8 @@ use super::certifier::{Certifier, Conditions, Output};
 use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
-use crate::batch::TransactionWriter;
-use crate::certification::VerdictWriter;
+use crate::batch::{Position, TransactionWriter};
+use crate::certification::{CandidateReader, Verdict, VerdictWriter};
 use crate::map::LogSource;
 use crate::pacing::TickBarrier;
 use crate::validation::BatchName;
@@ -80,7 +80,7 @@ impl Leader {
             Message::Certify { term, .. } if term != self.term => {
                 context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
             }
-            Message::Certify { name, tick, map_version, candidates, .. } => {
+            Message::Certify { name, tick, map_version, positions, candidates, .. } => {
                 self.entry_barrier.record_arrival(context, from, tick);
                 if map_version < state.map.version {
                     context.send_message(from, Message::Map(state.map.clone()));
@@ -88,13 +88,16 @@ impl Leader {
                 if !self.duplicates.insert_name(name) {
                     context.count_event("sequencer_duplicate_batches_dropped");
                 } else if self.verdicts.count_uncommitted() < MAX_UNCOMMITTED_BATCH_COUNT {
-                    self.certify_batch(context, consensus, name, &candidates);
+                    self.certify_batch(context, consensus, name, &positions, &candidates);
                 }
                 if self.transactions.as_bytes().len() >= TARGET_ENTRY_BYTES && consensus.can_propose() {
                     self.propose_entry(context, consensus, EntryHeader::default());
                 }
             }
-            Message::Durable(reports) => self.durability.record_reports(context, state, reports),
+            Message::Durable(mut reports) => {
+                reports.iter_mut().for_each(|report| report.clear_if_unproven(consensus.log().positions()));
+                self.durability.record_reports(context, state, reports);
+            }
             Message::Health { nodes, .. } => self.health.record_reports(context, nodes),
             Message::Admin { tag, command } => self.maintenance.queue_command(from, tag, command),
             _ => {}
@@ -106,6 +109,7 @@ impl Leader {
         context: &mut Context,
         consensus: &Consensus,
         name: BatchName,
+        positions: &[Position],
         candidates: &[u8],
     ) {
         let state = consensus.applied();
@@ -134,8 +138,14 @@ impl Leader {
             verdicts: &mut verdicts,
             shard_revisions: &mut shard_revisions,
         };
-        let (candidate_count, revalidation_count) =
-            self.certifier.certify_batch(candidates, &conditions, &mut output);
+        let is_proven = positions.iter().all(|&position| consensus.log().positions().contains(position));
+        let (candidate_count, revalidation_count) = if is_proven {
+            self.certifier.certify_batch(candidates, &conditions, &mut output)
+        } else {
+            context.count_event("sequencer_unproven_validations");
+            let candidate_count = request_revalidation(candidates, state.position.revision, output.verdicts);
+            (candidate_count, candidate_count)
+        };
         context.add_to_counter("sequencer_candidates", candidate_count);
         let verdicts = verdicts.into_bytes();
         context.add_to_counter("sequencer_candidate_bytes", candidates.len() as u64);
@@ -197,4 +207,14 @@ impl Leader {
         }
         self.verdicts.release_verdicts(context, consensus.applied(), &mut self.durability);
     }
+}
+
+/// Appends `Revalidate` for each candidate, and returns their number.
+fn request_revalidation(candidates: &[u8], min_revision: Revision, verdicts: &mut VerdictWriter) -> u64 {
+    let (mut reader, mut candidate_count) = (CandidateReader::new(candidates), 0);
+    while reader.take_candidate(drop).is_some() {
+        verdicts.append_verdict(&Verdict::Revalidate { min_revision });
+        candidate_count += 1;
+    }
+    candidate_count
 }

@@ -65,6 +65,22 @@ fn reports_that_are_ahead_of_the_log_or_on_a_fork_do_not_count() {
 }
 
 #[test]
+fn validation_that_is_ahead_of_the_log_or_on_a_fork_is_repeated() {
+    let mut group = Group::start(3, build_settings());
+    for (index_offset, hash_offset, is_committed) in [(0, 0, true), (1_000, 0, false), (0, 1, false)] {
+        let (mut post, mut position) = (group.build_post(0, 0), group.get_consensus(0).applied().position);
+        position.index += index_offset;
+        position.hash ^= hash_offset;
+        let Message::Certify { positions, .. } = &mut post else { unreachable!() };
+        positions.push(position);
+        let batch = group.call_certify(0, post).unwrap();
+        let verdict = decode_verdicts(&batch.verdicts).next().unwrap();
+        assert_eq!(matches!(verdict, Verdict::Committed { .. }), is_committed);
+        assert_eq!(matches!(verdict, Verdict::Revalidate { .. }), !is_committed);
+    }
+}
+
+#[test]
 fn fenced_shard_refuses_writes_and_a_duplicate_of_a_refused_batch_never_commits() {
     let mut group = Group::start(3, build_settings());
     assert_eq!(get_refusal(group.post_offer(0, 0)), None);

@@ -237,6 +237,7 @@ impl Group {
             name,
             term: self.get_consensus(index).term(),
             map_version: 1,
+            positions: Vec::new(),
             candidates: candidates.into(),
         }
     }

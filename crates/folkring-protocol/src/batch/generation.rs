@@ -1,0 +1,50 @@
+//! Keeps a recovered log apart from the lost log that it continues.
+//!
+//! Nobody knows where the lost log ended, and a node that was down may return with any part of it. The recovered
+//! log therefore starts a new generation, whose number is the high bits of every index, term and map version. Each
+//! existing comparison of those values then compares generations first, and no stored format needs another field.
+
+use folkring_book::{Revision, define_id};
+
+const INDEX_BITS: u32 = 44;
+/// For terms and map versions.
+const COUNTER_BITS: u32 = 32;
+/// Far more revisions than a leader commits before it fences the shards that do not store them.
+const MIN_REVISION_GAP: u64 = 1 << 32;
+
+define_id! {
+    /// 0 until the log is first recovered from the shards.
+    LogGeneration(u64)
+}
+
+impl LogGeneration {
+    pub fn from_index(index: u64) -> Self {
+        Self(index >> INDEX_BITS)
+    }
+
+    pub fn from_term(term: u64) -> Self {
+        Self(term >> COUNTER_BITS)
+    }
+
+    pub fn from_map_version(version: u64) -> Self {
+        Self(version >> COUNTER_BITS)
+    }
+
+    pub fn first_index(self) -> u64 {
+        self.0 << INDEX_BITS
+    }
+
+    /// The term of the snapshot with which the generation starts. It has no leader.
+    pub fn first_term(self) -> u64 {
+        self.0 << COUNTER_BITS
+    }
+
+    pub fn first_map_version(self) -> u64 {
+        self.0 << COUNTER_BITS
+    }
+
+    /// The revision that precedes a new generation's transactions, if `last_revision` is the last that survived.
+    pub fn compute_start_revision(last_revision: Revision) -> Revision {
+        Revision((last_revision.0 + MIN_REVISION_GAP).next_multiple_of(MIN_REVISION_GAP))
+    }
+}
