@@ -3,8 +3,7 @@
 **Problem.** A restore took the epoch after that of the restored revision. Two restores of one archive therefore issued
 the same revisions and offer ids. In a reproduction, the second cluster accepted the first one's receipt position and
 skipped cleared loops, and a cancel with the first one's offer id closed a different offer. The same holds for a copy of
-the archive, for a second archive of the same cluster, and for a recovery of the original cluster that starts an epoch
-of which the archive knows nothing.
+the archive, and for a second archive of the same cluster.
 
 A revision has 52 bits, of which 8 are the epoch number, and stored offer ids fix that layout. A new epoch must be above
 every restored revision.
@@ -13,10 +12,10 @@ every restored revision.
 |---|---|
 | A random number | Two restores collide with probability 1/255 at best, and each restore uses half of the remaining numbers on average, so a history ends after about six. |
 | A number from the clock | 255 numbers cannot separate restores minutes apart and also last for years. |
-| Record each number in the archive | Exact for one archive. Blind to copies, and to recoveries. |
+| Record each number in the archive | Exact for one archive. Blind to copies. |
 | A random start of the 44-bit counter | Needs no coordination, but is only probable: clusters with n transactions each overlap with probability about 2n / 2^41. |
 
-**Choice.** The last two together, and odd numbers for restores and even ones for recoveries. One archive never gives a
+**Choice.** The last two together. One archive never gives a
 number twice, also to concurrent restores, because the record is a conditional create. Restores of copies, which nothing
 can coordinate, overlap with probability 10^-6 after a million transactions each, and 10^-3 after a billion (nine hours
 at scale 1). The start costs at most an eighth of the counter. It lies in the 24 unused bits of the map's `epoch`, so no
@@ -31,3 +30,6 @@ stored layout changed.
 - A nightly rehearsal would have used all numbers in four months, and the real restore would have got number 255 and
   could never have been restored or recovered again. Automatic numbers stay in the lower half of those that remain, and a
   failed restore returns its number.
+- I first reserved even numbers for `accept-surviving-disks`, which knows no archive. That separated recoveries from
+  restores but not from each other: a cluster in epoch 0 and its restore in epoch 1 would both have continued in 2. A
+  recovery now skips revisions within its own epoch, so only restores take numbers.

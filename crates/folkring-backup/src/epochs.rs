@@ -4,7 +4,7 @@
 
 use anyhow::{Result, bail, ensure};
 use folkring_book::Revision;
-use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch, list_restore_numbers};
+use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch};
 
 use crate::{Archive, Catalog};
 
@@ -26,14 +26,14 @@ impl EpochReservation {
         requested_number: Option<u32>,
     ) -> Result<Self> {
         let newest_revision = catalog.get_newest_revision();
-        let mut numbers = list_restore_numbers(newest_revision);
+        let mut numbers = Vec::from_iter(newest_revision.epoch() + 1..=MAX_EPOCH_NUMBER);
         let Some(&first_number) = numbers.first() else {
             bail!("revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}");
         };
         if let Some(number) = requested_number {
             ensure!(
                 numbers.contains(&number),
-                "--epoch {number} is not an odd number from {first_number} to {MAX_EPOCH_NUMBER}"
+                "--epoch {number} is outside the range {first_number} to {MAX_EPOCH_NUMBER}"
             );
             numbers = vec![number];
         }
@@ -48,7 +48,7 @@ impl EpochReservation {
                 Ok(false) => continue,
                 Err(_) if requested_number.is_some() => None,
                 Err(error) => bail!(
-                    "{error:#}; to restore from a read-only archive, pass --epoch with an odd number that no other restore \
+                    "{error:#}; to restore from a read-only archive, pass --epoch with a number that no other restore \
                      of this cluster has used ({number} is the lowest that the archive does not record)"
                 ),
             };
@@ -91,11 +91,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
         let mut numbers =
-            futures::future::try_join_all((0..64).map(|_| reserve_number(&archive, None))).await.unwrap();
+            futures::future::try_join_all((0..128).map(|_| reserve_number(&archive, None))).await.unwrap();
         numbers.sort_unstable();
-        assert_eq!(numbers, Vec::from_iter((1..128).step_by(2)));
+        assert_eq!(numbers, Vec::from_iter(1..=128));
         for (requested_number, expected) in
-            [(None, "used all 64"), (Some(3), "has used"), (Some(130), "not an odd")]
+            [(None, "used all 128"), (Some(3), "has used"), (Some(256), "outside the range")]
         {
             assert!(reserve_number(&archive, requested_number).await.unwrap_err().contains(expected));
         }

@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Restore the transactions that committed up to this time, such as 2030-01-31T18:00:00Z
     #[arg(long, conflicts_with = "revision", value_parser = folkring_csv::parse_time)]
     time: Option<UnixMillis>,
-    /// For a read-only archive: an odd epoch number that no other restore of this cluster has used
+    /// For a read-only archive: an epoch number, at most 255, that no other restore of this cluster has used
     #[arg(long, value_name = "N")]
     epoch: Option<u32>,
     /// Without hosts: the number of machines of the new local cluster
