@@ -2,13 +2,19 @@
 
 use std::borrow::Cow;
 
+use crate::DecimalSeparator;
+
 const GROUP_SEPARATORS: [char; 9] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
 
 /// Parses a non-negative integer with optional digit grouping (`1 234`) or zero fraction (`12.00`).
 ///
-/// `1,234` is accepted only if `delimiter` is a comma, because no locale has the comma as both field
-/// delimiter and decimal mark. The error completes the sentence "the value ...".
-pub(crate) fn parse_integer(text: &str, delimiter: u8) -> Result<u64, &'static str> {
+/// Without `decimal_separator`, `1,234` is accepted only if `delimiter` is a comma, because no locale has the comma as
+/// both field delimiter and decimal mark. The error completes the sentence "the value ...".
+pub(crate) fn parse_integer(
+    text: &str,
+    delimiter: u8,
+    decimal_separator: Option<DecimalSeparator>,
+) -> Result<u64, &'static str> {
     const NOT_AN_INTEGER: &str = "is not a non-negative whole number";
     if let Ok(value) = text.parse() {
         return Ok(value);
@@ -23,15 +29,22 @@ pub(crate) fn parse_integer(text: &str, delimiter: u8) -> Result<u64, &'static s
     if groups.iter().any(|group| group.is_empty() || !group.bytes().all(|byte| byte.is_ascii_digit())) {
         return Err(NOT_AN_INTEGER);
     }
-    if is_grouping(&groups, &separators) {
-        if separators == ["."] || (separators == [","] && delimiter != b',') {
-            return Err("is ambiguous: the separator may mark thousands or decimals; write digits only");
+    let is_decimal = |separator: &&str| decimal_separator.is_some_and(|decimal| decimal.0 == *separator);
+    if is_grouping(&groups, &separators) && !separators.iter().any(is_decimal) {
+        if decimal_separator.is_none() && (separators == ["."] || (separators == [","] && delimiter != b','))
+        {
+            return Err(
+                "is ambiguous: the separator may mark thousands or decimals; pass --decimal-separator",
+            );
         }
     } else {
-        let has_zero_fraction = matches!(separators.pop(), Some("." | ","))
-            && groups.pop().is_some_and(|fraction| fraction.bytes().all(|byte| byte == b'0'));
-        if !has_zero_fraction || !is_grouping(&groups, &separators) {
-            return Err(NOT_AN_INTEGER);
+        let has_zero_fraction =
+            separators.pop().is_some_and(|last| {
+                is_decimal(&last) || (decimal_separator.is_none() && matches!(last, "." | ","))
+            }) && groups.pop().is_some_and(|fraction| fraction.bytes().all(|byte| byte == b'0'));
+        if !has_zero_fraction || !is_grouping(&groups, &separators) || separators.iter().any(is_decimal) {
+            return Err(decimal_separator
+                .map_or(NOT_AN_INTEGER, |_| "is not a whole number with this --decimal-separator"));
         }
     }
     groups.concat().parse().map_err(|_| "does not fit in 64 bits")
@@ -82,11 +95,11 @@ mod tests {
         for text in
             ["1234567", "1,234,567", "1.234.567,00", "1 234 567", "1'234'567", "12,34,567", "1234567.000"]
         {
-            assert_eq!(parse_integer(text, b';'), Ok(1_234_567), "{text}");
+            assert_eq!(parse_integer(text, b';', None), Ok(1_234_567), "{text}");
         }
-        assert_eq!(parse_integer("1,234", b','), Ok(1234));
-        assert_eq!(parse_integer("1.2340E+03", b','), Ok(1234));
-        assert_eq!(parse_integer("12,0", b';'), Ok(12));
+        assert_eq!(parse_integer("1,234", b',', None), Ok(1234));
+        assert_eq!(parse_integer("1.2340E+03", b',', None), Ok(1234));
+        assert_eq!(parse_integer("12,0", b';', None), Ok(12));
     }
 
     #[test]
@@ -102,7 +115,25 @@ mod tests {
             ("1,23E+11", "scientific"),
             ("18446744073709551616", "64 bits"),
         ] {
-            assert!(parse_integer(text, b';').unwrap_err().contains(expected), "{text}");
+            assert!(parse_integer(text, b';', None).unwrap_err().contains(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn stated_decimal_separator_is_never_read_as_grouping() {
+        for (text, expected) in [
+            ("1.234", Some(1234)),
+            ("1,000", Some(1)),
+            ("1.234,00", Some(1234)),
+            ("1 234", Some(1234)),
+            ("1,234", None),
+            ("1,000,000", None),
+            ("12.00", None),
+        ] {
+            let swapped_text = text.replace('.', "#").replace(',', ".").replace('#', ",");
+            for (text, separator) in [(text, ","), (&swapped_text, ".")] {
+                assert_eq!(parse_integer(text, b',', separator.parse().ok()).ok(), expected, "{text}");
+            }
         }
     }
 

@@ -41,11 +41,8 @@ impl Default for OfferExport {
 }
 
 impl OfferExport {
-    /// An offer without a client reference gets its id as `offer_ref`.
     pub fn add_offer(&mut self, mut offer: Offer) -> Result<()> {
-        if offer.client_reference.is_empty() {
-            offer.client_reference = offer.offer_id.0.to_string().into();
-        }
+        assign_reference(&mut offer);
         self.optional_columns[0] |= offer.lot_size > 0;
         self.optional_columns[1] |= offer.minimum_fill > 0;
         self.optional_columns[2] |= offer.expires_at.is_some();
@@ -107,6 +104,13 @@ impl OfferExport {
             self.optional_columns[3].then(|| offer.offer_id.to_string()),
         ];
         cells.into_iter().flatten().collect()
+    }
+}
+
+/// An offer without a client reference gets its id as `offer_ref`.
+pub(crate) fn assign_reference(offer: &mut Offer) {
+    if offer.client_reference.is_empty() {
+        offer.client_reference = offer.offer_id.0.to_string().into();
     }
 }
 

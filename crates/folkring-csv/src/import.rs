@@ -1,32 +1,29 @@
-//! Validates a whole offer file, then posts it.
-//!
-//! An offer's request id is a hash of its `offer_ref` and terms. The cluster remembers such ids forever, so
-//! repeating an import, or resuming an interrupted one, posts each offer once.
+//! Compares a valid file with the open offers, and then posts its new offers and edits its changed ones.
 
-use std::collections::{HashMap, VecDeque};
-use std::io::Read;
+use std::collections::VecDeque;
 
 use folkring_api::encode_write;
-use folkring_book::limits::MAX_WANT_COUNT;
-use folkring_book::{OfferTerms, Operation, RequestId};
+use folkring_book::{Edit, Offer, OfferTerms, Operation, RequestId, Revision, StateEdit};
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Result;
-use crate::header::Column;
-use crate::reader::{Row, read_rows};
+use crate::matching::{Match, match_offers};
+use crate::request_ids::assign_request_ids;
 use crate::spool::Spool;
+use crate::{Error, ImportPlan, OfferFile, Result};
 
 /// Results are collected in submission order, this far behind.
 const RESULT_QUEUE_LENGTH: usize = 1 << 15;
+const CHANGES_PER_ERROR: usize = 10;
 
-/// The offers of a valid file.
-pub struct OfferFile {
-    rows: Spool<Row>,
-    offer_count: u64,
-    ignored_columns: Vec<String>,
+/// An import that has been checked against the cluster and has not written anything.
+pub struct Import {
+    file: OfferFile,
+    open_offers: Spool<Offer>,
+    plan: ImportPlan,
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
@@ -35,167 +32,185 @@ pub struct ImportReport {
     pub offer_count: u64,
     /// Those that no earlier import had posted.
     pub added_count: u64,
+    /// Those that were open with other terms.
+    pub updated_count: u64,
     pub ignored_columns: Vec<String>,
 }
 
-impl OfferFile {
-    pub fn read(input: impl Read) -> Result<Self> {
-        let mut rows = Spool::new();
-        let ignored_columns = read_rows(input, |row| Ok(rows.push(&row.terms.client_reference, &row)?))?;
-        let mut file = Self { rows, offer_count: 0, ignored_columns };
-        file.offer_count = file.read_batches().map(|batch| Ok(batch?.len() as u64)).sum::<Result<u64>>()?;
-        Ok(file)
+/// An edit first uses the id of its row's post, so that no import posts the row after the offer has closed. If the offer
+/// had these terms before, that id is taken, and the edit is repeated with `fallback_id`.
+struct PendingEdit {
+    row_number: u64,
+    old_version: Revision,
+    operation: Operation,
+    fallback_id: Option<RequestId>,
+}
+
+/// The writes whose results have not been counted.
+struct WriteQueue<'a> {
+    client: &'a Client,
+    results: VecDeque<(BoxFuture<'static, v1::WriteResult>, Option<Box<PendingEdit>>)>,
+    start_revision: u64,
+    report: ImportReport,
+}
+
+impl Import {
+    /// Fails if a row differs from its open offer, unless `allows_edits` and an edit can make them equal.
+    pub async fn prepare(mut file: OfferFile, client: &Client, allows_edits: bool) -> Result<Self> {
+        let mut open_offers = file.keys.download_offers(client).await?;
+        let mut plan = ImportPlan { ignored_columns: file.ignored_columns.clone(), ..ImportPlan::default() };
+        if open_offers.is_empty() {
+            (plan.offer_count, plan.absent_count) = (file.offer_count, file.offer_count);
+            return Ok(Self { file, open_offers, plan });
+        }
+        for index in 0..file.batch_count() {
+            let (rows, offers) =
+                (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
+            rows.iter()
+                .zip(match_offers(&rows, &offers))
+                .try_for_each(|(row, found)| plan.add_match(row, found))?;
+        }
+        if plan.changed_count > 0 && !allows_edits {
+            return Err(Error::InvalidFile(format!(
+                "{} of its offers are already open with other terms; pass --update to edit them, or use a new offer_ref for \
+                 an additional offer:\n{}",
+                plan.changed_count,
+                plan.format_changes(CHANGES_PER_ERROR)
+            )));
+        }
+        Ok(Self { file, open_offers, plan })
     }
 
-    pub fn offer_count(&self) -> u64 {
-        self.offer_count
+    pub fn plan(&self) -> &ImportPlan {
+        &self.plan
     }
 
-    /// Yields every offer once. A small file is one batch, in the order of its rows.
-    pub fn read_batches(&mut self) -> impl Iterator<Item = Result<Vec<OfferTerms>>> {
-        (0..self.rows.partition_count()).map(|index| merge_rows(self.rows.read_partition(index)?))
-    }
-
-    /// Posts the offers, and passes the number acknowledged so far to `report_progress`.
-    pub async fn post_offers(
+    /// Passes the number of offers acknowledged so far to `report_progress`.
+    pub async fn write_offers(
         mut self,
         client: &Client,
         mut report_progress: impl FnMut(u64),
     ) -> Result<ImportReport> {
         let start_revision = client.get_revision().await?;
-        let mut report =
-            ImportReport { ignored_columns: self.ignored_columns.clone(), ..ImportReport::default() };
-        let mut results = VecDeque::new();
-        for batch in self.read_batches() {
-            for (request_id, terms) in assign_request_ids(batch?) {
-                results.push_back(client.submit(encode_write(&request_id, &Operation::Post(terms))).await);
-                if results.len() > RESULT_QUEUE_LENGTH
-                    && let Some(result) = results.pop_front()
-                {
-                    report.add_result(result.await, start_revision)?;
-                }
+        let report = ImportReport {
+            offer_count: self.plan.unchanged_count,
+            ignored_columns: self.plan.ignored_columns,
+            ..ImportReport::default()
+        };
+        let mut queue = WriteQueue { client, results: VecDeque::new(), start_revision, report };
+        let batch_count = self.file.batch_count();
+        for index in 0..batch_count {
+            if queue.report.offer_count == self.plan.offer_count {
+                break;
             }
-            report_progress(report.offer_count);
+            let (rows, offers) =
+                (self.file.read_batch(index)?, self.open_offers.read_share(index, batch_count)?);
+            let matches = match_offers(&rows, &offers);
+            let (row_numbers, batch): (Vec<_>, _) =
+                rows.into_iter().map(|row| (row.number, row.terms)).unzip();
+            for (((request_id, terms), row_match), row_number) in
+                assign_request_ids(batch).zip(matches).zip(row_numbers)
+            {
+                match row_match {
+                    Match::Equal => {}
+                    Match::Absent => queue.submit_post(&request_id, terms).await,
+                    Match::Different(offer) => {
+                        queue
+                            .submit_edit(
+                                &request_id,
+                                PendingEdit::new(row_number, &request_id, offer, terms).into(),
+                            )
+                            .await;
+                    }
+                    Match::Ambiguous(_) => unreachable!("the plan has rejected row {row_number}"),
+                }
+                queue.collect_results(RESULT_QUEUE_LENGTH).await?;
+            }
+            report_progress(queue.report.offer_count);
         }
-        for result in results {
-            report.add_result(result.await, start_revision)?;
+        queue.collect_results(0).await?;
+        Ok(queue.report)
+    }
+}
+
+impl WriteQueue<'_> {
+    async fn submit_post(&mut self, request_id: &RequestId, terms: OfferTerms) {
+        let result = self.client.submit(encode_write(request_id, &Operation::Post(terms))).await;
+        self.results.push_back((result.boxed(), None));
+    }
+
+    async fn submit_edit(&mut self, request_id: &RequestId, edit: Box<PendingEdit>) {
+        let result = self.client.submit(encode_write(request_id, &edit.operation)).await;
+        self.results.push_back((result.boxed(), Some(edit)));
+    }
+
+    async fn collect_results(&mut self, max_pending_count: usize) -> Result<()> {
+        while self.results.len() > max_pending_count
+            && let Some((result, edit)) = self.results.pop_front()
+        {
+            let Some(mut edit) = edit else {
+                self.report.add_post_result(result.await, self.start_revision)?;
+                continue;
+            };
+            if let Some(request_id) = self.report.add_edit_result(result.await, &mut edit)? {
+                self.submit_edit(&request_id, edit).await;
+            }
         }
-        Ok(report)
+        Ok(())
+    }
+}
+
+impl PendingEdit {
+    /// The edit names no `expected_version`: it sets the lifetime total, so a concurrent fill stays valid.
+    fn new(row_number: u64, request_id: &RequestId, offer: &Offer, terms: OfferTerms) -> Self {
+        let state = StateEdit {
+            expected_version: None,
+            quantity: Some(terms.quantity),
+            lot_size: Some(terms.lot_size),
+            minimum_fill: Some(terms.minimum_fill),
+            expires_at: Some(terms.expires_at),
+        };
+        let edit = Edit { state, wants: Some(terms.wants), client_reference: None };
+        Self {
+            row_number,
+            old_version: offer.version,
+            operation: Operation::Edit { member_id: offer.member_id, offer_id: offer.offer_id, edit },
+            fallback_id: Some(format!("{request_id}-v{}", offer.version).as_str().into()),
+        }
     }
 }
 
 impl ImportReport {
-    fn add_result(&mut self, result: v1::WriteResult, start_revision: u64) -> Result<()> {
+    fn add_post_result(&mut self, result: v1::WriteResult, start_revision: u64) -> Result<()> {
         match (result.outcome(), result.reason()) {
             (Outcome::Committed, _) => self.added_count += u64::from(result.revision > start_revision),
-            // The same offer was imported with its alternatives in another order.
+            // The same offer was imported by an edit, or with its alternatives in another order.
             (_, Reason::IdConflict) => {}
             (_, reason) => return Err(folkring_client::Error::new(reason, result.message).into()),
         }
         self.offer_count += 1;
         Ok(())
     }
-}
 
-/// Offers that differ only in the column `offer_id` have one hash and are in one batch. Each gets its own id.
-fn assign_request_ids(batch: Vec<OfferTerms>) -> impl Iterator<Item = (RequestId, OfferTerms)> {
-    let mut occurrence_counts = HashMap::with_capacity(batch.len());
-    batch.into_iter().map(move |terms| {
-        let hash = hash_terms(&terms);
-        let count = occurrence_counts.entry((terms.member_id, hash)).or_insert(0_u64);
-        *count += 1;
-        let suffix = if *count == 1 { String::new() } else { format!("-{count}") };
-        (format!("csv-{hash:020x}{suffix}").as_str().into(), terms)
-    })
-}
-
-/// Does not depend on the order of the rows. A change to this function would make earlier imports repeat.
-fn hash_terms(terms: &OfferTerms) -> u128 {
-    let mut wants: Vec<_> =
-        terms.wants.iter().map(|want| (want.good.0, want.limit_give, want.limit_receive)).collect();
-    wants.sort_unstable();
-    let fields = (
-        terms.client_reference.as_str(),
-        terms.give_good.0,
-        terms.quantity,
-        terms.lot_size,
-        terms.minimum_fill,
-        terms.expires_at,
-        wants,
-    );
-    let bytes = postcard::to_extend(&fields, Vec::with_capacity(128)).expect("writing to a Vec cannot fail");
-    xxh3_128(&bytes) >> 48
-}
-
-/// Combines the rows of each offer, or reports one that conflicts with the offer's first row.
-fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<OfferTerms>> {
-    let mut first_indexes = HashMap::with_capacity(rows.len());
-    let mut offers: Vec<Row> = Vec::with_capacity(rows.len());
-    rows.sort_by_key(|row| row.number);
-    for row in rows {
-        let index =
-            *first_indexes.entry((row.terms.client_reference.clone(), row.offer_id)).or_insert(offers.len());
-        match offers.get_mut(index) {
-            Some(first) => add_alternative(first, row)?,
-            None => offers.push(row),
+    /// Returns the id with which to repeat the edit, if an earlier write had taken its id.
+    fn add_edit_result(
+        &mut self,
+        result: v1::WriteResult,
+        edit: &mut PendingEdit,
+    ) -> Result<Option<RequestId>> {
+        let (is_committed, reason) = (result.outcome() == Outcome::Committed, result.reason());
+        if is_committed && result.revision > edit.old_version.0 {
+            self.offer_count += 1;
+            self.updated_count += 1;
+            return Ok(None);
         }
-    }
-    Ok(offers.into_iter().map(|row| row.terms).collect())
-}
-
-fn add_alternative(first: &mut Row, row: Row) -> Result<()> {
-    let list_shared_cells = |terms: &OfferTerms| {
-        [
-            (Column::MemberId, terms.member_id.0),
-            (Column::GiveGood, terms.give_good.0.into()),
-            (Column::Quantity, terms.quantity),
-            (Column::LotSize, terms.lot_size),
-            (Column::MinimumFill, terms.minimum_fill),
-            (Column::ExpiresAt, terms.expires_at.unwrap_or(u64::MAX)),
-        ]
-    };
-    let reference = &row.terms.client_reference;
-    for ((column, expected), (_, actual)) in
-        list_shared_cells(&first.terms).into_iter().zip(list_shared_cells(&row.terms))
-    {
-        if actual != expected {
-            let [actual, expected] = [actual, expected].map(|value| match (column, value) {
-                (Column::ExpiresAt, u64::MAX) => "no expiry".to_owned(),
-                (Column::ExpiresAt, _) => crate::format_time(value),
-                _ => value.to_string(),
-            });
-            let cause = format!(
-                "{actual} conflicts with {expected} in row {}, which also has offer_ref {reference:?}; the rows of one offer may differ only in want_good and the limits",
-                first.number
-            );
-            return Err(column.build_error(row.number, cause));
+        if (is_committed || reason == Reason::IdConflict) && edit.fallback_id.is_some() {
+            return Ok(edit.fallback_id.take());
         }
-    }
-    if first.terms.wants.len() == MAX_WANT_COUNT {
-        return Err(Column::OfferRef
-            .build_error(row.number, format!("{reference:?} has more than {MAX_WANT_COUNT} alternatives")));
-    }
-    first.terms.wants.extend(row.terms.wants);
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use folkring_book::{Good, Want};
-
-    use super::*;
-
-    #[test]
-    fn request_id_is_stable_across_versions_and_row_orders() {
-        for goods in [[1, 2], [2, 1]] {
-            let wants = goods
-                .into_iter()
-                .map(|good| Want { good: Good(good), limit_give: 3, limit_receive: 4 })
-                .collect();
-            let terms =
-                OfferTerms { client_reference: "a".into(), quantity: 5, wants, ..OfferTerms::default() };
-            let ids: Vec<_> = assign_request_ids(vec![terms; 2]).map(|(id, _)| id.to_string()).collect();
-            assert_eq!(ids, ["csv-52e1862147f0cbc88c58", "csv-52e1862147f0cbc88c58-2"]);
+        let mut message = format!("the edit for row {} failed: {}", edit.row_number, result.message);
+        if reason == Reason::OfferClosed {
+            message += "; a repeated import posts this row as a new offer";
         }
+        Err(folkring_client::Error::new(reason, message).into())
     }
 }

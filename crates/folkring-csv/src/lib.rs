@@ -4,14 +4,23 @@
 
 mod cell;
 mod export;
+mod format;
 mod header;
 mod import;
+mod matching;
+mod offer_file;
+mod open_offers;
+mod plan;
 mod reader;
+mod request_ids;
 mod spool;
 mod time;
 
 pub use export::{OfferExport, export_fills, export_offers};
-pub use import::{ImportReport, OfferFile};
+pub use format::{DateOrder, DecimalSeparator, Encoding, FileFormat};
+pub use import::{Import, ImportReport};
+pub use offer_file::OfferFile;
+pub use plan::{Difference, ImportPlan, RowChange};
 pub use time::{format_time, parse_time};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cell::{parse_integer, unescape_text};
 use crate::header::{Column, HEADER_SEARCH_BYTES, Header, REQUIRED_COLUMN_COUNT, configure_reader};
-use crate::{Error, Result, parse_time};
+use crate::time::{AMBIGUOUS_DATE, parse_ordered_time};
+use crate::{Error, FileFormat, Result};
 
 /// Appended to the input. The parser accepts an unclosed quote, which would silently absorb every later
 /// row; it also absorbs this marker, which reveals it.
@@ -27,8 +28,17 @@ pub(crate) struct Row {
 }
 
 /// Calls `add_row` for each non-empty data row. Returns the names of the columns that were ignored.
-pub(crate) fn read_rows(input: impl Read, mut add_row: impl FnMut(Row) -> Result<()>) -> Result<Vec<String>> {
-    let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+pub(crate) fn read_rows(
+    input: impl Read,
+    format: FileFormat,
+    mut add_row: impl FnMut(Row) -> Result<()>,
+) -> Result<Vec<String>> {
+    let mut text = DecodeReaderBytesBuilder::new()
+        .encoding(format.encoding.map(|encoding| encoding.0))
+        .utf8_passthru(format.encoding.is_none())
+        .bom_override(true)
+        .strip_bom(true)
+        .build(input);
     let mut prefix = Vec::new();
     text.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
     let header = Header::find(&prefix)?;
@@ -55,13 +65,14 @@ pub(crate) fn read_rows(input: impl Read, mut add_row: impl FnMut(Row) -> Result
             && !record.as_slice().trim_ascii().is_empty()
             && record.as_slice() != header.names.as_slice()
         {
-            add_row(RowParser { header: &header, record: &record, number }.parse_row()?)?;
+            add_row(RowParser { format, header: &header, record: &record, number }.parse_row()?)?;
         }
     }
     Err(Error::InvalidFile(format!("row {number}: a quotation mark is never closed")))
 }
 
 struct RowParser<'a> {
+    format: FileFormat,
     header: &'a Header,
     record: &'a ByteRecord,
     number: u64,
@@ -100,11 +111,7 @@ impl RowParser<'_> {
             .into(),
             lot_size: self.parse_number(Column::LotSize, 0..=MAX_QUANTITY)?,
             minimum_fill: self.parse_number(Column::MinimumFill, 0..=MAX_QUANTITY)?,
-            expires_at: expiry
-                .map(|text| {
-                    parse_time(text).map_err(|cause| self.reject_value(Column::ExpiresAt, text, cause))
-                })
-                .transpose()?,
+            expires_at: expiry.map(|text| self.parse_expiry(text)).transpose()?,
         };
         Ok(Row { number: self.number, offer_id: self.parse_number(Column::OfferId, 0..=u64::MAX)?, terms })
     }
@@ -119,9 +126,17 @@ impl RowParser<'_> {
             self.reject_value(
                 column,
                 &String::from_utf8_lossy(bytes),
-                "is not UTF-8; save the file as \"CSV UTF-8\"",
+                "is not UTF-8; name the file's encoding, as in --encoding windows-1252",
             )
         })?;
+        // The decoder substitutes this character for invalid bytes.
+        if self.format.encoding.is_some() && text.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(self.reject_value(
+                column,
+                text,
+                "is not valid in the encoding that --encoding names",
+            ));
+        }
         if (column as usize) < REQUIRED_COLUMN_COUNT && text.trim_start().is_empty() {
             return Err(column.build_error(self.number, "the value is missing"));
         }
@@ -134,7 +149,7 @@ impl RowParser<'_> {
         if text.is_empty() {
             return Ok(0);
         }
-        match parse_integer(text, self.header.delimiter) {
+        match parse_integer(text, self.header.delimiter, self.format.decimal_separator) {
             Ok(value) if range.contains(&value) => Ok(value),
             Ok(_) => Err(self.reject_value(
                 column,
@@ -143,6 +158,13 @@ impl RowParser<'_> {
             )),
             Err(cause) => Err(self.reject_value(column, text, cause)),
         }
+    }
+
+    fn parse_expiry(&self, text: &str) -> Result<u64> {
+        parse_ordered_time(text, self.format.date_order).map_err(|cause| {
+            let advice = if cause == AMBIGUOUS_DATE { ", or pass --date-order dmy or mdy" } else { "" };
+            self.reject_value(Column::ExpiresAt, text, &format!("{cause}{advice}"))
+        })
     }
 
     fn parse_good(&self, column: Column) -> Result<Good> {

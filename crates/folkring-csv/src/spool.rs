@@ -54,15 +54,24 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
 
     /// Returns every record of the partition's keys; those of one key are in insertion order.
     pub fn read_partition(&mut self, index: usize) -> io::Result<Vec<T>> {
-        let mut bytes = Vec::new();
-        if let Some(file) = &mut self.file {
-            for &(offset, length) in &self.partitions[index].extents {
-                file.seek(SeekFrom::Start(offset))?;
-                file.take(length).read_to_end(&mut bytes)?;
+        self.read_share(index, self.partition_count())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.file.is_none() && self.partitions.iter().all(|partition| partition.buffer.is_empty())
+    }
+
+    /// Returns the records of the keys that a spool with `partition_count` partitions has in partition `index`.
+    pub fn read_share(&mut self, index: usize, partition_count: usize) -> io::Result<Vec<T>> {
+        let (mut bytes, length) = (Vec::new(), PARTITION_COUNT / partition_count);
+        for partition in &self.partitions[index * length..][..length] {
+            if let Some(file) = &mut self.file {
+                for &(offset, byte_count) in &partition.extents {
+                    file.seek(SeekFrom::Start(offset))?;
+                    file.take(byte_count).read_to_end(&mut bytes)?;
+                }
             }
-            bytes.extend_from_slice(&self.partitions[index].buffer);
-        } else {
-            self.partitions.iter().for_each(|partition| bytes.extend_from_slice(&partition.buffer));
+            bytes.extend_from_slice(&partition.buffer);
         }
         let mut records = Vec::new();
         let mut unread = bytes.as_slice();

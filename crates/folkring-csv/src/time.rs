@@ -5,17 +5,16 @@ use jiff::civil::{Date, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::Offset;
 
-/// Every format is tried, so a text that fits two (`01/02/2030`) is detected as ambiguous.
-const DATE_FORMATS: [&str; 17] = [
+use crate::DateOrder;
+
+const DAY_FIRST_FORMATS: [&str; 3] = ["%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"];
+/// No locale uses the last one, so only a stated order selects it.
+const MONTH_FIRST_FORMATS: [&str; 3] = ["%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"];
+const UNAMBIGUOUS_FORMATS: [&str; 12] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
     "%Y.%m.%d",
     "%Y%m%d",
-    "%d.%m.%Y",
-    "%d/%m/%Y",
-    "%m/%d/%Y",
-    "%d-%m-%Y",
-    "%m-%d-%Y",
     "%d %b %Y",
     "%d %B %Y",
     "%d-%b-%Y",
@@ -26,24 +25,40 @@ const DATE_FORMATS: [&str; 17] = [
     "%a, %d %b %Y",
 ];
 const TIME_FORMATS: [&str; 4] = ["%I:%M:%S %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M"];
+pub(crate) const AMBIGUOUS_DATE: &str =
+    "is ambiguous: the day or the month may come first; write it as YYYY-MM-DD";
 
 /// Parses a date with an optional time and offset into Unix milliseconds.
 ///
 /// The error completes the sentence "the value ...".
 pub fn parse_time(text: &str) -> Result<u64, &'static str> {
+    parse_ordered_time(text, None)
+}
+
+/// Every format of `order` is tried, so a text that fits two (`01/02/2030`) is detected as ambiguous.
+pub(crate) fn parse_ordered_time(text: &str, order: Option<DateOrder>) -> Result<u64, &'static str> {
     const NOT_A_TIME: &str =
         "is not a date after 1970-01-01 and before 9999-12-31; write 2030-01-31 or 2030-01-31T18:00:00Z";
     if text.len() < "20300131".len() {
         return Err(NOT_A_TIME);
     }
-    let mut readings = DATE_FORMATS.iter().filter_map(|format| {
-        let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
-        add_time_of_day(fields.to_date().ok()?, &text[length..])
-    });
-    let first = readings.next().ok_or(NOT_A_TIME)?;
+    let ordered_formats: [&[&str]; 2] = match order {
+        None => [&DAY_FIRST_FORMATS, &MONTH_FIRST_FORMATS[..2]],
+        Some(DateOrder::DayFirst) => [&DAY_FIRST_FORMATS, &[]],
+        Some(DateOrder::MonthFirst) => [&MONTH_FIRST_FORMATS, &[]],
+    };
+    let mut readings =
+        UNAMBIGUOUS_FORMATS.iter().chain(ordered_formats.into_iter().flatten()).filter_map(|format| {
+            let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
+            add_time_of_day(fields.to_date().ok()?, &text[length..])
+        });
+    let first = readings.next().ok_or_else(|| match order.is_some() && parse_time(text).is_ok() {
+        true => "does not have the order of day and month that --date-order states",
+        false => NOT_A_TIME,
+    })?;
     let starts_with_year = text.bytes().take(4).all(|byte| byte.is_ascii_digit());
     if !starts_with_year && readings.any(|other| other != first) {
-        return Err("is ambiguous: the day or the month may come first; write it as YYYY-MM-DD");
+        return Err(AMBIGUOUS_DATE);
     }
     Ok(first)
 }

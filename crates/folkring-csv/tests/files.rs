@@ -1,13 +1,17 @@
 //! Reads files as people save them, and reads back what the export writes.
 
 use folkring_book::{Good, MemberId, Offer, OfferId, OfferTerms, Want};
-use folkring_csv::{OfferExport, OfferFile};
+use folkring_csv::{FileFormat, OfferExport, OfferFile};
 
 const HEADER: &str = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive";
 const ROWS: &str = "é,1,2,3000,4,5,6\nb,7,8,9,10,11,12\né,1,2,3000,13,14,15\n";
 
 fn read_offers(bytes: impl AsRef<[u8]>) -> Result<Vec<OfferTerms>, String> {
-    let mut file = OfferFile::read(bytes.as_ref()).map_err(|error| error.to_string())?;
+    read_formatted_offers(bytes, FileFormat::default())
+}
+
+fn read_formatted_offers(bytes: impl AsRef<[u8]>, format: FileFormat) -> Result<Vec<OfferTerms>, String> {
+    let mut file = OfferFile::read(bytes.as_ref(), format).map_err(|error| error.to_string())?;
     Ok(file.read_batches().flat_map(Result::unwrap).collect())
 }
 
@@ -42,6 +46,34 @@ fn spreadsheet_variants_give_the_clean_result() {
     }
     let utf16: Vec<u8> = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(read_offers(utf16), Ok(expected));
+}
+
+#[test]
+fn stated_format_gives_an_ambiguous_file_the_clean_result() {
+    let expected = read_offers(format!("{HEADER},expires_at\né€,1,2,3000,4,5,6,2030-02-01\n"));
+    let header = format!("{HEADER},expires_at\r\n").replace(',', ";");
+    let cells = ";1;2;3.000;4;5,000;6;01/02/2030\r\n";
+    let bytes = [header.as_bytes(), b"\xe9\x80", cells.as_bytes()].concat();
+    let mut format = FileFormat::default();
+    assert!(read_formatted_offers(&bytes, format).unwrap_err().contains("--encoding"));
+    format.encoding = "utf-8".parse().ok();
+    assert!(read_formatted_offers(&bytes, format).unwrap_err().contains("--encoding"));
+    format.encoding = "windows-1252".parse().ok();
+    assert!(read_formatted_offers(&bytes, format).unwrap_err().contains("--decimal-separator"));
+    format.decimal_separator = ",".parse().ok();
+    assert!(read_formatted_offers(&bytes, format).unwrap_err().contains("--date-order"));
+    format.date_order = "dmy".parse().ok();
+    assert_eq!(read_formatted_offers(&bytes, format), expected);
+
+    let marked_text = format!("\u{feff}{header}é€{cells}");
+    assert_eq!(read_formatted_offers(&marked_text, format), expected);
+    format.date_order = "mdy".parse().ok();
+    assert_eq!(read_formatted_offers(marked_text.replace("01/02/", "2.1."), format), expected);
+    assert!(
+        read_formatted_offers(marked_text.replace("01/02", "13/02"), format)
+            .unwrap_err()
+            .contains("--date-order")
+    );
 }
 
 #[test]
@@ -82,8 +114,11 @@ fn groups_distant_rows_of_a_file_that_exceeds_the_buffers() {
             .map(move |index| format!("{index:064},{index},9,9,{good},{},{}\n", good + 1, good + 2))
     });
     let text = format!("{HEADER}\n{}", rows.collect::<String>());
-    let batches: Vec<_> =
-        OfferFile::read(text.as_bytes()).unwrap().read_batches().map(Result::unwrap).collect();
+    let batches: Vec<_> = OfferFile::read(text.as_bytes(), FileFormat::default())
+        .unwrap()
+        .read_batches()
+        .map(Result::unwrap)
+        .collect();
     assert!(batches.len() > 1);
     assert_eq!(batches.iter().flatten().count(), offer_count);
     assert!(batches.iter().flatten().all(|terms| terms.wants[..] == [build_want(0), build_want(1)]));

@@ -10,6 +10,7 @@ mod disks;
 mod elasticity;
 mod faults;
 mod hosts;
+mod import;
 mod lifecycle;
 mod role_driver;
 mod stored_cluster;

@@ -1,0 +1,107 @@
+//! Validates a whole offer file, and combines the rows of each offer.
+
+use std::collections::HashMap;
+use std::io::Read;
+
+use folkring_book::OfferTerms;
+use folkring_book::limits::MAX_WANT_COUNT;
+
+use crate::header::Column;
+use crate::open_offers::OfferKeys;
+use crate::reader::{Row, read_rows};
+use crate::spool::Spool;
+use crate::{FileFormat, Result};
+
+/// The offers of a valid file.
+pub struct OfferFile {
+    rows: Spool<Row>,
+    pub(crate) keys: OfferKeys,
+    pub(crate) offer_count: u64,
+    pub(crate) ignored_columns: Vec<String>,
+}
+
+impl OfferFile {
+    pub fn read(input: impl Read, format: FileFormat) -> Result<Self> {
+        let (mut rows, mut keys) = (Spool::new(), OfferKeys::new());
+        let ignored_columns = read_rows(input, format, |row| {
+            keys.insert_key(row.terms.member_id, &row.terms.client_reference);
+            Ok(rows.push(&row.terms.client_reference, &row)?)
+        })?;
+        let mut file = Self { rows, keys, offer_count: 0, ignored_columns };
+        file.offer_count = file.read_batches().map(|batch| Ok(batch?.len() as u64)).sum::<Result<u64>>()?;
+        Ok(file)
+    }
+
+    /// Yields every offer once. A small file is one batch, in the order of its rows.
+    pub fn read_batches(&mut self) -> impl Iterator<Item = Result<Vec<OfferTerms>>> {
+        (0..self.batch_count())
+            .map(|index| Ok(self.read_batch(index)?.into_iter().map(|row| row.terms).collect()))
+    }
+
+    pub(crate) fn batch_count(&self) -> usize {
+        self.rows.partition_count()
+    }
+
+    /// Returns the first row of each offer, with all its alternatives.
+    pub(crate) fn read_batch(&mut self, index: usize) -> Result<Vec<Row>> {
+        merge_rows(self.rows.read_partition(index)?)
+    }
+}
+
+/// Combines the rows of each offer, or reports one that conflicts with the offer's first row.
+fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<Row>> {
+    let mut first_indexes = HashMap::with_capacity(rows.len());
+    let mut offers: Vec<Row> = Vec::with_capacity(rows.len());
+    rows.sort_by_key(|row| row.number);
+    for row in rows {
+        let index =
+            *first_indexes.entry((row.terms.client_reference.clone(), row.offer_id)).or_insert(offers.len());
+        match offers.get_mut(index) {
+            Some(first) => add_alternative(first, row)?,
+            None => offers.push(row),
+        }
+    }
+    Ok(offers)
+}
+
+/// The cells that are equal in all rows of an offer.
+pub(crate) fn list_shared_cells(terms: &OfferTerms) -> [(Column, u64); 6] {
+    [
+        (Column::MemberId, terms.member_id.0),
+        (Column::GiveGood, terms.give_good.0.into()),
+        (Column::Quantity, terms.quantity),
+        (Column::LotSize, terms.lot_size),
+        (Column::MinimumFill, terms.minimum_fill),
+        (Column::ExpiresAt, terms.expires_at.unwrap_or(u64::MAX)),
+    ]
+}
+
+pub(crate) fn format_cell(column: Column, value: u64) -> String {
+    match (column, value) {
+        (Column::ExpiresAt, u64::MAX) => "no expiry".to_owned(),
+        (Column::ExpiresAt, _) => crate::format_time(value),
+        _ => value.to_string(),
+    }
+}
+
+fn add_alternative(first: &mut Row, row: Row) -> Result<()> {
+    let reference = &row.terms.client_reference;
+    for ((column, expected), (_, actual)) in
+        list_shared_cells(&first.terms).into_iter().zip(list_shared_cells(&row.terms))
+    {
+        if actual != expected {
+            let [actual, expected] = [actual, expected].map(|value| format_cell(column, value));
+            let cause = format!(
+                "{actual} conflicts with {expected} in row {}, which also has offer_ref {reference:?}; the rows of one offer may differ only in want_good and the limits",
+                first.number
+            );
+            return Err(column.build_error(row.number, cause));
+        }
+    }
+    if first.terms.wants.len() == MAX_WANT_COUNT {
+        return Err(Column::OfferRef
+            .build_error(row.number, format!("{reference:?} has more than {MAX_WANT_COUNT} alternatives")));
+    }
+    first.terms.wants.extend(row.terms.wants);
+    Ok(())
+}

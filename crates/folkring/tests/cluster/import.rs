@@ -1,0 +1,76 @@
+//! Imports of files whose rows correct open offers.
+
+use folkring_server::local::LocalCluster;
+use folkring_server::token::Role;
+use serde_json::{Value, json};
+
+use crate::api::{Api, parse_u64};
+use crate::support::{run_command, start_cluster};
+
+fn import_rows(cluster: &LocalCluster, rows: &str, options: &str) -> Result<Value, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,expires_at";
+    std::fs::write(&file, format!("{header}\n{rows}")).unwrap();
+    run_command(cluster.directory(), format!("import {} {options}", file.path().display()).trim_end())
+}
+
+fn list_open_offers(api: &Api) -> Vec<Value> {
+    api.get("/v1/members/1/offers").expect_success()["offers"].as_array().unwrap().clone()
+}
+
+#[test]
+fn corrected_row_is_refused_or_edits_its_open_offer() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    let api = Api::for_gateway(&cluster, 0);
+    let (original, corrected) = ("a,1,2,100,3,1,1,2999-01-01\n", "a,1,2,80,3,1,2\n");
+    import_rows(&cluster, original, "").unwrap();
+    let offer = list_open_offers(&api).remove(0);
+    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
+
+    let (rows, revision) = (format!("b,2,2,5,3,1,1\n{corrected}"), api.get_revision());
+    let message = import_rows(&cluster, &rows, "").unwrap_err();
+    let expected = format!(
+        "row 3, offer_ref \"a\" of member 1, open offer {}: quantity 100 -> 80",
+        parse_u64(&offer["offer_id"])
+    );
+    assert!(message.contains(&expected) && message.contains("--update"), "{message}");
+    let plan = import_rows(&cluster, &rows, "--update --dry-run").unwrap();
+    assert_eq!((&plan["absent_count"], &plan["changes"][0]["offer_id"]), (&json!(1), &offer["offer_id"]));
+    assert_eq!(
+        plan["changes"][0]["differences"][2],
+        json!({ "field": "wants", "old_value": "3:1:1", "new_value": "3:1:2" })
+    );
+    let message = import_rows(&cluster, "b,2,2,5,3,1,1\na,1,9,80,3,1,2", "--update").unwrap_err();
+    assert!(message.contains("row 3, column give_good"), "{message}");
+    assert_eq!(api.get_revision(), revision);
+
+    // After the first edit, each finds that an earlier post or edit has taken its request id.
+    std::fs::write(&token_file, cluster.create_token(Role::Trader, "member", Some(1)).unwrap()).unwrap();
+    let options = format!("--update --token-file {}", token_file.path().display());
+    for (row, quantity) in [(corrected, 80), (original, 100)].repeat(2) {
+        assert_eq!(import_rows(&cluster, row, "--update").unwrap()["updated_count"], 1);
+        assert_eq!(import_rows(&cluster, row, &options).unwrap()["updated_count"], 0);
+        let [edited] = &list_open_offers(&api)[..] else { panic!("the member has several offers") };
+        assert_eq!((&edited["offer_id"], parse_u64(&edited["quantity"])), (&offer["offer_id"], quantity));
+        assert_eq!(
+            (parse_u64(&edited["filled_quantity"]), edited["expires_at"].is_null()),
+            (30, row == corrected)
+        );
+    }
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    for row in [original, corrected] {
+        assert_eq!(import_rows(&cluster, row, "").unwrap()["added_count"], 0);
+    }
+    assert!(list_open_offers(&api).is_empty());
+}
+
+#[test]
+fn finds_one_corrected_row_in_a_file_of_many_members_that_exceeds_the_buffers() {
+    let cluster = start_cluster();
+    let format_row = |member_id: u32, quantity| format!("{member_id:064},{member_id},2,{quantity},3,1,1\n");
+    import_rows(&cluster, &(format_row(70_000, 6) + &format_row(9, 5)), "").unwrap();
+    let rows: String = (2..120_000).map(|member_id| format_row(member_id, 5)).collect();
+    assert!(import_rows(&cluster, &rows, "").unwrap_err().contains("row 70000,"));
+    let plan = import_rows(&cluster, &rows, "--dry-run").unwrap();
+    assert_eq!([&plan["changed_count"], &plan["unchanged_count"], &plan["absent_count"]], [1, 1, 119_996]);
+}
