@@ -13,7 +13,7 @@ sorted in a spreadsheet. Rows are hashed into 512 partitions in one temporary fi
 |---|---|
 | Hash of the file and the row number | Saving the file again, or appending a row, duplicates everything. |
 | Hash of `offer_ref` | A second file that reuses a reference fails with `ID_CONFLICT` halfway, and no API call checks trader ids in advance. |
-| Hash of `offer_ref` and terms (chosen) | A changed row is a new offer. The result reports how many were new. |
+| Hash of `offer_ref` and terms (chosen) | A changed row has a new id, so the import must compare it with the open offers; see below. |
 
 **Cost.** I expected parsing to dominate. Of the client's 9 us per offer, 39% was in libc, mostly `malloc` and `free`
 across threads, and 5% was the writer's deadline scan, which now runs only when a deadline is due (not timed again by
@@ -28,3 +28,23 @@ needlessly and is now accepted.
 request id: the second was reported as imported but never posted. Adding `offer_id` to the hash would have made the
 import of an export duplicate every offer, so the second and later copies get a counter instead. And an expiry of
 `1970-01-01` passed the file's validation but not the gateway's, so that file was imported in part.
+
+## Corrected rows
+
+The first release posted a changed row as a new offer and only reported the count. A member who corrected 100 to 80 then
+offered 180. That was a wrong default, whatever the manual said.
+
+| Way to find the open offer | Problem |
+|---|---|
+| A request id from `offer_ref` alone | The conflict appears after earlier rows have been posted, names no offer, and every file of the first release would be posted again. |
+| Unique references, enforced by the shards | Would also cover concurrent imports, but needs an index on every post, and breaks API clients that repeat a reference. |
+| List each member's offers | One linearizable read for each of up to 3 million members. Chosen for up to 256 members, since a member's own token cannot read the book. |
+| Download the book | Its time depends on the book, not the file. Chosen above 256 members. |
+
+Downloaded offers pass an 8 MiB Bloom filter of the file's keys and go into the same 512 partitions as the rows, so the join
+holds one partition of each.
+
+**An update must use its row's request id.** With a fresh id, the corrected terms' id stays unused, and the same file
+posts the offer again once it has been filled. The edit therefore takes the id that the post would have had. Correcting a
+row back finds that id taken, either as `ID_CONFLICT` or, worse, as the earlier edit's `COMMITTED`; a result no newer than
+the offer's version reveals the second case, and the edit is repeated under an id that includes that version.
