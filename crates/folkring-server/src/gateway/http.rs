@@ -64,6 +64,7 @@ pub fn list_post_routes() -> Vec<Route> {
         ("/v1/offers/{offer_id}/cancel", "CancelOffer", create_write_route(Operation::Cancel)),
         ("/v1/members/{member_id}/cancel-all", "CancelAllOffers", create_write_route(Operation::CancelAll)),
         ("/v1/proposals", "SubmitProposal", create_write_route(Operation::Propose)),
+        ("/v1/offers/lookup", "GetOffers", post(look_up_offers)),
         ("/v1/cluster/commands", "RunAdminCommand", post_route!(run_admin_command)),
         ("/v1/tokens/revoke", "RevokeToken", post_route!(revoke_token)),
     ]
@@ -169,6 +170,14 @@ fn apply_path_id(uri: &Uri, name: &str, field: &mut u64) -> ApiResult<()> {
     }
     *field = id;
     Ok(())
+}
+
+/// The form of `GET /v1/offers` for more ids than a URL can hold.
+async fn look_up_offers(service: SharedService, request: Request) -> ApiResult<Response> {
+    let (caller, _, body) = read_request(request).await?;
+    let response =
+        service.authenticator.authorize_result(&caller, service.get_offers(&caller, decode_body(&body)?));
+    Ok(create_json_response(StatusCode::OK, &response.await?))
 }
 
 async fn get_proposal(

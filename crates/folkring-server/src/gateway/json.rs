@@ -116,17 +116,20 @@ pub fn check_required_ids(operation: &Operation, body: &[u8]) -> ApiResult<()> {
     omitted_field.map_or(Ok(()), |field| Err(ApiError::invalid_argument(format!("{field} is required"))))
 }
 
-/// `offer_ids` is the only repeated parameter. It takes a comma-separated list.
+/// `offer_ids` is the only repeated parameter. Each of its occurrences takes a comma-separated list.
 pub fn decode_query<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
-    let mut fields = serde_json::Map::new();
+    let (mut fields, mut offer_ids) = (serde_json::Map::new(), Vec::new());
     for (name, text) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
-        let value =
-            if name == "offer_ids" { text.split_terminator(',').collect() } else { Value::from(&*text) };
-        if fields.insert(name.to_string(), value).is_some() {
+        if name == "offer_ids" {
+            offer_ids.extend(text.split_terminator(',').map(Value::from));
+        } else if fields.insert(name.to_string(), Value::from(&*text)).is_some() {
             return Err(ApiError::invalid_argument(format!(
                 "parameter {name} is repeated with value {text:?}"
             )));
         }
+    }
+    if !offer_ids.is_empty() {
+        fields.insert("offer_ids".to_owned(), offer_ids.into());
     }
     decode_document(&Value::Object(fields))
 }
@@ -209,7 +212,7 @@ mod tests {
     fn decodes_query_parameters() {
         let decode = |uri: &'static str| decode_query::<v1::GetOffersRequest>(&Uri::from_static(uri));
         let expected = v1::GetOffersRequest { offer_ids: vec![1, 2, 3], revision: Some(0) };
-        assert_eq!(decode("/?offer_ids=1,2%2C3&revision=0"), Ok(expected));
+        assert_eq!(decode("/?offer_ids=1%2C2&revision=0&offer_ids=3"), Ok(expected));
         assert!(decode("/?offer_ids=1,x").unwrap_err().message.starts_with(r#"offer_ids[1] with value "x""#));
         assert!(decode("/?revision=1&revision=2").unwrap_err().message.contains("revision is repeated"));
     }

@@ -1,7 +1,7 @@
 //! Derives `docs/openapi.json` from the route table and the schema, and fails if the file differs.
 //! To rewrite the file, run `UPDATE_OPENAPI=1 cargo test -p folkring-server openapi`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_api::FILE_DESCRIPTOR_SET;
 use folkring_api::v1::clearing_house_server::SERVICE_NAME;
@@ -27,11 +27,35 @@ fn add_description(mut target: Value, file: &FileDescriptor, path: &[i32]) -> Va
     target
 }
 
+/// The fields that a request body must have, or that a response always has.
+fn list_required_fields(message: &MessageDescriptor) -> Value {
+    match message.name() {
+        "PostOfferRequest" => json!(["request_id", "member_id", "give_good", "quantity", "wants"]),
+        "EditOfferRequest" | "CancelOfferRequest" => json!(["request_id", "member_id"]),
+        "FillOfferRequest" => json!(["request_id", "member_id", "quantity"]),
+        "CancelAllOffersRequest" => json!(["request_id"]),
+        "Proposal" => json!(["legs"]),
+        "Leg" => json!(["offer_id", "version", "quantity"]),
+        "AdminCommand" => json!(["command_json"]),
+        "OfferChange" => json!(["offer_id", "version", "filled_quantity", "status"]),
+        name if name.ends_with("Request") => json!([]),
+        _ => (message.fields())
+            .filter(|field| !field.supports_presence() || field.name() == "committed_at")
+            .map(|field| field.name().to_owned())
+            .collect(),
+    }
+}
+
 impl Generator {
     fn reference_message(&mut self, message: &MessageDescriptor) -> Value {
         let properties: BTreeMap<_, _> =
             message.fields().map(|field| (field.name().to_owned(), self.describe_field(&field))).collect();
-        let schema = json!({ "type": "object", "properties": properties });
+        let mut schema =
+            json!({ "type": "object", "properties": properties, "required": list_required_fields(message) });
+        if message.name() == "Proposal" {
+            schema["if"] = json!({ "properties": { "dry_run": { "const": true } }, "required": ["dry_run"] });
+            schema["else"] = json!({ "required": ["proposal_id"] });
+        }
         self.schemas.insert(
             message.name().to_owned(),
             add_description(schema, &message.parent_file(), message.path()),
@@ -114,11 +138,15 @@ fn generate_document() -> Value {
     let service =
         DescriptorPool::decode(FILE_DESCRIPTOR_SET).unwrap().get_service_by_name(SERVICE_NAME).unwrap();
     let (mut generator, mut paths) = (Generator::default(), json!({}));
+    let mut method_names = BTreeSet::new();
     for (http_method, routes) in [("get", list_get_routes()), ("post", list_post_routes())] {
         for (path, method_name, _) in routes {
             let path = path.replace('*', "");
             let method = service.methods().find(|method| method.name() == method_name).unwrap();
             paths[&path][http_method] = generator.describe_operation(http_method, &path, &method);
+            if !method_names.insert(method_name) {
+                paths[&path][http_method]["operationId"] = format!("{method_name}WithBody").into();
+            }
         }
     }
     json!({

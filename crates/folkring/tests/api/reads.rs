@@ -133,6 +133,52 @@ fn reads_many_ids_in_request_order() {
 }
 
 #[test]
+fn reads_repeated_id_parameters_and_the_largest_id_list() {
+    let api = Api::for_admin();
+    let offers = api.post_ring(3, json!({}));
+    let [first_id, second_id] = [0, 1].map(|index| parse_u64(&offers[index]["offer_id"]));
+    let list = api.get(&format!("/v1/offers?offer_ids={first_id}&offer_ids={second_id}")).expect_success();
+    assert_eq!(list["offers"], json!(offers[..2]));
+    let mut offer_ids = Vec::from_iter((u64::MAX - 9997..=u64::MAX).chain([first_id, second_id]));
+    let list = api.post("/v1/offers/lookup", json!({ "offer_ids": offer_ids })).expect_success();
+    assert_eq!(list["offers"], json!(offers[..2]));
+    offer_ids.push(1);
+    api.post("/v1/offers/lookup", json!({ "offer_ids": offer_ids })).expect_error(
+        400,
+        "INVALID_ARGUMENT",
+        "10001",
+    );
+}
+
+#[test]
+fn openapi_requires_exactly_the_fields_that_the_server_requires_or_returns() {
+    let (api, document) = (Api::for_admin(), read_project_file("docs/openapi.json"));
+    let schemas = &serde_json::from_str::<Value>(&document).unwrap()["components"]["schemas"];
+    let list_required =
+        |name: &str| schemas[name]["required"].as_array().unwrap().iter().map(|name| name.as_str().unwrap());
+    let offer = api.post_offer(json!({}));
+    let (offer_id, member_id) = (parse_u64(&offer["offer_id"]), parse_u64(&offer["member_id"]));
+    assert!(list_required("Offer").all(|name| !offer[name].is_null()));
+    assert_eq!(list_required("Offer").count(), offer.as_object().unwrap().len());
+    for (schema_name, path) in [
+        ("PostOfferRequest", "/v1/offers".to_owned()),
+        ("FillOfferRequest", format!("/v1/offers/{offer_id}/fill")),
+        ("CancelOfferRequest", format!("/v1/offers/{offer_id}/cancel")),
+        ("CancelAllOffersRequest", format!("/v1/members/{member_id}/cancel-all")),
+    ] {
+        let values = create_post(json!({ "member_id": member_id, "quantity": 1 }));
+        let build_body = |omitted_name| {
+            let names = list_required(schema_name).filter(|&name| name != omitted_name);
+            Value::from_iter(names.map(|name| (name, values[name].clone())))
+        };
+        for name in list_required(schema_name) {
+            api.post(&path, build_body(name)).expect_error(400, "INVALID_ARGUMENT", name);
+        }
+        api.post(&path, build_body("")).expect_success();
+    }
+}
+
+#[test]
 fn rejects_oversized_and_malformed_request_heads_with_json() {
     for (head, status, message_part) in [
         (format!("GET /{} HTTP/1.1\r\n", "a".repeat(70_000)), 414, "URL"),
