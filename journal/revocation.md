@@ -26,3 +26,56 @@ Any certificate of the cluster's authority opened a link. A certificate revocati
 copied to every host, and no machine has the signing key. The map already keeps removed machine ids, so the transport
 compares the id in the peer's certificate with them, at each handshake and each new map. Clients have no map: they trust
 that certificate for its own host name until the next key rotation.
+
+## A subject's tokens, without clocks
+
+A subject's revocation stored the gateway's time, and covered the tokens with an earlier issue time. A token from an issuer
+whose clock was five minutes fast therefore stayed valid for its whole lifetime. Tokens are signed outside the cluster, so
+something other than time must order them against a revocation.
+
+| Option | Verdict |
+|---|---|
+| Refuse a token until its issue time | The token becomes valid five minutes later, and is still newer than the revocation |
+| Add a margin to the revocation's time | Some clock exceeds any margin, and replacement tokens fail during it |
+| Register every token in the cluster | Members can number in the millions, and no token could be created while the cluster is down |
+| A token names the last revocation that its issuer knew | Chosen. An issuer that lags errs on the safe side: its token for a revoked subject is invalid. |
+
+The gateway reads the current revocation version through the log, and the command names it. If the leader chose the version, a
+command that the gateway repeated late would also revoke the replacement token. A token of release 0.1 has version 0, so
+every new revocation of its subject covers it. That includes one that the old command line creates afterward, which cannot
+be told from one by a fast clock.
+
+## Requests after the acknowledgement
+
+The 10 s limit above left a window: a partitioned gateway answered a linearizable read that was sent 2.6 s after the revocation
+had been acknowledged.
+
+| Option | Verdict |
+|---|---|
+| Delay the acknowledgement by the 10 s | Makes safety depend on clocks and pauses |
+| Refuse every request that was accepted under an older map | Each revocation would fail the requests in flight of all other clients, cancels included |
+| Send the token's claims with each write | About 30 bytes per write, and three lookups at the proxy |
+| Send the gateway's revocation version and a 32-bit fingerprint of the token id | Chosen. It is about 6 bytes, as far as the proxy, and one comparison. |
+
+The map lists the fingerprints of the last 1,024 revocations, so a proxy refuses only the writes that a missed revocation may
+name. A proxy can lag too. Its batches already named its map version, and the leader now returns a batch that lacks a
+revocation, with one comparison per batch. A revocation thus costs each proxy about one repeated round, and the log nothing per write.
+
+A read needs no such field, because it has no effect. Its revision comes with the revocation version, the gateway waits for that
+map, and the front end checks the token again. Operator commands and proposal lookups make such a read first.
+
+The first version overlooked the retry of a committed write. Its stored result needed no leader, so an isolated machine with a
+gateway, a proxy and a replica returned it. Such a retry now takes a round through the log, as a first attempt does. A rejection
+still needs none, since the write fails either way.
+
+## Ten thousand revocations
+
+The command line knows only a token's id, so its revocations had no expiry, and the table of 10,000 filled for good.
+
+An id now contains the token's expiry, and the table holds 50,000, so that a stored table that is full has room again. It remains
+bounded because every map entry repeats it, at about 40 bytes per token. An unbounded table would need log entries that carry
+differences. Subjects have the same bound and do not expire.
+
+Dropping entries by time has its own fault: a clock that is briefly a year ahead would make every revoked token valid again. The
+map therefore keeps the highest expiry that it has dropped, and earlier tokens that expire no later stay invalid. A revocation
+during such a clock step can thus invalidate other tokens early, which can be repaired by issuing new ones.
