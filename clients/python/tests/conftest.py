@@ -36,3 +36,9 @@ def client(cluster_directory: Path, monkeypatch: pytest.MonkeyPatch, tmp_path: P
     offers = client.open_book().list_offers()
     client.write_batch(Cancel(member_id=offer.member_id, offer_id=offer.offer_id) for offer in offers)
     return client
+
+
+@pytest.fixture(scope="session")
+def gateway_pids(cluster_directory: Path) -> list[int]:
+    machines = run_command("cluster", "status", "--directory", cluster_directory)["machines"]
+    return [node["pid"] for machine in machines for node in machine["nodes"] if node["role"] == "gateway"]

@@ -54,12 +54,6 @@ def pause_processes(pids: list[int]) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.fixture(scope="session")
-def gateway_pids(cluster_directory: Path) -> list[int]:
-    machines = run_command("cluster", "status", "--directory", cluster_directory)["machines"]
-    return [node["pid"] for machine in machines for node in machine["nodes"] if node["role"] == "gateway"]
-
-
 def test_extreme_values_round_trip(client: Client) -> None:
     want, expires_at = Want(2**32 - 1, 2**63 - 1, 2**63 - 2), datetime(2099, 1, 31, tzinfo=UTC)
     post = Post(member_id=2**64 - 1, give_good=0, quantity=2**63 - 1, wants=[want], expires_at=expires_at)
