@@ -124,6 +124,8 @@ fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u
         SystemName::FolkringTuned => command.args(arguments.tuned_arguments.split_whitespace()),
         _ => command.args(is_rival.then_some("--shard-count=3")),
     };
+    // The peers get the load of all traders and fleets through one pool of connections too.
+    command.args(is_folkring.then_some("--shared-clients"));
     command.args((mode == Mode::Unbatched).then_some("--max-batch-size=1"));
     Ok(command)
 }

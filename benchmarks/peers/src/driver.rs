@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_bench::system::{
-    FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
+    FeedFrame, Link, Reader, Request, Response, ResponseSender, Sender, SnapshotChunk, System,
 };
 use folkring_checker::event::{Leg, Operation, Outcome};
 use folkring_peers::verdict::{Verdict, create_response};
@@ -170,7 +170,7 @@ impl Driver {
 }
 
 impl System for Driver {
-    fn open_link(&self, _endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
+    fn open_link(&self, _senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
         let (queues, offer_count) = (self.queues.clone(), Arc::clone(&self.offer_count));
         Ok(Box::new(QueueLink {
             queues,

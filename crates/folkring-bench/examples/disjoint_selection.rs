@@ -38,8 +38,8 @@ struct BatchingLink {
 }
 
 impl System for BatchingSystem {
-    fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
-        let inner = self.reference.open_link(endpoint_index, responses.clone())?;
+    fn open_link(&self, senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
+        let inner = self.reference.open_link(senders, responses.clone())?;
         Ok(Box::new(BatchingLink {
             system: self.clone(),
             inner,
@@ -64,7 +64,7 @@ impl System for BatchingSystem {
 
 impl Link for BatchingLink {
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
-        for &request @ Request { tag, id, sender, operation } in batch {
+        for &request @ Request { tag, id, sender, operation, .. } in batch {
             match operation {
                 Operation::Propose { .. } => self.proposals.push((tag, id, sender, operation.clone())),
                 _ => self.inner.submit_batch(&[request]),
@@ -76,7 +76,13 @@ impl Link for BatchingLink {
         self.next_batch_us = self.responses.get_time_us() + self.system.interval_us;
         let proposals = std::mem::take(&mut self.proposals);
         let (clearable, mut losers): (Vec<_>, Vec<_>) = (proposals.iter())
-            .map(|&(tag, id, sender, ref operation)| Request { tag, id, sender, operation })
+            .map(|&(tag, id, sender, ref operation)| Request {
+                tag,
+                id,
+                sender,
+                avoids_usual_server: false,
+                operation,
+            })
             .partition(|request| self.system.reference.is_clearable(request.operation));
         let winners = self.system.select_winners(&clearable);
         for (request, is_winner) in clearable.into_iter().zip(winners) {

@@ -57,12 +57,13 @@ pub(crate) enum Counter {
     UnbuiltProposals,
     /// Counted over the whole run.
     ClearedInvalidProposals,
-    /// Counted as missed because the submit time of the superseding operation is not known here.
+    /// Counted as missed because the submit time of the superseding operation is known to no generator.
     UndeterminedProposals,
     FeedRecords,
     FeedReconnects,
-    /// Replacements of an active gateway, over the whole run.
+    /// Moves of a client's writes to another gateway, and its messages, from the start of warmup.
     GatewayDepartures,
+    WriteMessages,
     /// Time that worker threads spent outside their sleep.
     WorkerBusyUs,
 }
@@ -144,24 +145,20 @@ impl AddAssign for EfficiencyCounts {
     }
 }
 
-/// What one server received in the measured time.
+/// What one server answered in the measured time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GatewayMeasurements {
     /// Loops that cleared at their first attempt.
     pub cleared: Latencies,
-    pub worker_count: u64,
     pub attempt_count: u64,
     pub failed_attempt_count: u64,
-    pub timeout_count: u64,
 }
 
 impl AddAssign for GatewayMeasurements {
     fn add_assign(&mut self, other: Self) {
         self.cleared += other.cleared;
-        self.worker_count += other.worker_count;
         self.attempt_count += other.attempt_count;
         self.failed_attempt_count += other.failed_attempt_count;
-        self.timeout_count += other.timeout_count;
     }
 }
 

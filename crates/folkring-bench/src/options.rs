@@ -45,12 +45,9 @@ pub struct RunOptions {
     /// Worker threads of this generator [default: by request rate and core count]
     #[arg(long, help_heading = "Generator")]
     pub worker_count: Option<usize>,
-    /// Each worker sends to one server per interval
+    /// Each worker passes the due requests to its clients once per interval
     #[arg(long, default_value_t = 1000, help_heading = "Generator")]
     pub send_interval_us: u64,
-    /// The gateways to which each worker writes, apart from its spares [default: by request rate]
-    #[arg(long, help_heading = "Generator")]
-    pub gateways_per_worker: Option<usize>,
     /// The most non-hot offers that this generator retains; it samples a larger share of the book
     #[arg(long, default_value_t = 100_000_000, help_heading = "Generator")]
     pub max_replica_offers: u64,
@@ -120,7 +117,6 @@ impl RunOptions {
             ("--send-interval-us", self.send_interval_us as f64, 10.0, 100_000.0),
             ("--max-replica-offers", self.max_replica_offers as f64, 1000.0, 4e9),
             ("--generator-count", generator_count as f64, 1.0, Partition::SLOT_COUNT.into()),
-            ("--gateways-per-worker", self.gateways_per_worker.unwrap_or(1) as f64, 1.0, 64.0),
             ("--max-fault-delay-s", self.max_fault_delay_s, 0.0, 600.0),
         ] {
             crate::workload::check_range(name, value, minimum, maximum)?;

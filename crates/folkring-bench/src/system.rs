@@ -12,22 +12,22 @@ use parking_lot::Mutex;
 
 use crate::clock::Clock;
 
-/// A clearing house that can be benchmarked. Every method is called inside a Tokio runtime and must not block.
+/// A clearing house that can be benchmarked. Every method is called inside a Tokio runtime.
 ///
-/// The generator owns timeouts, retries and failover, so an implementation makes one attempt per call.
+/// The generator applies the workload's timeouts and retries. An implementation chooses its servers itself.
 pub trait System: Send + Sync + 'static {
-    /// The number of servers that accept writes. It may grow during a run, but an index keeps its server.
+    /// The number of servers that accept writes.
     fn get_endpoint_count(&self) -> usize {
         1
     }
 
-    /// Names a server in the report.
-    fn get_endpoint_name(&self, endpoint_index: usize) -> String {
-        endpoint_index.to_string()
-    }
+    /// Opens the link through which one worker thread sends the requests of `senders`, traders first. The link
+    /// delivers every result to `responses`. Only this method may block.
+    fn open_link(&self, senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>>;
 
-    /// Opens one worker thread's link to a server. The link delivers every result to `responses`.
-    fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>>;
+    fn read_client_counters(&self) -> ClientCounters {
+        ClientCounters::default()
+    }
 
     /// Streams every change after `after_revision`. After an error the generator resumes from its position.
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>>;
@@ -52,33 +52,26 @@ pub trait System: Send + Sync + 'static {
     }
 }
 
-/// Carries writes to one server.
+/// Sums over the clients of one generator.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClientCounters {
+    pub write_message_count: u64,
+    /// How often writes and feeds moved to another server.
+    pub write_move_count: u64,
+    pub feed_move_count: u64,
+}
+
+/// Carries the writes of one worker.
 pub trait Link: Send {
     /// Sends the requests that became due in one send interval. They are independent of each other.
     fn submit_batch(&mut self, batch: &[Request<'_>]);
-
-    /// Whether a request could be sent now. The generator avoids a link that returns `false`.
-    fn is_connected(&self) -> bool {
-        true
-    }
 }
 
-/// On whose behalf a request is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+/// The client that sends a request, by its index among those of all generators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Sender {
-    Trader,
-    /// A fleet of the class with this index in `fleet_classes`.
-    FleetClass(u8),
-}
-
-impl Sender {
-    /// 0 for the traders, then one index for each fleet class.
-    pub fn to_index(self) -> usize {
-        match self {
-            Self::Trader => 0,
-            Self::FleetClass(class_index) => 1 + usize::from(class_index),
-        }
-    }
+    Trader(u32),
+    Fleet(u32),
 }
 
 /// One attempt of a write.
@@ -89,6 +82,8 @@ pub struct Request<'a> {
     /// A UUIDv7 that retries and duplicates share. It must commit at most once.
     pub id: u128,
     pub sender: Sender,
+    /// Whether this retry or duplicate should go to another server than the sender's other requests.
+    pub avoids_usual_server: bool,
     /// `Post`, `Edit` (of `wants` only), `Fill`, `Cancel` or `Propose`. Offers have no lot size or minimum fill,
     /// and only those of a `bulk_expiry` event have an expiry.
     pub operation: &'a Operation,
@@ -105,11 +100,13 @@ pub struct Response {
     pub leg_index: Option<u8>,
     /// The current version of the offer that caused a rejection, or 0.
     pub current_version: u64,
+    /// Names the server in the report.
+    pub server_name: Option<Arc<str>>,
 }
 
 impl Response {
     pub fn new(tag: u64, outcome: Outcome, reason: &'static str) -> Self {
-        Self { tag, outcome, reason, leg_index: None, current_version: 0 }
+        Self { tag, outcome, reason, leg_index: None, current_version: 0, server_name: None }
     }
 }
 
@@ -120,18 +117,12 @@ pub(crate) type TimedResponses = Vec<(u64, Response)>;
 #[derive(Clone)]
 pub struct ResponseSender {
     clock: Clock,
-    worker_index: usize,
-    queue: Arc<Mutex<Vec<TimedResponses>>>,
+    queue: Arc<Mutex<TimedResponses>>,
 }
 
 impl ResponseSender {
-    pub(crate) fn new(clock: Clock, worker_index: usize) -> Self {
-        Self { clock, worker_index, queue: Arc::default() }
-    }
-
-    /// The worker's index among those of all generators.
-    pub fn worker_index(&self) -> usize {
-        self.worker_index
+    pub(crate) fn new(clock: Clock) -> Self {
+        Self { clock, queue: Arc::default() }
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -140,12 +131,12 @@ impl ResponseSender {
 
     pub fn send_responses(&self, responses: impl IntoIterator<Item = Response>) {
         let now_us = self.clock.get_time_us();
-        let batch = responses.into_iter().map(|response| (now_us, response)).collect();
-        self.queue.lock().push(batch);
+        self.queue.lock().extend(responses.into_iter().map(|response| (now_us, response)));
     }
 
-    pub(crate) fn take_responses(&self) -> Vec<TimedResponses> {
-        std::mem::take(&mut *self.queue.lock())
+    /// Exchanges the queue with the empty `responses`, so that both keep their capacity.
+    pub(crate) fn take_responses(&self, responses: &mut TimedResponses) {
+        std::mem::swap(&mut *self.queue.lock(), responses);
     }
 }
 
@@ -153,8 +144,6 @@ impl ResponseSender {
 #[derive(Clone, Copy, Debug)]
 pub struct Reader {
     pub fleet_index: usize,
-    /// The server to read from, below [`System::get_endpoint_count`].
-    pub endpoint_index: usize,
     /// If `false`, the bytes must still be received, but `offers` may stay empty.
     pub needs_offers: bool,
 }

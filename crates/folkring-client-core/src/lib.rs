@@ -3,5 +3,8 @@
 
 pub mod cursor;
 pub mod feed_delay;
+pub mod feed_silence;
+pub mod pacing;
 pub mod retry;
 pub mod selection;
+pub mod writes;

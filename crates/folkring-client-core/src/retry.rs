@@ -72,6 +72,15 @@ impl RetryState {
         self.failure_count
     }
 
+    pub fn has_unknown_attempt(&self) -> bool {
+        self.has_unknown_attempt
+    }
+
+    /// Records that an attempt was sent again before it had a result, so that its first copy may still commit.
+    pub fn record_retransmission(&mut self) {
+        self.has_unknown_attempt = true;
+    }
+
     /// `random` is any uniformly distributed value; it determines the jitter.
     pub fn handle_failure(
         &mut self,

@@ -1,244 +1,230 @@
-//! 350 clients choose among 389 gateways, each of which is a queue in front of one cluster.
+//! Many clients, each with its own scheduler, write to modelled gateways in virtual time.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
+use folkring_client_core::retry::{AttemptFailure, RetryDecision, RetryPolicy};
 use folkring_client_core::selection::GatewaySelector;
+use folkring_client_core::writes::{Route, WriteScheduler};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-const CLIENT_COUNT: usize = 350;
-const GATEWAY_COUNT: usize = 389;
-const SEND_INTERVAL_US: u64 = 2_000;
-const CLUSTER_LATENCY_US: u64 = 100_000;
-/// A batch waits for a random part of this.
-const TICK_US: u64 = 28_000;
-const TIMEOUT_US: u64 = 1_000_000;
-/// A slow gateway can serve 0.45 clients.
-const SLOW_SERVICE_TIME_US: u64 = 4_400;
+const GATEWAY_COUNT: usize = 16;
+const CLIENTS_PER_GATEWAY: usize = 6;
+const TICK_MS: u64 = 5;
 
-#[derive(Clone, Copy)]
-struct Scenario {
-    duration_s: u64,
-    /// The share of a healthy gateway that one client needs.
-    busy_percent: u64,
-    /// These functions receive the time in seconds. `is_slow` also receives a gateway.
-    get_gateway_count: fn(u64) -> usize,
-    is_slow: fn(u64, usize) -> bool,
-    /// A saturated leader adds an exponential delay, whose mean varies by gateway and by half second.
-    is_leader_saturated: fn(u64) -> bool,
-    /// The client library starts with three gateways at a random index, and the load generator with one of its own.
-    is_library: bool,
-    /// If false, the clients keep their first gateways.
-    can_move: bool,
-    seed: u64,
+#[derive(Clone, Copy, PartialEq)]
+enum Condition {
+    /// Adds this many milliseconds to each result.
+    Delayed(u64),
+    Paused,
+    /// Accepts streams and rejects stale proposals, but commits nothing.
+    Partitioned,
+    Overloaded,
 }
 
-const HEALTHY: Scenario = Scenario {
-    duration_s: 40,
-    busy_percent: 55,
-    get_gateway_count: |_| GATEWAY_COUNT,
-    is_slow: |_, _| false,
-    is_leader_saturated: |_| false,
-    is_library: false,
-    can_move: true,
-    seed: 0,
-};
-const FEW_SLOW: Scenario = Scenario { is_slow: |_, gateway| gateway % 20 == 0, ..HEALTHY };
-const MANY_BRIEFLY_SLOW: Scenario =
-    Scenario { is_slow: |now_s, gateway| now_s < 3 && gateway % 4 == 0, ..HEALTHY };
-const SATURATED_LEADER: Scenario = Scenario { is_leader_saturated: |_| true, ..HEALTHY };
-const FEW_SLOW_WITH_BURSTS: Scenario = Scenario { is_leader_saturated: |now_s| now_s % 10 == 2, ..FEW_SLOW };
-const FEW_SLOW_AFTER_SATURATION: Scenario = Scenario {
-    is_leader_saturated: |now_s| now_s < 30,
-    is_slow: |now_s, gateway| now_s >= 35 && gateway % 20 == 0,
-    ..HEALTHY
-};
+const HEALTHY: Condition = Condition::Delayed(0);
 
-#[derive(Debug, Default)]
-struct Summary {
-    batch_count: u64,
-    /// Batches that waited at their gateway for more than half of `CLUSTER_LATENCY_US`.
-    late_count: u64,
-    departure_count: usize,
-    /// The most batches that one gateway received in the last second.
-    max_final_batch_count: u64,
+#[derive(Default)]
+struct Observations {
+    message_counts: [u64; GATEWAY_COUNT],
+    submitted_count: u64,
+    transmitted_count: u64,
+    latencies_ms: Vec<u64>,
 }
 
-impl Summary {
-    fn get_late_percent(&self) -> f64 {
-        self.late_count as f64 * 100.0 / self.batch_count as f64
+impl Observations {
+    fn get_latency_ms(&self, quantile: f64) -> u64 {
+        self.latencies_ms[((self.latencies_ms.len() - 1) as f64 * quantile) as usize]
     }
-}
-
-#[derive(Clone, Default)]
-struct Gateway {
-    busy_until_us: u64,
-    mean_leader_delay_us: f64,
-    final_batch_count: u64,
-}
-
-struct Completion {
-    client_index: usize,
-    gateway_index: usize,
-    latency_us: u64,
 }
 
 struct Model {
-    scenario: Scenario,
-    gateways: Vec<Gateway>,
+    /// A payload says whether the write can commit. The others are stale proposals.
+    clients: Vec<WriteScheduler<bool>>,
+    conditions: [Condition; GATEWAY_COUNT],
+    /// By arrival time: the client, the gateway, the tag, and whether the write committed, or `None` for a refusal.
+    results: BTreeMap<u64, Vec<ModelResult>>,
+    now_ms: u64,
     random: SmallRng,
-    summary: Summary,
+}
+
+type ModelResult = (usize, usize, u64, Option<bool>);
+
+fn create_client<W>(index: usize, policy: RetryPolicy) -> WriteScheduler<W> {
+    let selector = GatewaySelector::new(index, (0..GATEWAY_COUNT).collect(), Vec::new(), index as u64);
+    WriteScheduler::new(selector, policy, 1024, 1_000, index as u64)
 }
 
 impl Model {
-    /// Returns the batch's latency, at most `TIMEOUT_US`.
-    fn send_batch(&mut self, index: usize, now_us: u64) -> u64 {
-        let Self { scenario, gateways, random, summary } = self;
-        let (gateway, now_s) = (&mut gateways[index], now_us / 1_000_000);
-        let is_slow = (scenario.is_slow)(now_s, index);
-        let service_time_us =
-            if is_slow { SLOW_SERVICE_TIME_US } else { SEND_INTERVAL_US * scenario.busy_percent / 100 };
-        let delay_us = gateway.busy_until_us.saturating_sub(now_us) + service_time_us;
-        let mut latency_us = delay_us + CLUSTER_LATENCY_US - TICK_US / 2 + random.random_range(0..TICK_US);
-        if latency_us < TIMEOUT_US {
-            gateway.busy_until_us = now_us + delay_us;
-        }
-        if (scenario.is_leader_saturated)(now_s) {
-            latency_us += (-random.random_range(1e-9..1.0_f64).ln() * gateway.mean_leader_delay_us) as u64;
-        }
-        gateway.final_batch_count += u64::from(now_s + 1 == scenario.duration_s);
-        summary.batch_count += 1;
-        summary.late_count += u64::from(delay_us > CLUSTER_LATENCY_US / 2);
-        latency_us.min(TIMEOUT_US)
+    /// Returns a model that has run for 5 s without a fault.
+    fn start() -> Self {
+        let clients = (0..GATEWAY_COUNT * CLIENTS_PER_GATEWAY)
+            .map(|index| create_client(index, RetryPolicy::default()));
+        let mut model = Self {
+            clients: clients.collect(),
+            conditions: [HEALTHY; GATEWAY_COUNT],
+            results: BTreeMap::new(),
+            now_ms: 0,
+            random: SmallRng::seed_from_u64(1),
+        };
+        model.run_for(5);
+        model
     }
-}
 
-fn simulate_clients(scenario: Scenario) -> Summary {
-    let mut random = SmallRng::seed_from_u64(scenario.seed);
-    let create_selector = |index| {
-        let (random_gateway, seed) = (random.random_range(0..GATEWAY_COUNT), random.random());
-        if scenario.is_library {
-            GatewaySelector::new(GATEWAY_COUNT, random_gateway, 3, seed)
-        } else {
-            GatewaySelector::new(GATEWAY_COUNT, index * GATEWAY_COUNT / CLIENT_COUNT, 1, seed)
-                .with_load_division()
+    fn run_for(&mut self, duration_s: u64) -> Observations {
+        let mut observations = Observations::default();
+        for _ in 0..duration_s * 1_000 {
+            self.now_ms += 1;
+            let now_us = self.now_ms * 1_000;
+            for (index, gateway, tag, is_commit) in self.results.remove(&self.now_ms).unwrap_or_default() {
+                let client = &mut self.clients[index];
+                match is_commit {
+                    Some(is_commit) => observations.latencies_ms.extend(
+                        client
+                            .handle_verdict(gateway, tag, is_commit, now_us)
+                            .map(|write| (now_us - write.started_us) / 1_000),
+                    ),
+                    None => assert!(client.handle_failure(tag, AttemptFailure::Refused, now_us).is_none()),
+                }
+            }
+            (0..self.clients.len()).for_each(|index| self.run_client(index, &mut observations));
         }
-    };
-    let mut selectors = Vec::from_iter((0..CLIENT_COUNT).map(create_selector));
-    let gateways = vec![Gateway::default(); (scenario.get_gateway_count)(scenario.duration_s)];
-    let mut model = Model { scenario, gateways, random, summary: Summary::default() };
-    // Indexed by the number of send intervals from now.
-    let mut completions = VecDeque::from_iter((0..=TIMEOUT_US / SEND_INTERVAL_US).map(|_| Vec::new()));
-    for now_us in (0..scenario.duration_s * 1_000_000).step_by(SEND_INTERVAL_US as usize) {
-        if now_us.is_multiple_of(500_000) {
-            for gateway in &mut model.gateways {
-                gateway.mean_leader_delay_us = model.random.random_range(20_000.0..400_000.0);
+        observations.latencies_ms.sort_unstable();
+        observations
+    }
+
+    /// Each client submits 500 writes per second, of which 30% commit.
+    fn run_client(&mut self, index: usize, observations: &mut Observations) {
+        let (client, now_us) = (&mut self.clients[index], self.now_ms * 1_000);
+        if self.random.random_bool(0.5) {
+            client.submit_write(self.random.random_bool(0.3), Route::Usual, now_us);
+            observations.submitted_count += 1;
+        }
+        for (_, tag) in client.poll_timeouts(now_us) {
+            assert!(client.handle_failure(tag, AttemptFailure::Unknown, now_us).is_none());
+        }
+        while let Some(batch) = client.poll_batch(now_us) {
+            observations.message_counts[batch.gateway] += 1;
+            observations.transmitted_count += batch.tags.len() as u64;
+            client.pacer.handle_feedback(TICK_MS * 1_000, now_us.next_multiple_of(TICK_MS * 1_000));
+            let commit_latency_ms = self.random.random_range(15..35);
+            for tag in batch.tags {
+                let (latency_ms, is_commit) =
+                    match (self.conditions[batch.gateway], client.get_payload(tag).unwrap()) {
+                        (Condition::Paused, _) | (Condition::Partitioned, true) => continue,
+                        (Condition::Overloaded, _) => (2, None),
+                        (Condition::Delayed(delay_ms), true) => (commit_latency_ms + delay_ms, Some(true)),
+                        (_, false) => (8, Some(false)),
+                    };
+                self.results.entry(self.now_ms + latency_ms).or_default().push((
+                    index,
+                    batch.gateway,
+                    tag,
+                    is_commit,
+                ));
             }
         }
-        for (client_index, selector) in selectors.iter_mut().enumerate() {
-            selector.update_connections(|_| true);
-            if scenario.can_move {
-                selector.set_gateway_count((scenario.get_gateway_count)(now_us / 1_000_000));
-                selector.advance_time(now_us);
-            }
-            let gateway_index = selector.select_gateway(now_us, scenario.can_move);
-            if scenario.can_move {
-                selector.handle_write(gateway_index, now_us);
-            }
-            let latency_us = model.send_batch(gateway_index, now_us);
-            let completion = Completion { client_index, gateway_index, latency_us };
-            completions[latency_us.div_ceil(SEND_INTERVAL_US) as usize].push(completion);
-        }
-        for Completion { client_index, gateway_index, latency_us } in completions[0].drain(..) {
-            match latency_us {
-                TIMEOUT_US => selectors[client_index].handle_overload(gateway_index, latency_us, now_us),
-                _ => selectors[client_index].handle_commit(gateway_index, Some(latency_us)),
+        for gateway in Vec::from_iter(client.list_streams()) {
+            if self.conditions[gateway] != Condition::Paused {
+                client.handle_open(gateway);
             }
         }
-        completions.rotate_left(1);
     }
-    Summary {
-        departure_count: selectors.iter().map(|selector| selector.departure_count() as usize).sum(),
-        max_final_batch_count: model.gateways.iter().map(|gateway| gateway.final_batch_count).max().unwrap(),
-        ..model.summary
+
+    fn count_clients(&self, gateway: usize) -> usize {
+        self.clients.iter().filter(|client| client.selector.active() == gateway).count()
     }
-}
 
-#[test]
-fn new_gateway_does_not_attract_all_clients() {
-    let get_gateway_count = |now_s: u64| GATEWAY_COUNT + now_s.div_ceil(5) as usize;
-    assert_eq!(simulate_clients(Scenario { duration_s: 12, get_gateway_count, ..HEALTHY }).late_count, 0);
-}
-
-#[test]
-fn slow_gateways_delay_few_batches_and_overload_no_others() {
-    for (busy_percent, duration_s, max_busy_us) in [(55, 20, 1_000_000), (80, 40, 1_050_000)] {
-        let summary = simulate_clients(Scenario { duration_s, busy_percent, ..FEW_SLOW });
-        assert!(summary.get_late_percent() < 0.5, "{summary:?}");
-        assert!(
-            summary.max_final_batch_count * SEND_INTERVAL_US * busy_percent / 100 < max_busy_us,
-            "{summary:?}"
-        );
+    #[track_caller]
+    fn assert_balanced(&self) {
+        let counts = Vec::from_iter((0..GATEWAY_COUNT).map(|gateway| self.count_clients(gateway)));
+        assert!(counts.iter().all(|count| count.abs_diff(CLIENTS_PER_GATEWAY) <= 1), "{counts:?}");
     }
 }
 
 #[test]
-fn clients_return_to_an_even_distribution_after_a_disturbance() {
-    for busy_percent in [55, 80] {
-        let summary = simulate_clients(Scenario { duration_s: 25, busy_percent, ..MANY_BRIEFLY_SLOW });
-        assert!(summary.max_final_batch_count * SEND_INTERVAL_US < 1_200_000, "{summary:?}");
+fn busy_clients_stay_spread_and_send_one_message_per_tick() {
+    let mut model = Model::start();
+    let observations = model.run_for(30);
+    model.assert_balanced();
+    let tick_count = 30_000 / TICK_MS * model.clients.len() as u64;
+    assert!(
+        observations.message_counts.iter().sum::<u64>() <= tick_count,
+        "{:?}",
+        observations.message_counts
+    );
+}
+
+#[test]
+fn clients_leave_a_silent_gateway_with_their_writes_and_return_later() {
+    for condition in [Condition::Paused, Condition::Partitioned] {
+        let mut model = Model::start();
+        model.conditions[3] = condition;
+        assert!(model.run_for(10).get_latency_ms(1.0) < 400);
+        assert_eq!(model.count_clients(3), 0);
+        model.conditions[3] = HEALTHY;
+        model.run_for(20);
+        model.assert_balanced();
     }
 }
 
 #[test]
-fn moving_among_nearly_saturated_gateways_costs_no_more_than_staying() {
-    for (busy_percent, max_ratio) in [(80, 1.0), (90, 1.1)] {
-        let scenario = Scenario { duration_s: 25, busy_percent, ..MANY_BRIEFLY_SLOW };
-        let [moving, staying] =
-            [true, false].map(|can_move| simulate_clients(Scenario { can_move, ..scenario }));
-        assert!(moving.get_late_percent() < staying.get_late_percent() * max_ratio, "{moving:?} {staying:?}");
-        assert!(moving.departure_count < CLIENT_COUNT / 2, "{moving:?}");
+fn clients_leave_a_slow_or_overloaded_gateway_for_different_ones() {
+    for condition in [Condition::Delayed(25), Condition::Delayed(150), Condition::Overloaded] {
+        let mut model = Model::start();
+        model.conditions[3] = condition;
+        model.run_for(2);
+        assert_eq!(model.count_clients(3), 0);
+        assert!((0..GATEWAY_COUNT).all(|gateway| model.count_clients(gateway) <= CLIENTS_PER_GATEWAY + 3));
+        assert!(model.run_for(10).get_latency_ms(0.998) <= 35 + TICK_MS);
     }
 }
 
 #[test]
-fn saturated_leader_moves_few_clients() {
-    for (is_library, busy_percent) in [(false, 80), (true, 20)] {
-        let summary =
-            simulate_clients(Scenario { duration_s: 20, is_library, busy_percent, ..SATURATED_LEADER });
-        assert!(summary.departure_count < CLIENT_COUNT && summary.get_late_percent() < 0.1, "{summary:?}");
+fn stall_of_the_whole_cluster_causes_few_retransmissions() {
+    let mut model = Model::start();
+    model.conditions = [Condition::Paused; GATEWAY_COUNT];
+    let Observations { submitted_count, transmitted_count, .. } = model.run_for(2);
+    assert!(transmitted_count < 3 * submitted_count, "{transmitted_count} for {submitted_count} writes");
+    model.conditions = [HEALTHY; GATEWAY_COUNT];
+    model.run_for(20);
+    model.assert_balanced();
+}
+
+#[test]
+fn clients_follow_a_change_of_the_preferred_gateways() {
+    let mut model = Model::start();
+    for client in &mut model.clients {
+        client.selector.set_gateways(vec![0, 1, 2, 3], (4..GATEWAY_COUNT).collect(), model.now_ms * 1_000);
+    }
+    assert!(model.run_for(1).get_latency_ms(1.0) <= 35 + 2 * TICK_MS);
+    assert_eq!(model.run_for(10).message_counts[4..], [0; GATEWAY_COUNT - 4]);
+}
+
+#[test]
+fn lone_write_leaves_at_once() {
+    let mut client = create_client(0, RetryPolicy::default());
+    client.pacer.handle_feedback(5_000, 5_000);
+    for now_us in [100, 200] {
+        client.submit_write((), Route::Usual, now_us);
+        let batch = client.poll_batch(now_us).unwrap();
+        assert!(client.poll_batch(now_us).is_none());
+        client.handle_verdict(0, batch.tags[0], true, now_us + 50).unwrap();
     }
 }
 
 #[test]
-fn earlier_saturation_does_not_delay_leaving_a_slow_gateway() {
-    let undisturbed = Scenario { is_leader_saturated: |_| false, ..FEW_SLOW_AFTER_SATURATION };
-    let [summary, expected] = [FEW_SLOW_AFTER_SATURATION, undisturbed].map(simulate_clients);
-    assert!(summary.get_late_percent() < expected.get_late_percent() * 1.25, "{summary:?} {expected:?}");
-}
-
-#[test]
-#[ignore = "prints the table of journal/slow-nodes.md"]
-fn print_late_batches_and_departures() {
-    for (name, scenario) in [
-        ("few slow", FEW_SLOW),
-        ("many briefly slow", MANY_BRIEFLY_SLOW),
-        ("saturated leader", SATURATED_LEADER),
-        ("few slow with bursts", FEW_SLOW_WITH_BURSTS),
-        ("library, few slow", Scenario { is_library: true, ..FEW_SLOW }),
-        ("library, saturated leader", Scenario { is_library: true, ..SATURATED_LEADER }),
-    ] {
-        for busy_percent in [55, 80, 90] {
-            // The rules were tuned with seed 0.
-            let results = [(true, 1), (true, 2), (false, 1)].map(|(can_move, seed)| {
-                let summary = simulate_clients(Scenario { busy_percent, can_move, seed, ..scenario });
-                (summary.get_late_percent(), summary.departure_count)
-            });
-            println!(
-                "{name}, {busy_percent}% busy: moving {:.2?}, staying {:.2}",
-                &results[..2],
-                results[2].0
-            );
-        }
-    }
+fn refusal_of_a_retransmission_leaves_the_write_unknown() {
+    let mut client = create_client(0, RetryPolicy { request_timeout_us: 0, ..RetryPolicy::default() });
+    client.submit_write((), Route::Usual, 0);
+    let batches = Vec::from_iter((0..300_000).step_by(1_000).filter_map(|now_us| {
+        assert_eq!(client.poll_timeouts(now_us), []);
+        client.poll_batch(now_us)
+    }));
+    let [first, second] = &batches[..] else { panic!("{} batches were sent", batches.len()) };
+    assert_ne!(first.gateway, second.gateway);
+    let decisions = [first, second].map(|batch| {
+        client.handle_failure(batch.tags[0], AttemptFailure::Refused, 300_000).map(|result| result.1)
+    });
+    assert_eq!(decisions, [None, Some(RetryDecision::ReportUnknown)]);
 }

@@ -1,17 +1,32 @@
 //! The client handle, its options and its write methods.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use folkring_api::v1::{self, Outcome, Reason};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::pool::GatewayPool;
 use crate::retry::RetryPolicy;
-use crate::writer::{Submission, build_failure_result, spawn_writer};
-use crate::{Error, Operation, Result, generate_request_id};
+use crate::writer::{BATCH_WRITE_COUNT, Reply, Submission, build_failure_result, spawn_writer};
+use crate::{Error, Operation, Result, Route, generate_request_id};
 
 /// Receives each write with its result and the time of its first attempt. It must not block.
 pub type WriteObserver = Arc<dyn Fn(&Operation, &v1::WriteResult, std::time::Instant) + Send + Sync>;
+
+/// Receives a write's result and the endpoint of the last gateway that had it. It must not block.
+pub type ResultHandler = Arc<dyn Fn(v1::TaggedResult, Option<&Arc<str>>) + Send + Sync>;
+
+/// Counters since the client connected.
+#[derive(Debug, Default)]
+pub struct ClientStatistics {
+    /// Messages sent on write streams.
+    pub write_message_count: AtomicU64,
+    /// How often the writes moved to another gateway.
+    pub write_move_count: AtomicU64,
+    /// How often a feed left a gateway that had failed or was slow.
+    pub feed_move_count: AtomicU64,
+}
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -20,11 +35,15 @@ pub struct ClientOptions {
     pub token: String,
     /// The authority that signed the gateways' certificates. `None` uses the system's authorities.
     pub ca_certificate_pem: Option<String>,
-    /// The number of gateways over which requests are spread. Writes use all gateways of a cluster with up
-    /// to four, and otherwise also try two more, in search of faster ones.
+    /// Selects the gateways for this client's writes and feeds. Clients with consecutive indexes spread evenly
+    /// over the gateways. `None` draws a random index.
+    pub client_index: Option<usize>,
+    /// The number of gateways over which reads are spread.
     pub max_gateway_count: usize,
     /// [`Client::submit`] waits while this many writes have no result. Cancels are counted separately.
     pub max_pending_write_count: usize,
+    /// The most writes in one message.
+    pub max_message_write_count: usize,
     pub retry: RetryPolicy,
     /// For metrics, or to record a history.
     pub write_observer: Option<WriteObserver>,
@@ -36,8 +55,10 @@ impl ClientOptions {
             endpoints,
             token,
             ca_certificate_pem,
+            client_index: None,
             max_gateway_count: 3,
             max_pending_write_count: 8192,
+            max_message_write_count: BATCH_WRITE_COUNT,
             retry: RetryPolicy::default(),
             write_observer: None,
         }
@@ -48,7 +69,7 @@ impl ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) pool: Arc<GatewayPool>,
-    submissions: mpsc::UnboundedSender<Submission>,
+    submissions: mpsc::UnboundedSender<Vec<Submission>>,
     write_permits: Arc<Semaphore>,
     cancel_permits: Arc<Semaphore>,
 }
@@ -59,12 +80,7 @@ impl Client {
         let pool = GatewayPool::connect(&options).await?;
         let [write_permits, cancel_permits] =
             std::array::from_fn(|_| Arc::new(Semaphore::new(options.max_pending_write_count.max(1))));
-        Ok(Self {
-            submissions: spawn_writer(pool.clone(), options.write_observer),
-            pool,
-            write_permits,
-            cancel_permits,
-        })
+        Ok(Self { submissions: spawn_writer(pool.clone(), &options), pool, write_permits, cancel_permits })
     }
 
     /// Sends a write and retries it under the same id until it has a verdict or the request timeout passes.
@@ -82,15 +98,17 @@ impl Client {
         &self,
         mut operation: Operation,
     ) -> impl Future<Output = v1::WriteResult> + Send + Unpin + use<> {
-        let request_id = get_request_id(&mut operation);
-        if request_id.is_empty() {
-            *request_id = generate_request_id();
-        }
-        let permits = if is_cancel(&operation) { &self.cancel_permits } else { &self.write_permits };
-        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        fill_request_id(&mut operation);
+        let permit =
+            self.get_permits(&operation).acquire_owned().await.expect("the semaphore is never closed");
         let (reply, result) = oneshot::channel();
         // A failed send drops `reply`, which is reported below.
-        let _ = self.submissions.send(Submission { operation, reply, _permit: permit });
+        let _ = self.submissions.send(vec![Submission {
+            operation,
+            route: Route::Usual,
+            reply: Reply::Channel(reply),
+            _permit: permit,
+        }]);
         futures::FutureExt::map(result, |result| {
             result.unwrap_or_else(|_| {
                 build_failure_result(
@@ -99,6 +117,53 @@ impl Client {
                 )
             })
         })
+    }
+
+    /// Like [`Client::submit`] for several writes, without a future for each. It never waits: a write beyond
+    /// `max_pending_write_count` is refused as `OVERLOADED`. `handle_result` receives each write's tag once, with a
+    /// result whose `message` may be empty.
+    pub fn submit_batch(
+        &self,
+        writes: impl IntoIterator<Item = (u64, Operation, Route)>,
+        handle_result: &ResultHandler,
+    ) {
+        let refuse_write = |reply: Reply, reason, message| {
+            reply.send_result(
+                build_failure_result(Outcome::Refused, Error::new(reason, message)),
+                Vec::new(),
+                None,
+            )
+        };
+        let writes = writes.into_iter();
+        let mut submissions = Vec::with_capacity(writes.size_hint().0);
+        for (tag, mut operation, route) in writes {
+            fill_request_id(&mut operation);
+            let reply = Reply::Handler(handle_result.clone(), tag);
+            match self.get_permits(&operation).try_acquire_owned() {
+                Ok(permit) => submissions.push(Submission { operation, route, reply, _permit: permit }),
+                Err(_) => {
+                    refuse_write(reply, Reason::Overloaded, "max_pending_write_count writes have no result")
+                }
+            }
+        }
+        for submission in self.submissions.send(submissions).err().into_iter().flat_map(|error| error.0) {
+            refuse_write(submission.reply, Reason::Unavailable, "the runtime has shut down");
+        }
+    }
+
+    pub fn statistics(&self) -> &ClientStatistics {
+        &self.pool.statistics
+    }
+
+    fn get_permits(&self, operation: &Operation) -> Arc<Semaphore> {
+        if is_cancel(operation) { &self.cancel_permits } else { &self.write_permits }.clone()
+    }
+}
+
+fn fill_request_id(operation: &mut Operation) {
+    let request_id = get_request_id(operation);
+    if request_id.is_empty() {
+        *request_id = generate_request_id();
     }
 }
 

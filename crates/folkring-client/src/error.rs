@@ -23,6 +23,16 @@ impl Error {
         self.is_gateway_failure() || matches!(self.reason, Reason::Overloaded | Reason::FutureVersion)
     }
 
+    /// The token of an open stream may have been replaced since, so only a denial of the next stream is final.
+    pub(crate) fn from_open_stream(error: impl Into<Self>) -> Self {
+        match error.into() {
+            Self { reason: Reason::Unauthenticated, message } => {
+                Self { reason: Reason::Unavailable, message }
+            }
+            error => error,
+        }
+    }
+
     pub(crate) fn is_gateway_failure(&self) -> bool {
         matches!(self.reason, Reason::Unavailable | Reason::Timeout)
     }

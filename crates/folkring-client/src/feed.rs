@@ -1,27 +1,95 @@
-//! A feed subscription that resumes on another gateway when its stream breaks, hangs, skips a revision, or lags
+//! A feed subscription that continues on another gateway when its stream breaks, hangs, skips a revision, or lags
 //! behind the client's own commits.
+//!
+//! A silent or slow stream is not closed, because the whole cluster may be at fault. A second stream races against
+//! it, and replaces it only by overtaking it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use folkring_api::columns::{Encoder, decode_changes};
 use folkring_api::v1::{self, Reason};
+use folkring_book::{Offer, OfferChange};
 use folkring_client_core::feed_delay::FeedDelayMonitor;
-use futures::FutureExt;
+use folkring_client_core::feed_silence::{CHECK_INTERVAL_US, SilenceMonitor};
+use futures::future::OptionFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::connection::await_response;
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::RetryState;
 use crate::{Client, Error, Result};
+
+/// A second stream that has not overtaken the first within this time is closed.
+const RACE_DURATION_US: u64 = 3_000_000;
+
+struct Subscription {
+    gateway: Arc<Gateway>,
+    frames: BoxStream<'static, Result<v1::FeedFrame>>,
+    opened_us: u64,
+}
+
+impl Subscription {
+    fn open(pool: &GatewayPool, gateway: Arc<Gateway>, after_revision: Option<u64>) -> Self {
+        let stub = pool.connector.create_stub(&gateway.endpoint);
+        let request = v1::StreamFeedRequest { after_revision, ..Default::default() };
+        let call = async move {
+            Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
+        };
+        Self { gateway, frames: call.try_flatten_stream().boxed(), opened_us: pool.get_time_us() }
+    }
+
+    async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
+        let frame = self.frames.next().await;
+        frame.unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the feed stream ended")))
+    }
+
+    /// Returns the changes after `position` once this stream has any.
+    async fn receive_frame_after(&mut self, position: Option<u64>) -> Result<v1::FeedFrame> {
+        loop {
+            let frame = self.receive_frame().await?;
+            if Some(frame.last_revision) > position {
+                return remove_changes_until(frame, position.unwrap_or(0));
+            }
+        }
+    }
+}
+
+/// Two gateways divide the same changes into different frames.
+fn remove_changes_until(frame: v1::FeedFrame, revision: u64) -> Result<v1::FeedFrame> {
+    if frame.after_revision >= revision {
+        return Ok(frame);
+    }
+    let mut encoder = Encoder::default();
+    for change in decode_changes(&frame.columns)? {
+        let (OfferChange::Progress { version, .. } | OfferChange::Whole(Offer { version, .. })) = &change;
+        if version.0 > revision {
+            encoder.push_change(&change);
+        }
+    }
+    let change_count = encoder.count_entries() as u32;
+    Ok(v1::FeedFrame {
+        after_revision: revision,
+        change_count,
+        columns: encoder.take_columns().0.into(),
+        ..frame
+    })
+}
 
 /// Has a connection of its own, so that a subscriber that stops reading delays no write.
 pub struct Feed {
     pool: Arc<GatewayPool>,
     cursor: FeedCursor,
     delay_monitor: FeedDelayMonitor,
-    gateway: Arc<Gateway>,
-    stream: Option<tonic::Streaming<v1::FeedFrame>>,
+    silence_monitor: SilenceMonitor,
+    /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
+    waited_us: u64,
+    /// The index of the gateway that the pool last assigned.
+    assigned_index: Option<usize>,
+    subscription: Option<Subscription>,
+    competitor: Option<Subscription>,
 }
 
 impl Client {
@@ -30,9 +98,12 @@ impl Client {
         Feed {
             pool: self.pool.clone(),
             cursor: FeedCursor::new(after_revision),
-            gateway: self.pool.select_gateway(),
             delay_monitor: FeedDelayMonitor::default(),
-            stream: None,
+            silence_monitor: SilenceMonitor::default(),
+            waited_us: 0,
+            assigned_index: None,
+            subscription: None,
+            competitor: None,
         }
     }
 }
@@ -48,59 +119,117 @@ impl Feed {
     pub async fn next_frame(&mut self) -> Result<v1::FeedFrame> {
         let mut retry = RetryState::new(self.pool.get_time_us());
         loop {
+            self.update_subscription();
             match self.receive_frame().await {
                 Ok(frame) => return Ok(frame),
                 Err(error) => {
-                    self.stream = None;
-                    self.pool.wait_for_retry(&mut retry, &self.gateway, error).await?;
-                    self.gateway = self.pool.select_gateway();
+                    let gateway = self.subscription.take().expect("a subscription has failed").gateway;
+                    (self.competitor, self.waited_us) = (None, 0);
+                    self.pool.statistics.feed_move_count.fetch_add(1, Relaxed);
+                    self.pool.wait_for_retry(&mut retry, &gateway, error).await?;
                 }
             }
         }
     }
 
+    /// Subscribes at the start, after a failure, and when the cluster's list of gateways assigns another one.
+    fn update_subscription(&mut self) {
+        let assigned = self.pool.get_feed_gateway();
+        let is_reassigned = self.assigned_index.replace(assigned.index) != Some(assigned.index);
+        let gateway = match &self.subscription {
+            _ if is_reassigned && assigned.is_healthy() => assigned,
+            Some(_) => return,
+            None => self.pool.select_gateway(),
+        };
+        self.subscription = Some(Subscription::open(&self.pool, gateway, self.position()));
+    }
+
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
-        // Measured from this call, not from the last frame: the caller's own pause is no fault of the gateway.
-        let timeout = Duration::from_micros(SILENCE_TIMEOUT_US);
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                let mut stub = self.pool.connector.create_stub(&self.gateway.endpoint)?;
-                let request =
-                    v1::StreamFeedRequest { after_revision: self.cursor.position(), ..Default::default() };
-                self.cursor.handle_subscribe(self.pool.get_time_us());
-                self.stream.insert(await_response(timeout, stub.stream_feed(request)).await?.into_inner())
-            }
-        };
-        let buffered = stream.message().now_or_never();
+        let subscription = self.subscription.as_mut().expect("the caller has subscribed");
+        let buffered = subscription.receive_frame().now_or_never();
         let was_buffered = buffered.is_some();
-        let message = match buffered {
-            Some(message) => message?,
-            None => await_response(timeout, stream.message()).await?,
+        let frame = match buffered {
+            Some(frame) => frame?,
+            None => self.wait_for_frame().await?,
         };
-        let frame = message.ok_or_else(|| Error::new(Reason::Unavailable, "the feed stream ended"))?;
-        (self.cursor.handle_frame(frame.after_revision, frame.last_revision, self.pool.get_time_us()))
+        let now_us = self.pool.get_time_us();
+        (self.cursor.handle_frame(frame.after_revision, frame.last_revision, now_us))
             .map_err(|error| Error::new(Reason::Unavailable, error))?;
+        self.waited_us = 0;
+        self.silence_monitor.handle_frame(frame.last_revision > frame.after_revision);
+        self.competitor.take_if(|competitor| now_us >= competitor.opened_us + RACE_DURATION_US);
         // The delay of a frame that was waiting here is the caller's own.
         if was_buffered {
             self.delay_monitor.skip_frame(frame.last_revision);
         } else {
-            self.leave_slow_gateway(frame.last_revision);
+            let acknowledged_revision = self.pool.acknowledged_revision.load(Relaxed);
+            self.delay_monitor.record_frame(frame.last_revision, acknowledged_revision, now_us);
+            if self.competitor.is_none() && self.delay_monitor.poll_move(now_us) {
+                self.start_race();
+            }
         }
         Ok(frame)
     }
 
-    fn leave_slow_gateway(&mut self, last_revision: u64) {
-        let now_us = self.pool.get_time_us();
-        self.delay_monitor.record_frame(
-            last_revision,
-            self.pool.acknowledged_revision.load(Ordering::Relaxed),
-            now_us,
-        );
-        if self.delay_monitor.poll_move(now_us)
-            && let Some(gateway) = self.pool.select_replacement(&self.gateway)
-        {
-            (self.gateway, self.stream) = (gateway, None);
+    async fn wait_for_frame(&mut self) -> Result<v1::FeedFrame> {
+        let position = self.position();
+        while self.waited_us < SILENCE_TIMEOUT_US {
+            let subscription = self.subscription.as_mut().expect("the caller has subscribed");
+            let overtaking_frame =
+                self.competitor.as_mut().map(|stream| stream.receive_frame_after(position));
+            tokio::select! {
+                biased;
+                frame = subscription.receive_frame() => return frame,
+                Some(frame) = OptionFuture::from(overtaking_frame) => {
+                    let competitor = self.competitor.take();
+                    if frame.is_ok() {
+                        self.subscription = competitor;
+                        self.pool.statistics.feed_move_count.fetch_add(1, Relaxed);
+                        return frame;
+                    }
+                }
+                () = tokio::time::sleep(Duration::from_micros(CHECK_INTERVAL_US)) => {
+                    self.waited_us += CHECK_INTERVAL_US;
+                    let is_behind = Some(self.pool.acknowledged_revision.load(Relaxed)) > position;
+                    if self.silence_monitor.poll_silence(is_behind) {
+                        self.start_race();
+                    }
+                }
+            }
         }
+        let timeout = Duration::from_micros(SILENCE_TIMEOUT_US);
+        Err(Error::new(Reason::Timeout, format!("no response within {timeout:.1?}")))
+    }
+
+    fn start_race(&mut self) {
+        let used =
+            Vec::from_iter(self.subscription.iter().chain(&self.competitor).map(|used| used.gateway.index));
+        if let Some(gateway) = self.pool.select_replacement(&used) {
+            self.competitor = Some(Subscription::open(&self.pool, gateway, self.position()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::{OfferId, OfferStatus, Revision};
+
+    use super::*;
+
+    #[test]
+    fn overlapping_frame_keeps_only_the_later_changes() {
+        let changes = [13, 14, 15].map(|version| OfferChange::Progress {
+            offer_id: OfferId(version * 7),
+            version: Revision(version),
+            filled_quantity: 1,
+            status: OfferStatus::Open,
+        });
+        let mut encoder = Encoder::default();
+        changes.iter().for_each(|change| encoder.push_change(change));
+        let columns = encoder.take_columns().0.into();
+        let frame = v1::FeedFrame { after_revision: 12, last_revision: 16, columns, ..Default::default() };
+        let frame = remove_changes_until(frame, 13).unwrap();
+        assert_eq!((frame.after_revision, frame.last_revision, frame.change_count), (13, 16, 2));
+        assert_eq!(decode_changes(&frame.columns).unwrap(), changes[1..]);
     }
 }

@@ -1,6 +1,6 @@
 //! The Rust client: batched writes with safe retries, failover, reads, the feed and a replica of the book.
 //!
-//! [`Client`] does the I/O. The decisions are in [`retry`] and [`cursor`], which do none, so that the
+//! [`Client`] does the I/O. The decisions are in [`folkring_client_core`], which does none, so that the
 //! simulator drives the same code.
 
 mod book_follower;
@@ -13,15 +13,17 @@ mod reads;
 pub mod replica;
 mod request_id;
 mod snapshot;
+mod write_stream;
 mod writer;
 
 pub use book_follower::{BookUpdate, LiveBook};
-pub use client::{Client, ClientOptions, WriteObserver};
+pub use client::{Client, ClientOptions, ClientStatistics, ResultHandler, WriteObserver};
 pub use connection::{Connector, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;
 pub use folkring_api::v1;
 pub use folkring_api::v1::tagged_write::Operation;
+pub use folkring_client_core::writes::Route;
 pub use folkring_client_core::{cursor, retry};
 pub use reads::ReceiptFollower;
 pub use request_id::generate_request_id;

@@ -1,35 +1,53 @@
-//! Chooses gateways. A cluster may have hundreds, so each client shuffles the list and uses only the first
-//! few healthy ones. A gateway that fails moves to the end and gets no request until a probe succeeds.
-//! Writes also move to gateways that commit faster.
+//! The cluster's gateways, their health, and the purposes for which the cluster prefers each.
+//!
+//! A cluster may have hundreds, so each client shuffles the list and reads from only the first few healthy ones.
+//! A gateway that fails moves to the end and gets no read until a probe succeeds.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
-use folkring_client_core::selection::{GatewaySelector, SMALL_CLUSTER_GATEWAY_COUNT};
 use futures::future::{join_all, select_ok};
 use rand::seq::{IteratorRandom, SliceRandom};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::connection::{await_response, parse_endpoint};
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
-use crate::{ClientOptions, Connector, Error, Result, Stub};
+use crate::{ClientOptions, ClientStatistics, Connector, Error, Result, Stub};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(30);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Discovery asks twice as many gateways after each such delay, so it rarely opens a second connection.
 const DISCOVERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Gateway {
-    pub endpoint: String,
+    pub endpoint: Arc<str>,
     /// The position in the order of discovery.
     pub index: usize,
     /// For reads. Created on first use, because each stub has a TLS configuration and a task of its own.
     stub: OnceLock<Result<Stub>>,
     is_configured: bool,
     is_healthy: AtomicBool,
+    /// Whether the cluster lists it, but not for reads.
+    is_reserved_for_writes: AtomicBool,
+}
+
+impl Gateway {
+    pub fn is_healthy(&self) -> bool {
+        self.is_healthy.load(Ordering::Relaxed)
+    }
+}
+
+/// What the latest list of the cluster prefers, as gateway indexes.
+#[derive(Default, PartialEq)]
+struct Preferences {
+    write_gateways: Vec<usize>,
+    other_gateways: Vec<usize>,
+    /// This client's gateway for feeds.
+    feed_gateway: usize,
 }
 
 pub(crate) struct GatewayPool {
@@ -38,6 +56,11 @@ pub(crate) struct GatewayPool {
     gateways: Mutex<Vec<Arc<Gateway>>>,
     /// Every gateway so far, by `index`. One that has left the cluster is unhealthy.
     known_gateways: Mutex<Vec<Arc<Gateway>>>,
+    preferences: Mutex<Preferences>,
+    /// Increases whenever `preferences` changes.
+    list_version: AtomicU64,
+    pub client_index: usize,
+    pub statistics: ClientStatistics,
     max_gateway_count: usize,
     selection_count: AtomicUsize,
     pub created_at: Instant,
@@ -45,8 +68,16 @@ pub(crate) struct GatewayPool {
     pub acknowledged_revision: AtomicU64,
 }
 
-fn lock_list(list: &Mutex<Vec<Arc<Gateway>>>) -> MutexGuard<'_, Vec<Arc<Gateway>>> {
+fn lock_list<T>(list: &Mutex<T>) -> MutexGuard<'_, T> {
     list.lock().expect("no holder of a gateway list panics")
+}
+
+/// Lists the healthy gateways that the cluster prefers for reads, or all healthy ones if there is none.
+fn list_read_gateways(gateways: &[Arc<Gateway>]) -> impl Iterator<Item = &Arc<Gateway>> {
+    let is_reserved = |gateway: &Arc<Gateway>| gateway.is_reserved_for_writes.load(Ordering::Relaxed);
+    let healthy = gateways.iter().filter(|gateway| gateway.is_healthy());
+    let are_all_reserved = healthy.clone().all(is_reserved);
+    healthy.filter(move |gateway| are_all_reserved || !is_reserved(gateway))
 }
 
 impl GatewayPool {
@@ -59,6 +90,10 @@ impl GatewayPool {
             policy: options.retry,
             gateways: Mutex::default(),
             known_gateways: Mutex::default(),
+            preferences: Mutex::default(),
+            list_version: AtomicU64::new(0),
+            client_index: options.client_index.unwrap_or_else(|| rand::random::<u32>() as usize),
+            statistics: ClientStatistics::default(),
             max_gateway_count: options.max_gateway_count.max(1),
             selection_count: AtomicUsize::new(0),
             created_at: Instant::now(),
@@ -80,13 +115,20 @@ impl GatewayPool {
     }
 
     fn add_gateway(&self, endpoint: &str, is_configured: bool) -> Result<()> {
-        let endpoint = endpoint.trim_end_matches('/').to_owned();
+        let endpoint: Arc<str> = endpoint.trim_end_matches('/').into();
         let mut gateways = lock_list(&self.gateways);
         if gateways.iter().all(|gateway| gateway.endpoint != endpoint) {
             parse_endpoint(&endpoint)?;
             let mut known_gateways = lock_list(&self.known_gateways);
             let (index, stub) = (known_gateways.len(), OnceLock::new());
-            let gateway = Arc::new(Gateway { endpoint, index, stub, is_configured, is_healthy: true.into() });
+            let gateway = Arc::new(Gateway {
+                endpoint,
+                index,
+                stub,
+                is_configured,
+                is_healthy: true.into(),
+                is_reserved_for_writes: false.into(),
+            });
             known_gateways.push(gateway.clone());
             let position = rand::random_range(0..=gateways.len());
             gateways.insert(position, gateway);
@@ -111,53 +153,84 @@ impl GatewayPool {
         }
         let list = select_ok(calls).await?.0?.into_inner();
         crate::request_id::record_cluster_time(&list);
-        let endpoints = list.endpoints;
-        // An advertised endpoint that this client may not use is skipped: the configured ones remain.
-        endpoints.iter().for_each(|endpoint| drop(self.add_gateway(endpoint, false)));
-        let has_left =
-            |gateway: &mut Arc<Gateway>| !gateway.is_configured && !endpoints.contains(&gateway.endpoint);
-        for gateway in lock_list(&self.gateways).extract_if(.., has_left) {
-            gateway.is_healthy.store(false, Ordering::Relaxed);
-        }
+        self.apply_list(&list);
         Ok(())
     }
 
-    pub fn create_selector(&self) -> GatewaySelector {
-        let gateway_count = lock_list(&self.known_gateways).len();
-        GatewaySelector::new(
-            gateway_count,
-            rand::random_range(0..gateway_count),
-            self.max_gateway_count,
-            rand::random(),
-        )
+    fn apply_list(&self, list: &v1::GatewayList) {
+        let index_gateways = || -> FxHashMap<Arc<str>, usize> {
+            lock_list(&self.gateways)
+                .iter()
+                .map(|gateway| (gateway.endpoint.clone(), gateway.index))
+                .collect()
+        };
+        let indexes = index_gateways();
+        // An advertised endpoint that this client may not use is skipped: the configured ones remain.
+        for endpoint in list.endpoints.iter().filter(|endpoint| !indexes.contains_key(endpoint.as_str())) {
+            drop(self.add_gateway(endpoint, false));
+        }
+        let indexes = index_gateways();
+        let [listed, writers, readers] =
+            [&list.endpoints, &list.write_endpoints, &list.read_endpoints].map(|endpoints| {
+                Vec::from_iter(endpoints.iter().filter_map(|url| indexes.get(url.as_str()).copied()))
+            });
+        let mut gateways = lock_list(&self.gateways);
+        for gateway in
+            gateways.extract_if(.., |gateway| !gateway.is_configured && !listed.contains(&gateway.index))
+        {
+            gateway.is_healthy.store(false, Ordering::Relaxed);
+        }
+        let mut all = Vec::from_iter(gateways.iter().map(|gateway| gateway.index));
+        all.sort_unstable();
+        let default = if listed.is_empty() { &all } else { &listed };
+        let [writers, readers] = [writers, readers]
+            .map(|preferred| if preferred.is_empty() { default.clone() } else { preferred });
+        for gateway in gateways.iter() {
+            let is_reserved = listed.contains(&gateway.index) && !readers.contains(&gateway.index);
+            gateway.is_reserved_for_writes.store(is_reserved, Ordering::Relaxed);
+        }
+        all.retain(|index| !writers.contains(index));
+        // If one list serves both purposes, the offset keeps one failure from stopping the writes and the feed.
+        let feed_gateway = readers[(self.client_index % readers.len() + readers.len() / 2) % readers.len()];
+        let preferences = Preferences { write_gateways: writers, other_gateways: all, feed_gateway };
+        if *lock_list(&self.preferences) != preferences {
+            *lock_list(&self.preferences) = preferences;
+            self.list_version.fetch_add(1, Ordering::Release);
+        }
     }
 
-    /// Returns the gateway for a batch of writes.
-    pub fn select_write_gateway(&self, selector: &mut GatewaySelector) -> Arc<Gateway> {
-        let (known_gateways, now_us) = (lock_list(&self.known_gateways), self.get_time_us());
-        selector.set_gateway_count(known_gateways.len());
-        selector.update_connections(|index| known_gateways[index].is_healthy.load(Ordering::Relaxed));
-        selector.advance_time(now_us);
-        let gateway = known_gateways[selector.select_gateway(now_us, true)].clone();
-        drop(known_gateways);
-        if gateway.is_healthy.load(Ordering::Relaxed) { gateway } else { self.select_gateway() }
+    pub fn get_list_version(&self) -> u64 {
+        self.list_version.load(Ordering::Acquire)
     }
 
-    /// Rotates over the gateways in use. If none is healthy, returns the one that failed longest ago.
+    pub fn get_gateway(&self, index: usize) -> Arc<Gateway> {
+        lock_list(&self.known_gateways)[index].clone()
+    }
+
+    /// Returns the indexes of the gateways that are preferred for writes, and of the others.
+    pub fn list_write_gateways(&self) -> (Vec<usize>, Vec<usize>) {
+        let preferences = lock_list(&self.preferences);
+        (preferences.write_gateways.clone(), preferences.other_gateways.clone())
+    }
+
+    pub fn get_feed_gateway(&self) -> Arc<Gateway> {
+        let index = lock_list(&self.preferences).feed_gateway;
+        self.get_gateway(index)
+    }
+
+    /// Rotates over the gateways in use for reads. If none is healthy, returns the one that failed longest ago.
     pub fn select_gateway(&self) -> Arc<Gateway> {
         let gateways = lock_list(&self.gateways);
-        let healthy = gateways.iter().filter(|gateway| gateway.is_healthy.load(Ordering::Relaxed));
-        let active: Vec<_> = healthy.take(self.max_gateway_count).collect();
+        let active: Vec<_> = list_read_gateways(&gateways).take(self.max_gateway_count).collect();
         let index = self.selection_count.fetch_add(1, Ordering::Relaxed).checked_rem(active.len());
         index.map_or(&gateways[0], |index| active[index]).clone()
     }
 
-    /// Returns a random healthy gateway to replace a slow one, except in a small cluster.
-    pub fn select_replacement(&self, slow_gateway: &Gateway) -> Option<Arc<Gateway>> {
-        let gateways = lock_list(&self.gateways);
-        let others = (gateways.iter())
-            .filter(|other| other.index != slow_gateway.index && other.is_healthy.load(Ordering::Relaxed));
-        others.choose(&mut rand::rng()).filter(|_| gateways.len() > SMALL_CLUSTER_GATEWAY_COUNT).cloned()
+    /// Returns a random gateway for a feed, so that the feeds of one gateway do not move together.
+    pub fn select_replacement(&self, excluded_indexes: &[usize]) -> Option<Arc<Gateway>> {
+        let mut gateways = lock_list(&self.gateways).clone();
+        gateways.retain(|gateway| !excluded_indexes.contains(&gateway.index));
+        list_read_gateways(&gateways).choose(&mut rand::rng()).cloned()
     }
 
     pub fn mark_unhealthy(&self, gateway: &Arc<Gateway>) {

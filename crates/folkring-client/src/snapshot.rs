@@ -3,15 +3,35 @@
 use std::time::Duration;
 
 use folkring_api::v1;
+use tonic::Streaming;
 
 use crate::connection::await_response;
+use crate::pool::Gateway;
 use crate::retry::RetryState;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// A gateway may queue a download behind others. HTTP/2 keepalive detects a hung process sooner.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Client {
+    /// Starts one attempt of a download, for a caller that handles failures itself. Consecutive calls use different
+    /// gateways.
+    pub async fn stream_snapshot(
+        &self,
+        request: v1::StreamSnapshotRequest,
+    ) -> Result<Streaming<v1::SnapshotChunk>> {
+        self.open_snapshot(&self.pool.select_gateway(), request).await
+    }
+
+    async fn open_snapshot(
+        &self,
+        gateway: &Gateway,
+        request: v1::StreamSnapshotRequest,
+    ) -> Result<Streaming<v1::SnapshotChunk>> {
+        let mut stub = self.pool.connector.create_stub(&gateway.endpoint)?;
+        Ok(await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner())
+    }
+
     /// Passes every chunk, undecoded, to `add_chunk`. Each attempt starts from a new `create_state()`, so the
     /// returned state has seen exactly one complete snapshot.
     pub async fn download_snapshot<S>(
@@ -25,11 +45,11 @@ impl Client {
         loop {
             let gateway = self.pool.select_gateway();
             let attempt = async {
-                let mut stub = self.pool.connector.create_stub(&gateway.endpoint)?;
-                let mut chunks =
-                    await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner();
+                let mut chunks = self.open_snapshot(&gateway, request).await?;
                 let mut state = create_state();
-                while let Some(chunk) = await_response(CHUNK_TIMEOUT, chunks.message()).await? {
+                while let Some(chunk) =
+                    await_response(CHUNK_TIMEOUT, chunks.message()).await.map_err(Error::from_open_stream)?
+                {
                     add_chunk(&mut state, chunk)?;
                 }
                 Ok(state)

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use folkring_api::v1::{self, Outcome};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, encode_write};
-use folkring_bench::cluster::socket::connect_socket;
 use folkring_book::Revision;
 use folkring_client::{Connector, Stub};
 use folkring_protocol::NodeId;
@@ -25,7 +24,7 @@ const SEND_INTERVAL: Duration = Duration::from_micros(1_400);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// Returns a trader's and a solver's stub on one connection, of the kind that `folkring bench` opens.
+/// Returns a trader's and a solver's stub on one connection.
 fn create_stubs(layout: &Layout, gateway: NodeId) -> Result<[Stub; 2]> {
     let ca_certificate_pem = layout.directory.read_admin_access()?.ca_certificate_pem;
     let create_connector = |role, subject| {
@@ -36,13 +35,11 @@ fn create_stubs(layout: &Layout, gateway: NodeId) -> Result<[Stub; 2]> {
         create_connector(token::Role::Trader, TRADER_SUBJECT)?,
         create_connector(token::Role::Solver, SOLVER_SUBJECT)?,
     ];
-    let endpoint = connectors[0].create_endpoint(&format_endpoint(&layout.config, &layout.map, gateway))?;
-    let channel = endpoint.connect_with_connector_lazy(tower::service_fn(connect_socket));
+    let channel = connectors[0].create_channel(&format_endpoint(&layout.config, &layout.map, gateway))?;
     Ok(connectors.map(|connector| connector.wrap_channel(channel.clone())))
 }
 
-/// Returns only if a write stream fails. The clients have a thread of their own, so that the frames of one
-/// send interval share a packet.
+/// Returns only if a write stream fails. The clients have a thread of their own.
 pub async fn run_clients(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     let (_stop_on_drop, stop) = tokio::sync::oneshot::channel::<()>();
     let clients = async move {

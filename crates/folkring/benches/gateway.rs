@@ -62,7 +62,9 @@ impl Benchmark {
             while sent_count < write_count && sent_count - result_count < window * batch_size {
                 let writes = (0..batch_size as u64)
                     .map(|tag| v1::TaggedWrite { tag, operation: Some(create_operation()) });
-                sender.unbounded_send(v1::WriteBatch { writes: writes.collect() }).unwrap();
+                sender
+                    .unbounded_send(v1::WriteBatch { writes: writes.collect(), send_time_us: None })
+                    .unwrap();
                 sent_count += batch_size;
             }
             let batch = results.message().await.unwrap().unwrap();
@@ -175,7 +177,7 @@ impl Benchmark {
                 interval.tick().await;
                 let writes =
                     (0..50).map(|tag| v1::TaggedWrite { tag, operation: Some(create_post()) }).collect();
-                Some((v1::WriteBatch { writes }, interval))
+                Some((v1::WriteBatch { writes, send_time_us: None }, interval))
             });
         let mut stub = Api::for_gateway(&self.cluster, 1).create_stub();
         let mut results = stub

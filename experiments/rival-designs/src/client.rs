@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use async_stream::try_stream;
 use folkring_bench::system::{
-    FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System,
+    FeedFrame, Link, Reader, Request, Response, ResponseSender, Sender, SnapshotChunk, System,
 };
 use folkring_checker::event::{OfferState, Operation, Outcome};
 use folkring_peers::processes::REPLICA_COUNT;
@@ -42,7 +42,7 @@ impl Cluster {
 }
 
 impl System for Cluster {
-    fn open_link(&self, _endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
+    fn open_link(&self, _senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
         let window = Arc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT));
         let connect_leader = |address: String| {
             let ((sender, outgoing), responses) = (mpsc::unbounded_channel(), responses.clone());

@@ -27,13 +27,13 @@ pub(crate) fn decode_wants(wants: &[v1::Want]) -> Wants {
 }
 
 /// With `has_text_id`, the id is spelled so that the cluster does not recognize it as a UUID.
-pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> v1::TaggedWrite {
+pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> tagged_write::Operation {
     let request_id = if has_text_id {
         format!("order-{:x}", request.id)
     } else {
         Uuid::from_u128(request.id).hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned()
     };
-    let operation = match *request.operation {
+    match *request.operation {
         Operation::Post(Terms { member_id, give_good, quantity, ref wants, expires_at_ms, .. }) => {
             let wants = encode_wants(wants);
             tagged_write::Operation::Post(v1::PostOfferRequest {
@@ -79,8 +79,7 @@ pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> v1::Ta
             },
             dry_run: false,
         }),
-    };
-    v1::TaggedWrite { tag: request.tag, operation: Some(operation) }
+    }
 }
 
 pub(crate) fn decode_result(tagged: v1::TaggedResult) -> Response {
@@ -106,6 +105,7 @@ pub(crate) fn decode_result(tagged: v1::TaggedResult) -> Response {
         reason,
         leg_index,
         current_version: result.current_version.unwrap_or(0),
+        server_name: None,
     }
 }
 

@@ -1,34 +1,41 @@
-//! A Folkring cluster as the system under test, through its public gRPC API.
+//! A Folkring cluster as the system under test, through the client library that users get.
 
 pub(crate) mod conversion;
-mod endpoints;
 mod http;
 mod link;
 mod machines;
-pub mod socket;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
 use folkring_api::columns::Decoder;
 use folkring_api::v1;
 use folkring_checker::event::Partition;
-use folkring_client::{ClientOptions, Connector, Stub};
+use folkring_client::{Client, ClientOptions};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::token::Role;
-use futures::stream::BoxStream;
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use self::conversion::decode_columns;
-use self::endpoints::{Endpoints, discover_endpoints};
 use self::http::HttpLink;
-use self::link::GatewayLink;
+use self::link::ClientLink;
 pub use self::machines::ClusterMachines;
-use crate::system::{FeedFrame, Link, Reader, ResponseSender, SnapshotChunk, System};
+use crate::clock::ms_to_us;
+use crate::options::RunOptions;
+use crate::system::{ClientCounters, FeedFrame, Link, Reader, ResponseSender, Sender, SnapshotChunk, System};
 use crate::workload::Workload;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(3 * 24 * 60 * 60);
+/// While this many writes of one client have no result, further ones are refused without being sent.
+const MAX_PENDING_WRITE_COUNT: usize = 65_536;
+/// The client index of fleet 0. The traders have the indexes below it, so all indexes are consecutive.
+const FIRST_FLEET_CLIENT_INDEX: usize = 1 << 20;
 
 /// How the generator uses the API.
 #[derive(clap::Args, Clone, Copy, Debug, Default)]
@@ -39,14 +46,48 @@ pub struct ApiOptions {
     /// Send each write as its own HTTP/JSON request, to a local cluster
     #[arg(long, help_heading = "Variations")]
     pub http: bool,
+    /// Write through one trader client and one solver client per worker, like an application with a connection pool
+    #[arg(long, help_heading = "Variations")]
+    pub shared_clients: bool,
+}
+
+/// Connects each trader and fleet once, for its writes and its reads.
+struct Clients {
+    options: ClientOptions,
+    directory: Option<ClusterDirectory>,
+    connected: Mutex<FxHashMap<Sender, Client>>,
+}
+
+impl Clients {
+    fn create_token(&self, sender: Sender) -> Result<String> {
+        let (role, subject) = match sender {
+            Sender::Trader(index) => (Role::Trader, format!("bench-trader-{index}")),
+            Sender::Fleet(index) => (Role::Solver, format!("bench-fleet-{index}")),
+        };
+        match &self.directory {
+            Some(directory) => Ok(directory.create_token(role, &subject, None, TOKEN_LIFETIME)?.token),
+            None => Ok(self.options.token.clone()),
+        }
+    }
+
+    /// A new client's tasks run on the caller's runtime.
+    async fn get_client(self: Arc<Self>, sender: Sender) -> Result<Client> {
+        if let Some(client) = self.connected.lock().get(&sender) {
+            return Ok(client.clone());
+        }
+        let client_index = Some(match sender {
+            Sender::Trader(index) => FIRST_FLEET_CLIENT_INDEX - 1 - index as usize,
+            Sender::Fleet(index) => FIRST_FLEET_CLIENT_INDEX + index as usize,
+        });
+        let options =
+            ClientOptions { token: self.create_token(sender)?, client_index, ..self.options.clone() };
+        let client = Client::connect(options).await?;
+        Ok(self.connected.lock().entry(sender).or_insert(client).clone())
+    }
 }
 
 pub struct ClusterSystem {
-    access: ClientAccess,
-    directory: Option<ClusterDirectory>,
-    endpoints: Arc<Endpoints>,
-    /// The number of fleets in each class.
-    fleet_counts: Vec<usize>,
+    clients: Arc<Clients>,
     api_options: ApiOptions,
 }
 
@@ -57,41 +98,31 @@ impl ClusterSystem {
         access: ClientAccess,
         directory: Option<ClusterDirectory>,
         workload: &Workload,
+        run_options: &RunOptions,
         api_options: ApiOptions,
     ) -> Result<Self> {
         folkring_server::supervisor::raise_descriptor_limit();
-        let options = ClientOptions::new(
-            access.endpoints.clone(),
-            access.token.clone(),
-            access.ca_certificate_pem.clone(),
-        );
-        let fleet_counts = workload.fleet_classes.iter().map(|class| class.fleet_count).collect();
-        Ok(Self { access, directory, endpoints: discover_endpoints(options)?, fleet_counts, api_options })
-    }
-
-    fn get_endpoint(&self, endpoint_index: usize) -> String {
-        self.endpoints.read()[endpoint_index].clone()
-    }
-
-    fn create_fleet_token(&self, fleet_index: usize) -> Result<String> {
-        self.create_token(Role::Solver, &format!("bench-fleet-{fleet_index}"))
-    }
-
-    fn create_token(&self, role: Role, subject: &str) -> Result<String> {
-        match &self.directory {
-            Some(directory) => Ok(directory.create_token(role, subject, None, TOKEN_LIFETIME)?.token),
-            None => Ok(self.access.token.clone()),
+        let mut options = ClientOptions::new(access.endpoints, access.token, access.ca_certificate_pem);
+        let list = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            Client::connect(options.clone()).await?.list_gateways(v1::ListGatewaysRequest {}).await
+        })?;
+        if !list.endpoints.is_empty() {
+            options.endpoints = list.endpoints;
         }
+        // The workload prescribes the retries, and the history needs each attempt, so the library makes only one.
+        options.retry.request_timeout_us = 0;
+        options.retry.attempt_timeout_us =
+            options.retry.attempt_timeout_us.max(ms_to_us(workload.retries.timeout_ms));
+        options.max_pending_write_count = MAX_PENDING_WRITE_COUNT;
+        options.max_message_write_count = run_options.max_batch_size;
+        Ok(Self {
+            clients: Arc::new(Clients { options, directory, connected: Mutex::default() }),
+            api_options,
+        })
     }
 
-    fn create_connector(&self, token: &str) -> Result<Connector> {
-        Ok(Connector::new(token, self.access.ca_certificate_pem.as_deref())?)
-    }
-
-    /// Every fleet reads through a connection of its own.
-    fn create_reader_stub(&self, reader: Reader) -> Result<Stub> {
-        let token = self.create_fleet_token(reader.fleet_index)?;
-        Ok(self.create_connector(&token)?.create_stub(&self.get_endpoint(reader.endpoint_index))?)
+    fn get_fleet_client(&self, reader: Reader) -> impl Future<Output = Result<Client>> + use<> {
+        Arc::clone(&self.clients).get_client(Sender::Fleet(reader.fleet_index as u32))
     }
 
     fn stream_snapshot(
@@ -99,10 +130,10 @@ impl ClusterSystem {
         reader: Reader,
         request: v1::StreamSnapshotRequest,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
-        let stub = self.create_reader_stub(reader);
-        let mut decoder = reader.needs_offers.then(Decoder::default);
+        let (client, mut decoder) =
+            (self.get_fleet_client(reader), reader.needs_offers.then(Decoder::default));
         let call = async move {
-            anyhow::Ok(stub?.stream_snapshot(request).await?.into_inner().map(move |chunk| {
+            anyhow::Ok(client.await?.stream_snapshot(request).await?.map(move |chunk| {
                 let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
                 Ok(SnapshotChunk {
                     revision,
@@ -116,43 +147,45 @@ impl ClusterSystem {
 
 impl System for ClusterSystem {
     fn get_endpoint_count(&self) -> usize {
-        self.endpoints.read().len()
+        self.clients.options.endpoints.len()
     }
 
-    fn get_endpoint_name(&self, endpoint_index: usize) -> String {
-        self.get_endpoint(endpoint_index).rsplit("://").next().unwrap_or_default().to_owned()
-    }
-
-    fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
-        let endpoint = &self.get_endpoint(endpoint_index);
-        let mut tokens = vec![self.create_token(Role::Trader, "bench-traders")?];
-        // A stream has one subject, so a worker writes as one fleet of each class, which keeps its batches whole.
-        let mut first_fleet_index = 0;
-        for fleet_count in &self.fleet_counts {
-            tokens.push(self.create_fleet_token(first_fleet_index + responses.worker_index() % fleet_count)?);
-            first_fleet_index += fleet_count;
+    fn open_link(&self, senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
+        let ApiOptions { text_ids, http, shared_clients } = self.api_options;
+        let groups = senders.chunk_by(|left, right| {
+            shared_clients && std::mem::discriminant(left) == std::mem::discriminant(right)
+        });
+        let connections =
+            try_join_all(groups.clone().map(|group| Arc::clone(&self.clients).get_client(group[0])));
+        let clients = futures::executor::block_on(tokio::spawn(connections))??;
+        let indexes =
+            groups.enumerate().flat_map(|(index, group)| group.iter().map(move |&sender| (sender, index)));
+        let link = ClientLink::new(clients, indexes.collect(), responses.clone(), text_ids);
+        if !http {
+            return Ok(Box::new(link));
         }
-        let channel = self
-            .create_connector(&tokens[0])?
-            .create_endpoint(endpoint)?
-            .connect_with_connector_lazy(tower::service_fn(socket::connect_socket));
-        let stubs =
-            tokens.iter().map(|token| Ok(self.create_connector(token)?.wrap_channel(channel.clone())));
-        let link = GatewayLink::open(stubs.collect::<Result<_>>()?, &responses, self.api_options.text_ids);
-        Ok(if self.api_options.http {
-            Box::new(HttpLink::open(endpoint, tokens, link, responses)?)
-        } else {
-            Box::new(link)
-        })
+        let tokens = senders.iter().map(|&sender| Ok((sender, self.clients.create_token(sender)?)));
+        let endpoints = self.clients.options.endpoints.clone();
+        Ok(Box::new(HttpLink::open(endpoints, tokens.collect::<Result<_>>()?, link, responses)?))
+    }
+
+    fn read_client_counters(&self) -> ClientCounters {
+        let mut counters = ClientCounters::default();
+        for statistics in self.clients.connected.lock().values().map(Client::statistics) {
+            counters.write_message_count += statistics.write_message_count.load(Relaxed);
+            counters.write_move_count += statistics.write_move_count.load(Relaxed);
+            counters.feed_move_count += statistics.feed_move_count.load(Relaxed);
+        }
+        counters
     }
 
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
-        let stub = self.create_reader_stub(reader);
-        let mut decoder = reader.needs_offers.then(Decoder::default);
+        let (client, mut decoder) =
+            (self.get_fleet_client(reader), reader.needs_offers.then(Decoder::default));
         let call = async move {
-            let request =
-                v1::StreamFeedRequest { after_revision: Some(after_revision), ..Default::default() };
-            anyhow::Ok(stub?.stream_feed(request).await?.into_inner().map(move |frame| {
+            let feed = client.await?.follow_feed(Some(after_revision));
+            let frames = stream::unfold(feed, |mut feed| async { Some((feed.next_frame().await, feed)) });
+            anyhow::Ok(frames.map(move |frame| {
                 let v1::FeedFrame { after_revision, last_revision, change_count, columns, .. } = frame?;
                 Ok(FeedFrame {
                     after_revision,

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use folkring_checker::event::Terms;
 
 use super::bloom_filter::BloomFilter;
+use super::clients::ClientLayout;
+use super::handoff::Mailboxes;
 use super::market::Market;
 use super::progress::Progress;
 use super::replica::WorkerPartition;
@@ -21,6 +23,8 @@ pub(crate) struct Context {
     pub market: Market,
     /// The number of workers of all generators.
     pub worker_count: usize,
+    pub clients: ClientLayout,
+    pub mailboxes: Mailboxes,
     pub progress: Progress,
     /// The terms that this generator has posted. `None` for the only generator, which records the whole feed.
     own_posts: Option<BloomFilter>,
@@ -38,6 +42,8 @@ impl Context {
         let post_count = offer_count + workload.estimate_post_count() + workload.count_expiring_offers();
         let own_posts = (generator_count > 1).then(|| BloomFilter::new(post_count / generator_count));
         Arc::new(Self {
+            clients: ClientLayout::new(&workload, &options, worker_count),
+            mailboxes: Mailboxes::new(options.generator_index, options.generator_count, worker_count),
             workload,
             options,
             clock,

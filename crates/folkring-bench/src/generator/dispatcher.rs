@@ -3,24 +3,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use folkring_checker::event::{Attempt, Operation, Outcome, RequestKey};
+use folkring_checker::event::{Attempt, Edit, Operation, Outcome, RequestKey, Terms};
 use rand::RngExt;
 use slab::Slab;
 
 use super::Context;
 use super::deferred::DeferredQueue;
+use super::handoff::{Handoff, ScheduledProposal};
 use super::request::{PendingRequest, Purpose, RequestHandle};
-use super::router::Router;
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
 use crate::history_file::History;
-use crate::system::{Request, Response, Sender};
+use crate::system::{Link, Request, Response, Sender};
 use crate::workload::{Random, seed_random};
 
 /// A response is still accepted this long after its attempt was sent.
 const LATE_RESPONSE_LIMIT_US: u64 = 10_000_000;
-/// A retry waits this long for a batch to another server, before it gets a message of its own.
-const MAX_RETRY_HOLD_US: u64 = 4_000;
 const LOAD_TIMEOUT_US: u64 = 5_000_000;
 /// The longest delay between attempts that the workload's policy does not govern.
 const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
@@ -29,7 +27,7 @@ const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
 pub(crate) trait Observer {
     fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64);
     /// An attempt was refused, timed out or has an unknown outcome.
-    fn handle_failed_attempt(&mut self, endpoint_index: u16, reason: &'static str, now_us: u64);
+    fn handle_failed_attempt(&mut self, response: &Response, now_us: u64);
     /// The request exhausted its attempts.
     fn handle_failure(&mut self, request: &PendingRequest, now_us: u64);
     /// The request was committed or rejected, possibly after [`Self::handle_failure`].
@@ -40,7 +38,6 @@ pub(crate) trait Observer {
 struct OpenAttempt {
     handle: RequestHandle,
     sent_at_us: u64,
-    endpoint_index: u16,
 }
 
 /// A duplicate between the first attempt of its original and its own.
@@ -49,12 +46,13 @@ struct WaitingDuplicate {
     id: u128,
     operation: Operation,
     sender: Sender,
-    previous_endpoint: u16,
+    builder_index: Option<usize>,
 }
 
 pub(crate) struct Dispatcher {
     context: Arc<Context>,
-    pub router: Router,
+    worker_index: usize,
+    link: Box<dyn Link>,
     history: Option<History>,
     /// Each request with the serial number of its handle.
     requests: Slab<(u32, PendingRequest)>,
@@ -62,8 +60,6 @@ pub(crate) struct Dispatcher {
     timers: TimerQueue<RequestHandle>,
     duplicates: DeferredQueue<WaitingDuplicate>,
     due_requests: Vec<RequestHandle>,
-    /// Since when `due_requests` has held retries back.
-    holding_since_us: Option<u64>,
     /// Attempts by `tag - first_tag`, which is also the order of their timeouts.
     attempts: VecDeque<Option<OpenAttempt>>,
     first_tag: u64,
@@ -78,18 +74,23 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(context: Arc<Context>, worker_index: usize, router: Router, history: Option<History>) -> Self {
+    pub fn new(
+        context: Arc<Context>,
+        worker_index: usize,
+        link: Box<dyn Link>,
+        history: Option<History>,
+    ) -> Self {
         Self {
             random: seed_random(context.workload.seed, worker_index, "retries"),
             context,
-            router,
+            worker_index,
+            link,
             history,
             requests: Slab::new(),
             next_serial_number: 0,
             timers: TimerQueue::new(),
             duplicates: DeferredQueue::new(),
             due_requests: Vec::new(),
-            holding_since_us: None,
             attempts: VecDeque::new(),
             first_tag: 1,
             timed_out_attempts: BTreeMap::new(),
@@ -111,21 +112,49 @@ impl Dispatcher {
         self.requests.len()
     }
 
-    /// Stores a request that will be released at about `time_us`.
+    /// Stores a trader's request that will be released at about `time_us`.
     pub fn create_request(&mut self, operation: Operation, purpose: Purpose, time_us: u64) -> RequestHandle {
+        let member_id = match &operation {
+            Operation::Post(Terms { member_id, .. })
+            | Operation::Edit(Edit { member_id, .. })
+            | Operation::Fill { member_id, .. }
+            | Operation::Cancel { member_id, .. }
+            | Operation::CancelAll { member_id } => *member_id,
+            Operation::Propose { .. } => panic!("a trader cannot send {operation:?}"),
+        };
+        let sender = self.context.clients.find_trader(self.worker_index, member_id);
+        self.create_request_of(sender, operation, purpose, time_us)
+    }
+
+    pub fn create_proposal(&mut self, proposal: ScheduledProposal) -> RequestHandle {
+        let (sender, purpose) =
+            (Sender::Fleet(proposal.fleet_index as u32), Purpose::Proposal(proposal.attributes));
+        let handle = self.create_request_of(sender, proposal.operation, purpose, proposal.submit_us);
+        self.get_request(handle).builder_index =
+            Some(proposal.builder_index).filter(|&index| index != self.worker_index);
+        if let Some((operation, delay_us)) = proposal.duplicate {
+            self.add_duplicate(handle, delay_us).operation = *operation;
+        }
+        handle
+    }
+
+    fn create_request_of(
+        &mut self,
+        sender: Sender,
+        operation: Operation,
+        purpose: Purpose,
+        time_us: u64,
+    ) -> RequestHandle {
         let id = uuid::Builder::from_unix_timestamp_millis(time_us / 1000, &self.id_random.random());
         self.insert_request(PendingRequest {
             id: id.into_uuid().as_u128(),
             operation,
-            sender: match purpose {
-                Purpose::Proposal(traits) => Sender::FleetClass(traits.class_index),
-                _ => Sender::Trader,
-            },
+            sender,
             purpose,
             scheduled_us: time_us,
             first_sent_us: 0,
             attempt_count: 0,
-            previous_endpoint: None,
+            builder_index: None,
             is_in_doubt: false,
             has_failed: false,
             duplicate: None,
@@ -146,38 +175,36 @@ impl Dispatcher {
         &mut self.requests[handle.index as usize].1
     }
 
-    fn copy_request(&mut self, original: RequestHandle) -> RequestHandle {
-        let request = PendingRequest {
-            purpose: Purpose::Duplicate,
-            attempt_count: 0,
-            duplicate: None,
-            ..self.get_request(original).clone()
-        };
-        self.insert_request(request)
+    fn add_duplicate(&mut self, original: RequestHandle, delay_us: u64) -> &mut PendingRequest {
+        let request = PendingRequest { purpose: Purpose::Duplicate, ..self.get_request(original).clone() };
+        let duplicate = self.insert_request(request);
+        self.get_request(original).duplicate = Some((duplicate, delay_us));
+        self.get_request(duplicate)
     }
 
-    /// Adds a duplicate with probability `duplicate_share`, and returns its body for the caller to change.
-    pub fn draw_duplicate(&mut self, original: RequestHandle) -> Option<&mut Operation> {
+    /// Returns a delay with probability `duplicate_share`.
+    pub fn draw_duplicate_delay_us(&mut self, scheduled_us: u64) -> Option<u64> {
         let retries = &self.context.workload.retries;
-        if !self.random.random_bool(retries.duplicate_share) {
-            return None;
+        (self.random.random_bool(retries.duplicate_share))
+            .then(|| ms_to_us(retries.duplicate_delay_ms.draw_value(&mut self.random)))
+            .filter(|delay_us| scheduled_us + delay_us < self.end_us)
+    }
+
+    /// Adds a duplicate with probability `duplicate_share`.
+    pub fn draw_duplicate(&mut self, original: RequestHandle) {
+        let scheduled_us = self.get_request(original).scheduled_us;
+        if let Some(delay_us) = self.draw_duplicate_delay_us(scheduled_us) {
+            self.add_duplicate(original, delay_us);
         }
-        let delay_us = ms_to_us(retries.duplicate_delay_ms.draw_value(&mut self.random));
-        if self.get_request(original).scheduled_us + delay_us >= self.end_us {
-            return None;
-        }
-        let duplicate = self.copy_request(original);
-        self.get_request(original).duplicate = Some((duplicate, delay_us));
-        Some(&mut self.get_request(duplicate).operation)
     }
 
     /// Makes the duplicates due whose delay has passed.
     pub fn release_duplicates(&mut self, now_us: u64) -> std::io::Result<()> {
         while let Some(duplicate) = self.duplicates.pop_due(now_us)? {
-            let handle = self.create_request(duplicate.operation, Purpose::Duplicate, now_us);
+            let handle =
+                self.create_request_of(duplicate.sender, duplicate.operation, Purpose::Duplicate, now_us);
             let request = self.get_request(handle);
-            (request.id, request.sender) = (duplicate.id, duplicate.sender);
-            request.previous_endpoint = Some(duplicate.previous_endpoint);
+            (request.id, request.builder_index) = (duplicate.id, duplicate.builder_index);
             self.release_request(handle, now_us);
         }
         Ok(())
@@ -189,104 +216,44 @@ impl Dispatcher {
         self.due_requests.push(handle);
     }
 
-    /// Sends every due request to one server, except the retries that must avoid it. Returns whether any was due.
+    /// Sends every due request. Returns whether there was any.
     pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) -> bool {
         let mut handles = std::mem::take(&mut self.due_requests);
         handles.extend(std::iter::from_fn(|| self.timers.pop_due(now_us)).map(|timer| timer.1));
         // A late response may have ended a request that waits for its retry.
         handles.retain(|&handle| self.is_pending(handle));
-        if handles.is_empty() {
-            return false;
-        }
-        let (requests, selector) = (&self.requests, &mut self.router.selector);
-        let get_request = |handle: &RequestHandle| &requests[handle.index as usize].1;
-        let post = handles
-            .iter()
-            .copied()
-            .find(|handle| matches!(get_request(handle).operation, Operation::Post(_)));
-        let endpoint_index = selector.select_gateway(now_us, post.is_some());
-        let probe = selector.find_gateway_to_probe(now_us).zip(post);
-        let holding_since_us = self.holding_since_us.take().unwrap_or(now_us);
-        if self.context.workload.retries.switch_endpoint
-            && let Some(alternate_index) = selector.select_alternate(endpoint_index, now_us)
-        {
-            let is_repeated =
-                |handle: &mut _| get_request(handle).previous_endpoint == Some(endpoint_index as u16);
-            let retries = Vec::from_iter(handles.extract_if(.., is_repeated));
-            if now_us >= holding_since_us + MAX_RETRY_HOLD_US {
-                self.send_requests(&retries, alternate_index, now_us, observer);
-            } else if !retries.is_empty() {
-                (self.due_requests, self.holding_since_us) = (retries, Some(holding_since_us));
-            }
-        }
-        self.send_requests(&handles, endpoint_index, now_us, observer);
-        if let Some((probed_index, post)) = probe {
-            let copy = self.copy_request(post);
-            self.send_requests(&[copy], probed_index, now_us, observer);
-        }
-        true
-    }
-
-    /// Follows the selection of servers, and ends the attempts whose connection has closed.
-    pub fn update_links(&mut self, now_us: u64, observer: &mut impl Observer) -> anyhow::Result<()> {
-        for endpoint_index in self.router.update_links(now_us)? {
-            for (index, tag) in (0..self.attempts.len()).zip(self.first_tag..) {
-                if let Some(attempt) = self.attempts[index]
-                    .take_if(|attempt| usize::from(attempt.endpoint_index) == endpoint_index)
-                {
-                    self.timed_out_attempts.insert(tag, attempt);
-                    self.end_attempt(
-                        attempt,
-                        Response::new(tag, Outcome::Unknown, "CONNECTION_CLOSED"),
-                        now_us,
-                        observer,
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn send_requests(
-        &mut self,
-        handles: &[RequestHandle],
-        endpoint_index: usize,
-        now_us: u64,
-        observer: &mut impl Observer,
-    ) {
         let first_tag = self.first_tag + self.attempts.len() as u64;
-        for &handle in handles {
-            self.attempts.push_back(Some(OpenAttempt {
-                handle,
-                sent_at_us: now_us,
-                endpoint_index: endpoint_index as u16,
-            }));
+        for &handle in &handles {
+            self.attempts.push_back(Some(OpenAttempt { handle, sent_at_us: now_us }));
             let request = &mut self.requests[handle.index as usize].1;
             if request.attempt_count == 0 {
                 request.first_sent_us = now_us;
             }
             request.attempt_count += 1;
-            request.previous_endpoint = Some(endpoint_index as u16);
             observer.handle_attempt(request, now_us);
             if let Operation::Post(terms) = &request.operation {
                 self.context.remember_post(terms);
-                self.router.selector.handle_write(endpoint_index, now_us);
             }
             if let Some((duplicate, delay_us)) = request.duplicate.take() {
-                let PendingRequest { id, operation, sender, .. } =
+                let PendingRequest { id, operation, sender, builder_index, .. } =
                     self.requests.remove(duplicate.index as usize).1;
-                let duplicate =
-                    WaitingDuplicate { id, operation, sender, previous_endpoint: endpoint_index as u16 };
-                self.duplicates.push(now_us + delay_us, duplicate);
+                self.duplicates
+                    .push(now_us + delay_us, WaitingDuplicate { id, operation, sender, builder_index });
             }
         }
         let requests = handles.iter().zip(first_tag..).map(|(handle, tag)| {
-            let request = &self.requests[handle.index as usize].1;
-            Request { tag, id: request.id, sender: request.sender, operation: &request.operation }
+            let PendingRequest { id, sender, ref operation, purpose, attempt_count, .. } =
+                self.requests[handle.index as usize].1;
+            // The attempts under one id alternate between two servers.
+            let avoids_usual_server = self.context.workload.retries.switch_endpoint
+                && (attempt_count.is_multiple_of(2) || matches!(purpose, Purpose::Duplicate));
+            Request { tag, id, sender, avoids_usual_server, operation }
         });
-        for batch in requests.collect::<Vec<_>>().chunks(self.max_batch_size) {
-            self.router.submit_batch(endpoint_index, batch);
-        }
+        requests
+            .collect::<Vec<_>>()
+            .chunks(self.max_batch_size)
+            .for_each(|batch| self.link.submit_batch(batch));
+        !handles.is_empty()
     }
 
     pub fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
@@ -331,22 +298,6 @@ impl Dispatcher {
         now_us: u64,
         observer: &mut impl Observer,
     ) {
-        if matches!(response.outcome, Outcome::Committed(_)) {
-            let is_first_attempt = self.is_pending(attempt.handle)
-                && matches!(
-                    self.get_request(attempt.handle),
-                    PendingRequest {
-                        attempt_count: 1,
-                        purpose: Purpose::Trader { .. } | Purpose::Proposal(_),
-                        ..
-                    }
-                );
-            let latency_us = is_first_attempt.then(|| now_us.saturating_sub(attempt.sent_at_us));
-            self.router.selector.handle_commit(attempt.endpoint_index.into(), latency_us);
-        } else if matches!(response.reason, "OVERLOADED" | "TIMEOUT" | "SEND_QUEUE_FULL") {
-            let latency_us = now_us.saturating_sub(attempt.sent_at_us);
-            self.router.selector.handle_overload(attempt.endpoint_index.into(), latency_us, now_us);
-        }
         // Another attempt of the request may have delivered its final result.
         if !self.is_pending(attempt.handle) {
             return;
@@ -355,7 +306,7 @@ impl Dispatcher {
             observer.handle_verdict(self.get_request(attempt.handle), &response, now_us);
             false
         } else {
-            observer.handle_failed_attempt(attempt.endpoint_index, response.reason, now_us);
+            observer.handle_failed_attempt(&response, now_us);
             self.schedule_retry(attempt.handle, &response, now_us, observer)
         };
         let index = attempt.handle.index as usize;
@@ -397,17 +348,16 @@ impl Dispatcher {
     }
 
     fn record_attempt(&mut self, request: PendingRequest, sent_at_us: u64, outcome: Outcome, now_us: u64) {
-        if let Some(history) = &mut self.history {
-            let request_key = RequestKey::from_unique_id(request.id);
-            let operation = request.operation;
-            history.record_attempt(&Attempt {
-                request_key,
-                sent_at_us,
-                received_at_us: now_us,
-                outcome,
-                operation,
-            });
+        let (request_key, operation) = (RequestKey::from_unique_id(request.id), request.operation);
+        let attempt = Attempt { request_key, sent_at_us, received_at_us: now_us, outcome, operation };
+        match request.builder_index.filter(|&index| !self.context.mailboxes.is_local(index)) {
+            Some(index) => self.context.mailboxes.send_handoff(index, Handoff::Attempt(Box::new(attempt))),
+            None => self.write_attempt(&attempt),
         }
+    }
+
+    pub fn write_attempt(&mut self, attempt: &Attempt) {
+        self.history.iter_mut().for_each(|history| history.record_attempt(attempt));
     }
 
     /// Ends the run. Records the open attempts as unknown and returns the requests without a final result.

@@ -3,17 +3,23 @@
 //! A group of proposals is built when its fleet reads the replica, and submitted one snapshot age later,
 //! however stale it has become. Delaying a Poisson process by independent ages leaves it a Poisson process.
 //! Bursts apply to submit times, so reads arrive at the peak rate and are thinned by the rate at submit.
+//!
+//! A worker builds the groups that its own fleets start. The copies go to the following fleets of each class, which
+//! run on other generators and write to other gateways.
 
 use std::sync::Arc;
 
 use folkring_checker::event::{Operation, VersionCheck};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use smallvec::SmallVec;
 
 use super::Context;
 use super::dispatcher::Dispatcher;
+use super::handoff::{Handoff, ScheduledProposal};
 use super::loops::{Cycle, Legs, LoopBuilder, LoopSpecification};
 use super::replica::Replica;
-use super::request::{ProposalAttributes, Purpose, RequestHandle};
+use super::request::{ProposalAttributes, RequestHandle};
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
 use crate::schedule::Schedule;
@@ -110,9 +116,11 @@ pub(crate) struct Fleets {
     herd_probability: f64,
     hot_ranks: ZipfIndex,
     content_random: Random,
+    worker_index: usize,
+    /// One for each fleet of this worker.
     buffers: Vec<FleetBuffer>,
-    /// The indexes in `buffers` of each class, which are used in rotation.
-    class_buffers: Vec<std::iter::Cycle<std::ops::Range<u32>>>,
+    /// By class: this worker's fleets, and their share of all reads.
+    own_classes: Vec<(Vec<usize>, f64)>,
     /// A buffer index, and either a proposal that enters the buffer or `None` for its deadline.
     timers: TimerQueue<(u32, Option<RequestHandle>)>,
     pub unbuilt_count: u64,
@@ -124,26 +132,29 @@ impl Fleets {
         let herd_reads = workload.herding.proposal_share / workload.herding.group_size.compute_mean();
         let reads_per_proposal = herd_reads + 1.0 - workload.herding.proposal_share;
         let peak_multiplier = schedule.find_peak_multiplier(|burst| burst.proposal_multiplier);
-        let rate_per_s = workload.proposals.proposals_per_s * reads_per_proposal * peak_multiplier
-            / context.worker_count as f64;
-
-        let (mut buffers, mut class_buffers) = (Vec::new(), Vec::new());
-        for class in &workload.fleet_classes {
-            let indexes = buffers.len()..buffers.len() + class.fleet_count.div_ceil(context.worker_count);
-            buffers.resize_with(indexes.end, || FleetBuffer {
-                batch_size: class.batch_size,
-                ..FleetBuffer::default()
-            });
-            class_buffers.push((indexes.start as u32..indexes.end as u32).cycle());
+        let (mut buffers, mut own_classes) = (Vec::new(), Vec::new());
+        for (class, all_fleets) in workload.fleet_classes.iter().zip(&context.clients.class_fleets) {
+            let fleets = Vec::from_iter(
+                context.clients.list_fleets(worker_index).filter(|index| all_fleets.contains(index)),
+            );
+            buffers.extend(
+                fleets.iter().map(|_| FleetBuffer { batch_size: class.batch_size, ..FleetBuffer::default() }),
+            );
+            let share = class.proposal_share * fleets.len() as f64 / all_fleets.len() as f64;
+            own_classes.push((fleets, share));
         }
+        let own_share: f64 = own_classes.iter().map(|(_, share)| share).sum();
+        let rate_per_s =
+            workload.proposals.proposals_per_s * reads_per_proposal * peak_multiplier * own_share;
         Self {
             processes: create_read_processes(workload, &schedule, worker_index, rate_per_s),
             peak_multiplier,
             herd_probability: (herd_reads / reads_per_proposal).min(1.0),
             hot_ranks: ZipfIndex::new(context.market.hot_rank_count(), workload.hot_set.zipf_exponent),
             content_random: seed_random(workload.seed, worker_index, "proposal contents"),
+            worker_index,
             buffers,
-            class_buffers,
+            own_classes,
             timers: TimerQueue::new(),
             unbuilt_count: 0,
             context,
@@ -185,7 +196,8 @@ impl Fleets {
     fn draw_group(&self, process: &mut ReadProcess) -> Option<Group> {
         let (workload, schedule, random) = (&self.context.workload, &self.schedule, &mut process.random);
         let read_us = process.next_us as u64;
-        let class_index = self.draw_class(random);
+        let own_share: f64 = self.own_classes.iter().map(|(_, share)| share).sum();
+        let class_index = draw_index(random, self.own_classes.iter().map(|(_, share)| share / own_share));
         let submit_us =
             read_us + ms_to_us(workload.fleet_classes[class_index].snapshot_age_ms.draw_value(random));
         let thinning_multiplier = random.random::<f64>() * self.peak_multiplier;
@@ -254,6 +266,7 @@ impl Fleets {
         let (identical_share, invalid_share) =
             (workload.herding.identical_share, workload.proposals.invalid_share);
         let spread_us = ms_to_us(workload.herding.spread_ms);
+        let mut next_fleets = self.draw_first_fleets(&mut group);
         for copy_index in 0..group.size {
             let (mut submit_us, mut class_index) = (group.submit_us, group.class_index);
             if copy_index > 0 {
@@ -292,35 +305,55 @@ impl Fleets {
                 has_old_snapshot: submit_us > group.read_us + OLD_SNAPSHOT_AGE_US,
                 best_hot_rank: cycle.best_hot_rank,
             };
-            self.schedule_proposal(legs, attributes, submit_us, replica, dispatcher);
+            let (fleet_index, fleets) =
+                (next_fleets[class_index], &self.context.clients.class_fleets[class_index]);
+            next_fleets[class_index] =
+                if fleet_index + 1 == fleets.end { fleets.start } else { fleet_index + 1 };
+            let (builder_index, operation) = (self.worker_index, self.create_operation(legs));
+            let duplicate = (dispatcher.draw_duplicate_delay_us(submit_us))
+                .map(|delay_us| (Box::new(self.build_duplicate(&operation, replica)), delay_us));
+            let proposal =
+                ScheduledProposal { builder_index, fleet_index, submit_us, operation, attributes, duplicate };
+            self.schedule_proposal(proposal, dispatcher);
         }
     }
 
-    fn schedule_proposal(
-        &mut self,
-        legs: Legs,
-        attributes: ProposalAttributes,
-        submit_us: u64,
-        replica: &Replica,
-        dispatcher: &mut Dispatcher,
-    ) {
+    /// Returns, for each class, the fleet that sends its first proposal of `group`.
+    fn draw_first_fleets(&self, group: &mut Group) -> SmallVec<[usize; 4]> {
+        let class_fleets = self.context.clients.class_fleets.iter();
+        let mut fleets =
+            SmallVec::from_iter(class_fleets.map(|fleets| group.random.random_range(fleets.clone())));
+        let (own_fleets, _) = &self.own_classes[group.class_index];
+        if let Some(&fleet_index) = own_fleets.choose(&mut group.random) {
+            fleets[group.class_index] = fleet_index;
+        }
+        fleets
+    }
+
+    fn create_operation(&self, legs: Legs) -> Operation {
         let version_check =
             if self.context.options.same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
-        let handle = dispatcher.create_request(
-            Operation::Propose { legs, version_check },
-            Purpose::Proposal(attributes),
-            submit_us,
-        );
-        if let Some(duplicate) = dispatcher.draw_duplicate(handle)
-            && self.content_random.random_bool(self.context.workload.retries.changed_payload_share)
-        {
+        Operation::Propose { legs, version_check }
+    }
+
+    fn build_duplicate(&mut self, original: &Operation, replica: &Replica) -> Operation {
+        if self.content_random.random_bool(self.context.workload.retries.changed_payload_share) {
             let specification = self.draw_specification();
             if let Some((_, legs)) = self.build_loop(specification, replica) {
-                *duplicate = Operation::Propose { legs, version_check };
+                return self.create_operation(legs);
             }
         }
-        let buffer_index =
-            self.class_buffers[usize::from(attributes.class_index)].next().expect("a class has a fleet");
-        self.timers.push(submit_us, (buffer_index, Some(handle)));
+        original.clone()
+    }
+
+    /// Queues a proposal for its fleet's buffer, or passes it to the worker that runs that fleet.
+    pub fn schedule_proposal(&mut self, proposal: ScheduledProposal, dispatcher: &mut Dispatcher) {
+        let Context { clients, mailboxes, .. } = &*self.context;
+        let (worker_index, submit_us) = (clients.find_worker(proposal.fleet_index), proposal.submit_us);
+        if worker_index != self.worker_index {
+            return mailboxes.send_handoff(worker_index, Handoff::Proposal(proposal));
+        }
+        let buffer_index = clients.get_local_index(proposal.fleet_index) as u32;
+        self.timers.push(submit_us, (buffer_index, Some(dispatcher.create_proposal(proposal))));
     }
 }

@@ -8,12 +8,14 @@
 
 mod bloom_filter;
 mod bulk;
+mod clients;
 mod context;
 mod deferred;
 mod dispatcher;
 mod distributor;
 mod efficiency;
 mod fleets;
+mod handoff;
 mod loader;
 mod loops;
 mod market;
@@ -21,14 +23,16 @@ mod progress;
 mod recorder;
 mod replica;
 mod request;
-mod router;
 mod sharded_map;
+mod submit_times;
 mod timers;
 mod traders;
 mod worker;
 
 pub(crate) use context::Context;
 pub(crate) use distributor::ChangeDistributor;
+pub(crate) use efficiency::EfficiencyTracker;
+pub(crate) use handoff::Handoff;
 pub use progress::OfferFilter;
 pub(crate) use replica::ChangeBatch;
 pub(crate) use request::ProposalAttributes;

@@ -12,7 +12,6 @@ const TIME_BITS: u32 = 40;
 pub(crate) struct LagSample {
     pub revision: u64,
     pub scheduled_us: u64,
-    pub acknowledged_us: u64,
 }
 
 /// Decides whether an offer's shard has a replica on a faulted machine.

@@ -1,11 +1,14 @@
 //! Turns the events in the life of requests into measurements.
 
+use std::sync::Arc;
+
 use folkring_checker::event::{Commit, Operation, Outcome};
 use rustc_hash::FxHashMap;
 
 use super::Context;
 use super::dispatcher::Observer;
 use super::efficiency::{EfficiencyTracker, Verdict};
+use super::handoff::Handoff;
 use super::progress::LagSample;
 use super::replica::Replica;
 use super::request::{PendingRequest, Purpose};
@@ -35,7 +38,7 @@ pub(crate) struct Records {
     pub unclaimed_ranks: Vec<u32>,
     /// Cancels to send, each with the scheduled time of the proposal that it tests.
     pub cancel_probes: Vec<(Operation, u64)>,
-    pub by_endpoint: FxHashMap<u16, GatewayMeasurements>,
+    pub by_server: FxHashMap<Arc<str>, GatewayMeasurements>,
     /// By the number of faults that were planned to have started.
     probe_counts: FxHashMap<usize, usize>,
     commit_count: u64,
@@ -52,7 +55,7 @@ impl Records {
             load_rejection: None,
             unclaimed_ranks: Vec::new(),
             cancel_probes: Vec::new(),
-            by_endpoint: FxHashMap::default(),
+            by_server: FxHashMap::default(),
             probe_counts: FxHashMap::default(),
             commit_count: 0,
         }
@@ -70,9 +73,6 @@ impl Observer for Recorder<'_> {
     fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64) {
         if !self.schedule.measured_us.contains(&now_us) {
             return;
-        }
-        if let Some(endpoint_index) = request.previous_endpoint {
-            self.records.by_endpoint.entry(endpoint_index).or_default().attempt_count += 1;
         }
         let measurements = &mut self.records.measurements;
         measurements[Counter::Attempts] += 1;
@@ -93,14 +93,14 @@ impl Observer for Recorder<'_> {
         }
     }
 
-    fn handle_failed_attempt(&mut self, endpoint_index: u16, reason: &'static str, now_us: u64) {
-        *self.records.reason_counts.entry(reason).or_default() +=
+    fn handle_failed_attempt(&mut self, response: &Response, now_us: u64) {
+        *self.records.reason_counts.entry(response.reason).or_default() +=
             u64::from(now_us >= self.schedule.measured_us.start);
         if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
             self.records.measurements.get_second_mut(offset_us).failed_attempt_count += 1;
-            let endpoint = self.records.by_endpoint.entry(endpoint_index).or_default();
-            endpoint.failed_attempt_count += 1;
-            endpoint.timeout_count += u64::from(reason == "TIMEOUT");
+        }
+        if let Some(server) = self.count_answer(response, now_us) {
+            server.failed_attempt_count += 1;
         }
     }
 
@@ -109,6 +109,12 @@ impl Observer for Recorder<'_> {
     }
 
     fn handle_verdict(&mut self, request: &PendingRequest, response: &Response, now_us: u64) {
+        if let Some(server) = self.count_answer(response, now_us)
+            && let (Outcome::Committed(_), Purpose::Proposal(_), 1) =
+                (&response.outcome, request.purpose, request.attempt_count)
+        {
+            server.cleared.record_latency(Some(now_us - request.scheduled_us));
+        }
         match (&response.outcome, request.purpose) {
             (Outcome::Committed(commit), _) => self.record_commit(request, commit, now_us),
             (_, Purpose::Load) => self.records.load_rejection = Some(response.reason),
@@ -123,6 +129,14 @@ impl Observer for Recorder<'_> {
 }
 
 impl Recorder<'_> {
+    /// Returns the measurements of the server that sent `response`, after the warmup.
+    fn count_answer(&mut self, response: &Response, now_us: u64) -> Option<&mut GatewayMeasurements> {
+        let name = response.server_name.as_ref().filter(|_| now_us >= self.schedule.measured_us.start)?;
+        let server = self.records.by_server.entry(Arc::clone(name)).or_default();
+        server.attempt_count += 1;
+        Some(server)
+    }
+
     fn record_commit(&mut self, request: &PendingRequest, commit: &Commit, now_us: u64) {
         let (records, Context { progress, workload, options, .. }) = (&mut *self.records, self.context);
         records.acknowledged_revision = records.acknowledged_revision.max(commit.revision);
@@ -131,22 +145,13 @@ impl Recorder<'_> {
             return;
         }
         progress.record_submit_time(commit.revision, request.first_sent_us);
+        records.efficiency.submit_times.push_entry(commit.revision, request.first_sent_us);
         match request.purpose {
             Purpose::Proposal(attributes) => {
                 records.measurements[Counter::ClearedInvalidProposals] += u64::from(!attributes.is_valid);
                 if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
                     let latency_us = now_us - request.scheduled_us;
                     records.measurements.record_clearing(offset_us, latency_us);
-                    if let Some(endpoint_index) =
-                        request.previous_endpoint.filter(|_| request.attempt_count == 1)
-                    {
-                        records
-                            .by_endpoint
-                            .entry(endpoint_index)
-                            .or_default()
-                            .cleared
-                            .record_latency(Some(latency_us));
-                    }
                 }
             }
             // The cancel of a closed offer changes nothing, so it has no feed lag.
@@ -160,7 +165,7 @@ impl Recorder<'_> {
             / options.generator_count as f64;
         if records.commit_count.is_multiple_of((commits_per_s / LAG_SAMPLES_PER_S) as u64 + 1) {
             let (revision, scheduled_us) = (commit.revision, request.scheduled_us);
-            progress.add_lag_sample(LagSample { revision, scheduled_us, acknowledged_us: now_us });
+            progress.add_lag_sample(LagSample { revision, scheduled_us });
         }
     }
 
@@ -213,9 +218,15 @@ impl Recorder<'_> {
             known_revision: response
                 .filter(|_| cutoff_us == now_us)
                 .map_or(0, |response| response.current_version),
+            offer_versions: legs.iter().map(|leg| (leg.offer_id, leg.version)).collect(),
+            leg_index: response.and_then(|response| response.leg_index).unwrap_or(0),
         };
-        let leg_index = response.and_then(|response| response.leg_index).unwrap_or(0).into();
-        self.records.efficiency.add_verdict(verdict, legs, leg_index, self.replica, &self.context.progress);
+        match request.builder_index {
+            Some(builder_index) => {
+                self.context.mailboxes.send_handoff(builder_index, Handoff::Verdict(verdict))
+            }
+            None => self.records.efficiency.add_verdict(verdict, self.replica, &self.context.progress),
+        }
     }
 
     /// Measures `max_in_doubt_ms`. `resolved_at_us` is `None` if the request never got a final result.

@@ -6,7 +6,7 @@ use crate::measurements::Series;
 use crate::system::Sender;
 
 /// The properties of a proposal by which clear efficiency is sliced.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ProposalAttributes {
     pub class_index: u8,
     pub is_valid: bool,
@@ -43,8 +43,8 @@ pub(crate) struct PendingRequest {
     pub scheduled_us: u64,
     pub first_sent_us: u64,
     pub attempt_count: u32,
-    /// The endpoint of the previous attempt under this id.
-    pub previous_endpoint: Option<u16>,
+    /// The worker that built the proposal, if it is another one.
+    pub builder_index: Option<usize>,
     /// Whether an attempt may have committed without a response.
     pub is_in_doubt: bool,
     /// Whether the request exhausted its attempts and was reported as failed. If it is in doubt, it is

@@ -8,18 +8,19 @@ use anyhow::{Context as _, Result, bail};
 use super::Context;
 use super::bulk::BulkChange;
 use super::dispatcher::{Dispatcher, Observer};
+use super::efficiency::EfficiencyTracker;
 use super::fleets::Fleets;
+use super::handoff::Handoff;
 use super::loader::Loader;
 use super::recorder::{Recorder, Records};
 use super::replica::{ChangeBatch, Replica, WorkerPartition};
 use super::request::Purpose;
-use super::router::Router;
 use super::traders::Traders;
 use crate::clock::ms_to_us;
 use crate::history_file::History;
-use crate::measurements::{Counter, GatewayMeasurements, Measurements};
+use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
-use crate::system::{ResponseSender, System};
+use crate::system::{ResponseSender, System, TimedResponses};
 use crate::workload::{EventKind, seed_random};
 
 struct RequestSources {
@@ -36,6 +37,9 @@ pub(crate) struct Worker {
     replica: Replica,
     dispatcher: Dispatcher,
     responses: ResponseSender,
+    /// Empty between steps.
+    response_buffer: TimedResponses,
+    handoff_buffer: Vec<Handoff>,
     records: Records,
     loader: Option<Loader>,
     sources: Option<RequestSources>,
@@ -57,14 +61,16 @@ impl Worker {
         history: Option<History>,
     ) -> Result<Self> {
         let workload = &context.workload;
-        let responses = ResponseSender::new(context.clock.clone(), index);
-        let router = Router::open(&context, system, responses.clone())?;
+        let responses = ResponseSender::new(context.clock.clone());
+        let link = system.open_link(&context.clients.list_senders(index), responses.clone())?;
         Ok(Self {
             index,
             schedule: Arc::new(Schedule::new(workload, u64::MAX / 2)),
             replica: create_replica(&context, index),
-            dispatcher: Dispatcher::new(Arc::clone(&context), index, router, history),
+            dispatcher: Dispatcher::new(Arc::clone(&context), index, link, history),
             responses,
+            response_buffer: Vec::new(),
+            handoff_buffer: Vec::new(),
             records: Records::new(),
             loader: None,
             sources: None,
@@ -117,9 +123,11 @@ impl Worker {
 
     /// Whether the current stage has generated all its requests and each has a final result.
     pub fn is_idle(&self) -> bool {
+        // Another worker may still pass on the copies of its last herd.
+        let end_us = self.schedule.measured_us.end + ms_to_us(self.context.workload.herding.spread_ms);
         self.dispatcher.count_requests() == 0
             && self.loader.as_ref().is_none_or(Loader::is_finished)
-            && (self.sources.is_none() || self.generated_until_us > self.schedule.measured_us.end)
+            && (self.sources.is_none() || self.generated_until_us > end_us)
     }
 
     /// Generates and sends the requests that are due. Returns whether there were any.
@@ -135,12 +143,12 @@ impl Worker {
         let Self { context, schedule, replica, records, dispatcher, .. } = self;
         let started_at_us = context.clock.get_time_us();
         let mut recorder = Recorder { context, schedule, replica, records };
-        for (received_at_us, response) in self.responses.take_responses().into_iter().flatten() {
+        self.responses.take_responses(&mut self.response_buffer);
+        for (received_at_us, response) in self.response_buffer.drain(..) {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
         dispatcher.release_duplicates(started_at_us).context("cannot read the waiting duplicates")?;
         dispatcher.expire_attempts(started_at_us, &mut recorder);
-        dispatcher.update_links(started_at_us, &mut recorder)?;
 
         context.progress.record_acknowledged_revision(records.acknowledged_revision);
         context
@@ -154,7 +162,26 @@ impl Worker {
         Ok(())
     }
 
+    fn receive_handoffs(&mut self) {
+        self.context.mailboxes.take_handoffs(self.index, &mut self.handoff_buffer);
+        for handoff in self.handoff_buffer.drain(..) {
+            match (handoff, &mut self.sources) {
+                (Handoff::Proposal(proposal), Some(sources)) => {
+                    sources.fleets.schedule_proposal(proposal, &mut self.dispatcher)
+                }
+                (Handoff::Proposal(_), None) => {}
+                (Handoff::Verdict(verdict), _) => {
+                    self.records.efficiency.add_verdict(verdict, &self.replica, &self.context.progress)
+                }
+                (Handoff::Attempt(attempt), _) => self.dispatcher.write_attempt(&attempt),
+            }
+        }
+    }
+
     fn generate_requests(&mut self, now_us: u64) {
+        if self.sources.is_some() {
+            self.receive_handoffs();
+        }
         let Self { context, replica, records, dispatcher, .. } = self;
         let Some(RequestSources { traders, fleets, bulk_changes }) = &mut self.sources else {
             if let Some(loader) = &mut self.loader {
@@ -201,9 +228,11 @@ impl Worker {
         }
     }
 
-    /// The replica must hold every change of the run.
-    pub fn into_measurements(self) -> Measurements {
-        let Records { mut measurements, mut efficiency, reason_counts, by_endpoint, .. } = self.records;
+    /// The replica must hold every change of the run, and every handoff must have arrived. The tracker holds the
+    /// measurements of clear efficiency.
+    pub fn into_measurements(mut self) -> (Measurements, EfficiencyTracker) {
+        self.receive_handoffs();
+        let Records { mut measurements, mut efficiency, reason_counts, by_server, .. } = self.records;
         efficiency.count_candidates(
             u64::MAX,
             usize::MAX,
@@ -211,15 +240,12 @@ impl Worker {
             &self.replica,
             &self.context.progress,
         );
-        measurements += efficiency.measurements;
-        for (endpoint_index, gateway) in by_endpoint {
-            let name = self.dispatcher.router.get_endpoint_name(endpoint_index.into());
-            measurements.by_gateway.insert(name, GatewayMeasurements { worker_count: 1, ..gateway });
+        for (url, server) in by_server {
+            measurements.by_gateway.insert(url.rsplit("://").next().unwrap_or_default().to_owned(), server);
         }
-        measurements[Counter::GatewayDepartures] = self.dispatcher.router.selector.departure_count().into();
         let reason_counts = reason_counts.into_iter().filter(|entry| entry.1 > 0);
         measurements.reason_counts =
             reason_counts.map(|(reason, count)| (reason.to_owned(), count)).collect();
-        measurements
+        (measurements, efficiency)
     }
 }

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::ReferenceBook;
-use crate::system::{FeedFrame, Link, Reader, Request, Response, ResponseSender, SnapshotChunk, System};
+use crate::system::{
+    FeedFrame, Link, Reader, Request, Response, ResponseSender, Sender, SnapshotChunk, System,
+};
 
 /// A [`ReferenceBook`] behind the [`System`] trait. It keeps its whole feed in memory.
 #[derive(Clone, Default)]
@@ -44,7 +46,7 @@ impl Link for ReferenceLink {
 }
 
 impl System for ReferenceSystem {
-    fn open_link(&self, _endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
+    fn open_link(&self, _senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
         Ok(Box::new(ReferenceLink(self.clone(), responses)))
     }
 

@@ -43,10 +43,12 @@ impl<'a, F: FnMut(FeedFrame)> VirtualRun<'a, F> {
         // The schedule is already fixed, so these posts take no virtual time.
         self.worker.start_loading_expiring_offers(&schedule);
         self.run_until_idle(0)?;
-        self.worker.start_workload(schedule);
+        self.worker.start_workload(Arc::clone(&schedule));
         self.run_until_idle(STEP_US)?;
         self.worker.abandon_requests();
-        Ok(self.worker.into_measurements())
+        let (mut measurements, efficiency) = self.worker.into_measurements();
+        measurements += efficiency.count_deferred_candidates(&Default::default(), &schedule);
+        Ok(measurements)
     }
 
     fn run_until_idle(&mut self, step_us: u64) -> Result<()> {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{
     Connection, MAX_HANDSHAKE_BYTES, configure_stream, poll_listener, read_value, write_value,
 };
-use super::exchange::{Exchange, bind_exchange_listener};
+use super::exchange::{Exchange, accept_peers, bind_exchange_listener, connect_peer};
 use crate::clock::Clock;
 use crate::options::RunOptions;
 
@@ -165,6 +165,21 @@ impl Generators {
             Vec::from_iter(self.participants.iter().map(|participant| participant.exchange_address));
         let listener = self.exchange_listener.as_ref().context("an exchange needs several generators")?;
         Exchange::open(listener, self.index, &addresses, self.fingerprint)
+    }
+
+    /// Returns the index of each other generator, and a connection to it. No [`Exchange`] may be opening meanwhile.
+    pub fn connect_to_all(&self) -> Result<Vec<(usize, TcpStream)>> {
+        let Some(listener) = &self.exchange_listener else { return Ok(Vec::new()) };
+        let mut streams = Vec::new();
+        for (index, participant) in self.participants[..self.index].iter().enumerate() {
+            streams.push((
+                index,
+                connect_peer(participant.exchange_address, self.index - index - 1, self.fingerprint)?,
+            ));
+        }
+        let later_count = self.participants.len() - self.index - 1;
+        streams.extend((self.index + 1..).zip(accept_peers(listener, later_count, self.fingerprint)?));
+        Ok(streams)
     }
 
     /// Returns each remaining generator's `--generator-index` and value on generator 0, and elsewhere only its own.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::host::set_real_time_priority;
-use crate::generator::{ChangeBatch, Context, Worker};
+use crate::generator::{ChangeBatch, Context, EfficiencyTracker, Worker};
 use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
 
@@ -74,7 +74,7 @@ impl Driver {
     }
 
     /// Sleeps rather than waiting on `inputs`: one wake-up per interval is the largest cost at low rates.
-    pub fn run(mut self) -> Measurements {
+    pub fn run(mut self) -> (Measurements, EfficiencyTracker) {
         let interval = Duration::from_micros(self.context.options.send_interval_us);
         let mut slept_at = Instant::now();
         loop {
@@ -99,9 +99,9 @@ impl Driver {
                 std::thread::sleep(interval - busy_time);
             }
         }
-        let mut measurements = self.worker.into_measurements();
+        let (mut measurements, efficiency) = self.worker.into_measurements();
         measurements[Counter::WorkerBusyUs] = self.busy_time.as_micros() as u64;
-        measurements
+        (measurements, efficiency)
     }
 
     /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.

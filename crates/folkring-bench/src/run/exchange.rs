@@ -56,11 +56,7 @@ impl Exchange {
         let generator_count = addresses.len();
         let round_count = generator_count.next_power_of_two().ilog2() as usize;
         let connect_round = |round: usize| {
-            let address = addresses[(index + (1 << round)) % generator_count];
-            let stream = TcpStream::connect_timeout(&address, PEER_TIMEOUT)
-                .with_context(|| format!("cannot connect to the generator at {address}"))?;
-            let stream = configure_stream(stream)?;
-            write_value(&stream, &(fingerprint, round)).map(|()| stream)
+            connect_peer(addresses[(index + (1 << round)) % generator_count], round, fingerprint)
         };
         std::thread::scope(|scope| {
             let threads =
@@ -68,7 +64,7 @@ impl Exchange {
             let outgoing =
                 threads.into_iter().map(|thread| thread.join().expect("connecting does not panic"));
             let outgoing = outgoing.collect::<Result<Vec<_>>>()?;
-            let incoming = accept_rounds(listener, round_count, fingerprint)?;
+            let incoming = accept_peers(listener, round_count, fingerprint)?;
             Ok(Self { index, generator_count, rounds: outgoing.into_iter().zip(incoming).collect() })
         })
     }
@@ -99,20 +95,32 @@ impl Exchange {
     }
 }
 
-fn accept_rounds(listener: &TcpListener, round_count: usize, fingerprint: u64) -> Result<Vec<TcpStream>> {
-    let (mut streams, started_at) = (Vec::from_iter((0..round_count).map(|_| None)), Instant::now());
-    while let Some(round) = streams.iter().position(Option::is_none) {
+/// The connection gets `position` in the result of the peer's [`accept_peers`].
+pub(super) fn connect_peer(address: SocketAddr, position: usize, fingerprint: u64) -> Result<TcpStream> {
+    let stream = TcpStream::connect_timeout(&address, PEER_TIMEOUT)
+        .with_context(|| format!("cannot connect to the generator at {address}"))?;
+    let stream = configure_stream(stream)?;
+    write_value(&stream, &(fingerprint, position)).map(|()| stream)
+}
+
+pub(super) fn accept_peers(
+    listener: &TcpListener,
+    peer_count: usize,
+    fingerprint: u64,
+) -> Result<Vec<TcpStream>> {
+    let (mut streams, started_at) = (Vec::from_iter((0..peer_count).map(|_| None)), Instant::now());
+    while let missing_count @ 1.. = streams.iter().filter(|stream| stream.is_none()).count() {
         ensure!(
             started_at.elapsed() < PEER_TIMEOUT,
-            "no generator connected for round {round} of the exchange"
+            "{missing_count} of {peer_count} generators did not connect"
         );
         if let Some(stream) = poll_listener(listener)?
-            && let Ok((received_fingerprint, round)) =
+            && let Ok((received_fingerprint, position)) =
                 read_value::<(u64, usize)>(&stream, MAX_HANDSHAKE_BYTES)
             && received_fingerprint == fingerprint
-            && round < round_count
+            && position < peer_count
         {
-            streams[round] = Some(stream);
+            streams[position] = Some(stream);
         }
     }
     Ok(streams.into_iter().flatten().collect())

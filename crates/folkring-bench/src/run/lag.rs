@@ -3,8 +3,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use folkring_client_core::feed_delay::FeedDelayMonitor;
-
 use crate::generator::Context;
 use crate::measurements::Measurements;
 use crate::observations::Observation;
@@ -15,7 +13,6 @@ const ARRIVAL_RETENTION_US: u64 = 10_000_000;
 
 #[derive(Default)]
 pub(super) struct LagMeter {
-    pub delay_monitor: FeedDelayMonitor,
     /// Scheduled times that do not count, because the fleet was stalled or resynchronizing.
     pub exclusions_us: Vec<Range<u64>>,
     /// The last revision and the arrival time of recent frames.
@@ -46,9 +43,8 @@ impl LagMeter {
             }
             self.next_sample_index += 1;
             if !self.exclusions_us.iter().any(|range| range.contains(&sample.scheduled_us)) {
-                let get_delay_us = |since_us| arrival.map(|arrival| arrival.1.saturating_sub(since_us));
-                self.delay_monitor.record_delay(get_delay_us(sample.acknowledged_us).unwrap_or(u64::MAX));
-                let lag = Observation::FeedLag { lag_us: get_delay_us(sample.scheduled_us) };
+                let lag_us = arrival.map(|arrival| arrival.1.saturating_sub(sample.scheduled_us));
+                let lag = Observation::FeedLag { lag_us };
                 measurements.record_observation(schedule, sample.scheduled_us, lag);
             }
         }

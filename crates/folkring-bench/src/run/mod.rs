@@ -7,10 +7,10 @@ mod driver;
 mod exchange;
 mod fault_times;
 mod faults;
-mod feed_race;
 mod host;
 mod initial_book;
 mod lag;
+mod mesh;
 mod results;
 mod scheduling;
 mod snapshots;
@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use folkring_checker::{merge_summaries, summarize_files};
-use folkring_client_core::selection::SMALL_CLUSTER_GATEWAY_COUNT;
+use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::coordination::Generators;
@@ -43,8 +43,10 @@ use crate::system::System;
 use crate::workload::Workload;
 
 /// One worker thread is started for each of these base and peak request rates.
-const BASE_REQUESTS_PER_WORKER_S: f64 = 45_000.0;
-const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
+const BASE_REQUESTS_PER_WORKER_S: f64 = 20_000.0;
+const PEAK_REQUESTS_PER_WORKER_S: f64 = 40_000.0;
+/// Up to this many servers, the number of workers is a multiple of their number.
+const MAX_BALANCED_ENDPOINT_COUNT: usize = 4;
 /// A reference run of a larger book uses this size, and its result is extrapolated.
 const MAX_REFERENCE_OFFER_COUNT: f64 = 6e6;
 
@@ -139,9 +141,10 @@ fn check_history(
     }
     run_data.errors.extend(first_error);
     let lost_ids = generators.list_lost_generators();
-    run_data
-        .errors
-        .extend((!lost_ids.is_empty()).then(|| format!("invalid run: lost generators {lost_ids:?}")));
+    if !lost_ids.is_empty() {
+        // It comes first, because it may be the cause of the other errors.
+        run_data.errors.insert(0, format!("invalid run: lost generators {lost_ids:?}"));
+    }
     // Closing a connection can discard unsent data, so the others wait until generator 0 has their summaries.
     generators.agree_on_value((), drop)?;
     run_data.check = match summaries.first() {
@@ -150,6 +153,14 @@ fn check_history(
     };
     options.print_progress("checked the history");
     Ok(())
+}
+
+fn create_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .enable_all()
+        .build()?)
 }
 
 fn count_cores() -> usize {
@@ -162,10 +173,10 @@ fn choose_worker_count(workload: &Workload, options: &RunOptions, endpoint_count
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
     let count = (required_count as usize).clamp(1, count_cores().div_ceil(3));
-    // With equally many workers for each server, each needs only one, which saves messages on both sides.
+    // With equally many workers for each server, even one client per worker loads the servers evenly.
     let balanced_count = count.next_multiple_of(endpoint_count.max(1));
     let can_balance =
-        count > 1 && endpoint_count <= SMALL_CLUSTER_GATEWAY_COUNT && balanced_count * 2 <= count_cores();
+        count > 1 && endpoint_count <= MAX_BALANCED_ENDPOINT_COUNT && balanced_count * 2 <= count_cores();
     options.worker_count.unwrap_or(if can_balance { balanced_count } else { count })
 }
 

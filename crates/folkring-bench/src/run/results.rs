@@ -1,18 +1,20 @@
 //! Merges what the generators measured.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::coordination::Generators;
 use super::fault_times::find_real_faults;
 use super::host::HostLoad;
-use crate::generator::Context;
+use crate::generator::{Context, EfficiencyTracker};
 use crate::measurements::{Counter, GatewayMeasurements, Measurements, Series};
 use crate::report::{RunData, Spread};
 use crate::schedule::Schedule;
 
 const MAX_LISTED_ERROR_COUNT: usize = 3;
-/// A gateway with fewer cleared loops only served as a spare, and has no meaningful p99.
+/// A gateway with fewer cleared loops only served as a standby, and has no meaningful p99.
 const MIN_GATEWAY_SAMPLE_COUNT: u64 = 200;
 
 /// What one generator measured.
@@ -25,6 +27,31 @@ pub(super) struct GeneratorResult {
     pub snapshot_s: f64,
     /// Errors that fail the run without ending it.
     pub errors: Vec<String>,
+}
+
+/// Completes the clear efficiency of this generator's workers with the submit times of all generators.
+pub(super) fn decide_efficiency(
+    generators: &Generators,
+    schedule: &Schedule,
+    trackers: Vec<EfficiencyTracker>,
+) -> Result<Measurements> {
+    let own_revisions =
+        BTreeSet::from_iter(trackers.iter().flat_map(EfficiencyTracker::list_unknown_revisions));
+    let revisions: BTreeSet<u64> =
+        generators.agree_on_value(own_revisions, |sets| sets.into_iter().flatten().collect())?;
+    let entries = trackers.iter().flat_map(|tracker| tracker.submit_times.list_entries());
+    let own_entries = Vec::from_iter(entries.filter(|(revision, _)| revisions.contains(revision)));
+    // A duplicate reports the revision of its original, so the earliest time counts.
+    let mut submit_times_us = BTreeMap::new();
+    for (revision, time_us) in generators.agree_on_value(own_entries, |lists| lists.concat())? {
+        let earliest_us = submit_times_us.entry(revision).or_insert(time_us);
+        *earliest_us = time_us.min(*earliest_us);
+    }
+    let mut total = Measurements::default();
+    trackers
+        .into_iter()
+        .for_each(|tracker| total += tracker.count_deferred_candidates(&submit_times_us, schedule));
+    Ok(total)
 }
 
 /// Adds the results of all generators to `run_data` on generator 0, and `result` alone elsewhere.
@@ -68,7 +95,7 @@ pub(super) fn merge_results(
 
 fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
     type Getter = fn(&GeneratorResult) -> Option<f64>;
-    let quantities: [(&str, Getter); 10] = [
+    let quantities: [(&str, Getter); 11] = [
         ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
         ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
         ("feed_lag_p99_ms", |result| result.measurements[Series::FeedLag].get_quantile_ms(0.99)),
@@ -76,9 +103,8 @@ fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
         ("busy_percent", |result| Some(result.load?.busy_percent)),
         ("stolen_percent", |result| Some(result.load?.stolen_percent)),
         ("memory_mib", |result| Some(result.load?.peak_memory_mib)),
-        ("timeouts", |result| {
-            omit_zero(result.measurements.by_gateway.values().map(|gateway| gateway.timeout_count).sum())
-        }),
+        ("timeouts", |result| omit_zero(*result.measurements.reason_counts.get("TIMEOUT")?)),
+        ("write_messages", |result| omit_zero(result.measurements[Counter::WriteMessages])),
         ("gateway_departures", |result| omit_zero(result.measurements[Counter::GatewayDepartures])),
         ("feed_reconnects", |result| omit_zero(result.measurements[Counter::FeedReconnects])),
     ];
@@ -91,13 +117,11 @@ fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
 
 fn list_gateway_spreads(measurements: &Measurements) -> impl Iterator<Item = Spread> {
     type Getter = fn(&GatewayMeasurements) -> Option<f64>;
-    let quantities: [(&str, Getter); 6] = [
+    let quantities: [(&str, Getter); 4] = [
         ("cleared_p50_ms", |gateway| get_cleared_quantile_ms(gateway, 0.5)),
         ("cleared_p99_ms", |gateway| get_cleared_quantile_ms(gateway, 0.99)),
-        ("workers", |gateway| Some(gateway.worker_count as f64)),
         ("attempts", |gateway| Some(gateway.attempt_count as f64)),
         ("failed_attempts", |gateway| omit_zero(gateway.failed_attempt_count)),
-        ("timeouts", |gateway| omit_zero(gateway.timeout_count)),
     ];
     quantities.into_iter().filter_map(|(quantity, get_value)| {
         let values = measurements

@@ -1,10 +1,9 @@
-//! Downloads snapshots, with failover between servers, and records them.
+//! Downloads snapshots, again after a failure, and records them.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use folkring_checker::event::{Partition, Read, SnapshotPage};
-use folkring_client_core::selection::get_next_gateway;
 use futures::TryStreamExt;
 
 use crate::clock::Clock;
@@ -34,12 +33,11 @@ pub(super) enum SnapshotEvent {
 /// Returns the snapshot's revision.
 pub(super) async fn download_snapshot(
     system: &dyn System,
-    mut reader: Reader,
+    reader: Reader,
     request: SnapshotRequest,
     mut handle_event: impl FnMut(SnapshotEvent),
 ) -> Result<u64> {
     let mut first_failure = None;
-    let mut attempt_index = 0_u32;
     loop {
         let (mut chunks, partition, timeout) = match request {
             SnapshotRequest::Whole { minimum_revision } => {
@@ -63,11 +61,6 @@ pub(super) async fn download_snapshot(
             result => return result.context("cannot download a snapshot"),
         }
         handle_event(SnapshotEvent::Restart);
-        attempt_index += 1;
-        // The first attempt on a server can fail only because that server had yet to connect to the shards.
-        if attempt_index.is_multiple_of(2) {
-            reader.endpoint_index = get_next_gateway(reader.endpoint_index, system.get_endpoint_count());
-        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }

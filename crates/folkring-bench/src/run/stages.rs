@@ -1,6 +1,5 @@
 //! The stages of one generator, from the first snapshot to the last.
 
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,23 +11,26 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 use super::coordination::Generators;
-use super::count_cores;
 use super::driver::Input;
 use super::faults::inject_fault;
 use super::host::measure_load;
 use super::initial_book::SharedDownload;
-use super::results::GeneratorResult;
+use super::mesh::Mesh;
+use super::results::{GeneratorResult, decide_efficiency};
 use super::scheduling::{create_schedule, list_fleet_events};
 use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::subscriber::{FeedEnd, Feeds, Subscriber};
 use super::workers::{ChangeSender, WorkerThreads};
+use super::{count_cores, create_runtime};
 use crate::clock::seconds_to_us;
 use crate::generator::Context;
 use crate::history_file::{History, create_history};
+use crate::measurements::Counter;
+use crate::options::RunOptions;
 use crate::report::{RunData, UsageMonitor};
 use crate::schedule::Schedule;
 use crate::servers::Servers;
-use crate::system::{Reader, System};
+use crate::system::{ClientCounters, Reader, System};
 
 /// Bounds the drift between the clocks of two generators during a run.
 const MAX_CLOCK_DRIFT_US: u64 = 100_000;
@@ -48,22 +50,16 @@ pub(super) struct Stages<'a> {
     history: History,
     feeds: Arc<Feeds>,
     /// The indexes of this generator's feed streams among those of all generators.
-    fleet_indexes: Range<usize>,
+    fleet_indexes: Vec<usize>,
     feed_count: usize,
     /// The first one decodes its frames.
     subscribers: Vec<JoinHandle<Subscriber>>,
     workers: WorkerThreads,
+    /// `None` for the only generator.
+    mesh: Option<Mesh>,
     /// The decoded feed and the other feeds run on separate threads, so that neither delays the other.
     replica_runtime: Runtime,
     feed_runtime: Runtime,
-}
-
-fn create_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
-    Ok(tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name(name)
-        .enable_all()
-        .build()?)
 }
 
 impl<'a> Stages<'a> {
@@ -84,10 +80,13 @@ impl<'a> Stages<'a> {
         .with_context(|| format!("cannot create the history {}", history_path.display()))?;
 
         let feed_count = options.feed_count.unwrap_or(workload.count_fleets()).max(count);
-        let fleet_indexes = feed_count * index / count..feed_count * (index + 1) / count;
+        let fleet_indexes = Vec::from_iter((index..feed_count).step_by(count));
         let feed_thread_count = (fleet_indexes.len() as f64 * workload.get_requests_per_s()
             / STREAM_REQUESTS_PER_THREAD_S)
             .ceil();
+        let mesh = max_clock_offset_us
+            .map(|offset_us| Mesh::start(&context, generators.connect_to_all()?, offset_us))
+            .transpose()?;
         let workers = WorkerThreads::spawn(&context, &system, &history)?;
         let feeds = Feeds {
             context: Arc::clone(&context),
@@ -107,6 +106,7 @@ impl<'a> Stages<'a> {
             feed_count,
             subscribers: Vec::new(),
             workers,
+            mesh,
             replica_runtime: create_runtime("bench-replica", 1)?,
             feed_runtime: create_runtime(
                 "bench-feed",
@@ -127,22 +127,36 @@ impl<'a> Stages<'a> {
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
         let cpu_times = folkring_server::host_usage::CpuTimes::read();
+        let counters = self.feeds.system.read_client_counters();
         self.run_workload(&schedule, servers, run_data)?;
         let mut result = GeneratorResult { load: cpu_times.and_then(measure_load), ..Default::default() };
+        self.count_client_events(counters, &mut result);
 
         let acknowledged_revision =
             self.generators.agree_on_maximum(self.context.progress.get_acknowledged_revision())?;
+        if let Some(Err(error)) = self.mesh.take().map(Mesh::finish) {
+            result.errors.push(format!("results of other generators are missing: {error:#}"));
+        }
         // The measurements of a run that left the system unavailable are still worth reporting.
         let revision = self.read_final_book(&mut result).unwrap_or_else(|error| {
             result.errors.push(format!("the final book is unverified: {error:#}"));
             acknowledged_revision
         });
         self.finish_subscribers(revision, &mut result)?;
-        result.measurements += self.workers.finish()?;
+        let (measurements, trackers): (Vec<_>, _) = self.workers.finish()?.into_iter().unzip();
+        measurements.into_iter().for_each(|part| result.measurements += part);
+        result.measurements += decide_efficiency(self.generators, &schedule, trackers)?;
         result
             .errors
             .extend(self.history.flush().err().map(|error| format!("cannot write the history: {error}")));
         Ok((schedule, result))
+    }
+
+    fn count_client_events(&self, start: ClientCounters, result: &mut GeneratorResult) {
+        let end = self.feeds.system.read_client_counters();
+        result.measurements[Counter::WriteMessages] = end.write_message_count - start.write_message_count;
+        result.measurements[Counter::GatewayDepartures] = end.write_move_count - start.write_move_count;
+        result.measurements[Counter::FeedReconnects] = end.feed_move_count - start.feed_move_count;
     }
 
     /// Every feed reaches `revision`. The decoded feeds of all generators then continue to exactly one revision,
@@ -176,16 +190,14 @@ impl<'a> Stages<'a> {
         Ok(revision)
     }
 
-    /// Workers write to the first server of their share of the list, so a feed comes from the middle of its share.
-    fn create_reader(&self, fleet_index: usize, needs_offers: bool) -> Reader {
-        let endpoint_index =
-            (2 * fleet_index + 1) * self.feeds.system.get_endpoint_count() / (2 * self.feed_count);
-        Reader { fleet_index, endpoint_index, needs_offers }
+    /// The fleet whose feed and snapshots this generator decodes.
+    fn get_decoding_reader(&self) -> Reader {
+        Reader { fleet_index: self.fleet_indexes[0], needs_offers: true }
     }
 
     /// Records a snapshot of this generator's partition, and returns its revision and number of synthetic offers.
     fn read_partition(&mut self, mut workers: Option<&mut ChangeSender>) -> Result<(u64, u64)> {
-        let reader = self.create_reader(self.fleet_indexes.start, true);
+        let reader = self.get_decoding_reader();
         let request = match self.feeds.partition {
             Partition::WHOLE => SnapshotRequest::Whole { minimum_revision: None },
             partition => SnapshotRequest::Part { partition, revision: None },
@@ -222,7 +234,7 @@ impl<'a> Stages<'a> {
             generators: self.generators,
             system: &*self.feeds.system,
             runtime: &self.replica_runtime,
-            reader: self.create_reader(self.fleet_indexes.start, true),
+            reader: self.get_decoding_reader(),
             partition: self.feeds.partition,
         };
         download.download_replica(&mut self.history, |chunk| workers.send_snapshot_chunk(chunk))
@@ -232,7 +244,7 @@ impl<'a> Stages<'a> {
         let mut workers = self.workers.create_change_sender(&self.context);
         let (revision, existing_count) = self.read_initial_book(&mut workers)?;
         self.feeds.forwarded_revision.store(revision, Ordering::Release);
-        let reader = self.create_reader(self.fleet_indexes.start, true);
+        let reader = self.get_decoding_reader();
         let subscriber =
             Subscriber::new(Arc::clone(&self.feeds), reader, Some(workers), Vec::new(), self.history.clone());
         self.subscribers.push(self.replica_runtime.spawn(subscriber.run()));
@@ -320,11 +332,14 @@ impl<'a> Stages<'a> {
     }
 
     fn start_subscribers(&mut self, schedule: &Schedule) {
-        for fleet_index in self.fleet_indexes.clone() {
-            let events = list_fleet_events(schedule, fleet_index, self.feed_count);
+        // Events select every n-th position, so consecutive positions spread them over the generators.
+        let RunOptions { generator_index: index, generator_count: count, .. } = self.context.options;
+        let first_position = index * (self.feed_count / count) + index.min(self.feed_count % count);
+        for (position, &fleet_index) in (first_position..).zip(&self.fleet_indexes) {
+            let events = list_fleet_events(schedule, position, self.feed_count);
             // The decoded stream must not stall, so it stands for a fleet only if that fleet has no event.
-            if fleet_index > self.fleet_indexes.start || !events.is_empty() {
-                let reader = self.create_reader(fleet_index, false);
+            if position > first_position || !events.is_empty() {
+                let reader = Reader { fleet_index, needs_offers: false };
                 let subscriber =
                     Subscriber::new(Arc::clone(&self.feeds), reader, None, events, self.history.clone());
                 self.subscribers.push(self.feed_runtime.spawn(subscriber.run()));

@@ -1,4 +1,4 @@
-//! One fleet's feed stream: resumption on another server, the `fleet_stall` and `fleet_resync` events, and
+//! One fleet's feed stream: resumption after an error, the `fleet_stall` and `fleet_resync` events, and
 //! the record of what arrived. One subscriber per generator also decodes the frames for the workers.
 
 use std::pin::pin;
@@ -8,30 +8,26 @@ use std::time::Duration;
 
 use folkring_checker::ReceivedFrame;
 use folkring_checker::event::{FeedEvent, Partition};
-use folkring_client_core::selection::{SMALL_CLUSTER_GATEWAY_COUNT, get_next_gateway};
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
-use super::feed_race::{FeedRace, Frames};
 use super::lag::LagMeter;
 use super::snapshots::{SnapshotRequest, download_snapshot};
 use super::workers::ChangeSender;
 use crate::clock::{ms_to_us, seconds_to_us};
 use crate::generator::Context;
 use crate::history_file::History;
-use crate::measurements::{Counter, Measurements, Series};
+use crate::measurements::{Measurements, Series};
 use crate::schedule::{Schedule, ScheduledEvent};
 use crate::system::{FeedFrame, Reader, System};
 use crate::workload::EventKind;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A stream that delivers nothing for this long although it is behind races against one from another server.
-const SILENCE_TIMEOUT_US: u64 = 300_000;
-/// The same while the book is loaded, and after a stall, when the server may have to read its log.
-const CATCH_UP_SILENCE_TIMEOUT_US: u64 = 5_000_000;
 /// After this many consecutive errors the position is presumed expired, and the fleet downloads a snapshot.
 const MAX_RESUME_ATTEMPTS: u32 = 4;
+
+type Frames = BoxStream<'static, anyhow::Result<FeedFrame>>;
 
 /// What the subscribers of one generator share.
 pub(super) struct Feeds {
@@ -76,11 +72,9 @@ pub(super) struct Subscriber {
     /// This fleet's events, the latest first.
     events: Vec<ScheduledEvent>,
     recovery: Option<Recovery>,
-    behind_since_us: Option<u64>,
-    race: Option<FeedRace>,
-    /// New streams since the feed last caught up. Each doubles the silence timeout, so that a slow one can start.
+    /// Errors since the feed last caught up.
     failure_count: u32,
-    /// The revision that was acknowledged at the last switch.
+    /// The revision that was acknowledged at the last error.
     catch_up_revision: u64,
     lag: LagMeter,
     measurements: Measurements,
@@ -106,8 +100,6 @@ impl Subscriber {
             exact_end: None,
             events,
             recovery: None,
-            behind_since_us: None,
-            race: None,
             failure_count: 0,
             catch_up_revision: 0,
             lag: LagMeter::default(),
@@ -148,16 +140,11 @@ impl Subscriber {
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         while !self.has_ended() {
-            let overtaking_frame = self.race.as_mut().map(|race| race.receive_frame_after(self.revision));
             tokio::select! {
                 biased;
                 _ = checks.tick() => {
                     self.measure_lag(false);
-                    if self.run_due_event(&mut frames).await {
-                        self.behind_since_us = None;
-                    } else {
-                        self.update_race();
-                    }
+                    self.run_due_event(&mut frames).await;
                 }
                 frame = frames.next() => match frame {
                     Some(Ok(frame)) => self.handle_frame(frame),
@@ -165,18 +152,11 @@ impl Subscriber {
                         if let Some(Err(error)) = failure {
                             *self.feeds.last_error.lock() = format!("{error:#}");
                         }
-                        frames = self.switch_server().await;
+                        frames = self.resubscribe().await;
                     }
                 },
-                Some(frame) = OptionFuture::from(overtaking_frame) => {
-                    let race = self.race.take().expect("the frame came from the race");
-                    (frames, self.reader.endpoint_index) = (race.frames, race.endpoint_index);
-                    self.measurements[Counter::FeedReconnects] += 1;
-                    self.handle_frame(frame);
-                }
             }
         }
-        self.race = None;
         self.record_range();
     }
 
@@ -195,59 +175,16 @@ impl Subscriber {
         }
     }
 
-    /// In a small cluster, moving would only add to the load of another server that every client uses.
-    fn is_slow(&mut self) -> bool {
-        let now_us = self.get_time_us();
-        self.feeds.system.get_endpoint_count() > SMALL_CLUSTER_GATEWAY_COUNT
-            && self.lag.delay_monitor.poll_move(now_us)
-    }
-
-    fn is_silent(&mut self) -> bool {
-        let timeout_us = if self.recovery.is_some() || self.feeds.schedule.get().is_none() {
-            CATCH_UP_SILENCE_TIMEOUT_US
-        } else {
-            SILENCE_TIMEOUT_US
-        };
-        let now_us = self.get_time_us();
-        self.feeds.context.progress.get_acknowledged_revision() > self.revision
-            && now_us - *self.behind_since_us.get_or_insert(now_us)
-                >= (timeout_us << self.failure_count.min(4)).min(2 * CATCH_UP_SILENCE_TIMEOUT_US)
-    }
-
-    fn update_race(&mut self) {
-        let (after_revision, now_us) = (self.revision, self.get_time_us());
-        self.race.take_if(|race| race.is_lost(after_revision, now_us));
-        if self.is_silent() || (self.race.is_none() && self.is_slow()) {
-            let endpoint_index = self.start_failover();
-            let frames =
-                self.feeds.system.follow_feed(Reader { endpoint_index, ..self.reader }, after_revision);
-            self.race = Some(FeedRace { frames, endpoint_index, after_revision, started_at_us: now_us });
-        }
-    }
-
-    /// Returns the next server. In a large cluster it is random, so that the feeds of one server do not move together.
-    fn start_failover(&mut self) -> usize {
-        self.failure_count += 1;
-        self.behind_since_us = None;
-        self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
-        let last_index = self.race.take().map_or(self.reader.endpoint_index, |race| race.endpoint_index);
-        match self.feeds.system.get_endpoint_count() {
-            count @ ..=SMALL_CLUSTER_GATEWAY_COUNT => get_next_gateway(last_index, count),
-            count => (self.reader.endpoint_index + rand::random_range(1..count)) % count,
-        }
-    }
-
-    async fn switch_server(&mut self) -> Frames {
+    async fn resubscribe(&mut self) -> Frames {
         tokio::time::sleep(Duration::from_millis(25) * self.failure_count.min(8)).await;
-        self.measurements[Counter::FeedReconnects] += 1;
-        self.reader.endpoint_index = self.start_failover();
+        self.failure_count += 1;
+        self.catch_up_revision = self.feeds.context.progress.get_acknowledged_revision();
         if self.recovery.is_some()
             && self.failure_count >= MAX_RESUME_ATTEMPTS
             && let Some(revision) = self.download_book(&mut futures::stream::empty().boxed()).await
         {
             self.set_position(revision);
         }
-        self.behind_since_us = None;
         self.feeds.system.follow_feed(self.reader, self.revision)
     }
 
@@ -278,9 +215,9 @@ impl Subscriber {
         revision
     }
 
-    async fn run_due_event(&mut self, frames: &mut Frames) -> bool {
+    async fn run_due_event(&mut self, frames: &mut Frames) {
         let now_us = self.get_time_us();
-        let Some(event) = self.events.pop_if(|event| event.time_us.start <= now_us) else { return false };
+        let Some(event) = self.events.pop_if(|event| event.time_us.start <= now_us) else { return };
         let context = Arc::clone(&self.feeds.context);
         let started_at_us = if event.kind == EventKind::FleetStall {
             tokio::time::sleep(context.clock.get_duration_until(event.time_us.end)).await;
@@ -293,7 +230,6 @@ impl Subscriber {
         self.lag.exclusions_us.push(now_us - self.get_lag_limit_us()..started_at_us.saturating_add(limit_us));
         let target = (context.progress.get_acknowledged_revision(), self.get_time_us());
         self.recovery = Some(Recovery { started_at_us, target });
-        true
     }
 
     fn get_lag_limit_us(&self) -> u64 {
@@ -328,7 +264,6 @@ impl Subscriber {
             self.recorded_revision = frame.after_revision;
         }
         if std::mem::replace(&mut self.revision, frame.last_revision) < frame.last_revision {
-            self.behind_since_us = None;
             if self.revision >= self.catch_up_revision {
                 self.failure_count = 0;
             }

@@ -1,4 +1,4 @@
-//! Runs each [`Worker`] on a thread of its own, in real time, and its links on a second thread.
+//! Runs each [`Worker`] on a thread of its own, in real time, and its clients on a second thread.
 //!
 //! Feed batches and stage changes share one queue per worker, so a stage begins only after every batch that
 //! was forwarded before it.
@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::driver::{Driver, Input, InputQueue};
-use crate::generator::{ChangeDistributor, Context, Worker};
+use crate::generator::{ChangeDistributor, Context, EfficiencyTracker, Worker};
 use crate::history_file::History;
 use crate::measurements::Measurements;
 use crate::system::{SnapshotChunk, System};
@@ -57,7 +57,7 @@ impl ChangeSender {
     }
 }
 
-/// Runs one worker's links until it is dropped.
+/// Runs one worker's clients until it is dropped.
 struct LinkThread {
     runtime: Handle,
     thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
@@ -65,9 +65,7 @@ struct LinkThread {
 
 impl LinkThread {
     fn spawn() -> Result<Self> {
-        // All tasks that the worker woke run before the connection's task, which then writes their data together.
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (handle, (stop_sender, stop)) = (runtime.handle().clone(), oneshot::channel());
         let thread = std::thread::Builder::new()
             .name("bench-link".into())
@@ -89,7 +87,7 @@ impl Drop for LinkThread {
 pub(super) struct WorkerThreads {
     queues: Vec<Weak<InputQueue>>,
     stage_results: Receiver<Result<()>>,
-    threads: Vec<JoinHandle<Measurements>>,
+    threads: Vec<JoinHandle<(Measurements, EfficiencyTracker)>>,
     link_threads: Vec<LinkThread>,
 }
 
@@ -140,13 +138,10 @@ impl WorkerThreads {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Measurements> {
+    pub fn finish(mut self) -> Result<Vec<(Measurements, EfficiencyTracker)>> {
         send_input(&self.queues, || Input::Finish);
-        let mut total = Measurements::default();
-        for thread in std::mem::take(&mut self.threads) {
-            total += thread.join().map_err(|_| anyhow!("a worker thread panicked"))?;
-        }
-        Ok(total)
+        let threads = std::mem::take(&mut self.threads).into_iter();
+        threads.map(|thread| thread.join().map_err(|_| anyhow!("a worker thread panicked"))).collect()
     }
 }
 

@@ -21,8 +21,11 @@ const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 
 impl Service {
     pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
+        let endpoints = list_endpoints(&self.cluster, &self.core.view.borrow().map);
         Ok(v1::GatewayList {
-            endpoints: list_endpoints(&self.cluster, &self.core.view.borrow().map),
+            write_endpoints: endpoints.clone(),
+            read_endpoints: endpoints.clone(),
+            endpoints,
             cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
         })
     }

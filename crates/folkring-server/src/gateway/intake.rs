@@ -247,7 +247,7 @@ mod tests {
 
     fn encode_batch(operation: Operation, write_count: u64) -> Bytes {
         let writes = (0..write_count).map(|tag| v1::TaggedWrite { tag, operation: Some(operation.clone()) });
-        v1::WriteBatch { writes: writes.collect() }.encode_to_vec().into()
+        v1::WriteBatch { writes: writes.collect(), send_time_us: None }.encode_to_vec().into()
     }
 
     fn add_batch(intake: &mut Intake, operation: Operation, write_count: u64, fleet: &Arc<Fleet>) {

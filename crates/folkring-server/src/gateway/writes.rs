@@ -206,6 +206,9 @@ mod tests {
         let result = Some(v1::WriteResult { outcome, reason, ..Default::default() });
         let results =
             tags.map(|tag| v1::TaggedResult { tag, result: result.clone(), ..Default::default() }).into();
-        assert_eq!(writer.take_messages().unwrap(), encode_message(&v1::WriteResultBatch { results }));
+        assert_eq!(
+            writer.take_messages().unwrap(),
+            encode_message(&v1::WriteResultBatch { results, tick_feedback: None })
+        );
     }
 }

@@ -119,7 +119,7 @@ fn run_on_cluster(
     let directory = machines.as_ref().map(|machines| machines.directory().clone());
     let map = directory.as_ref().map(|directory| directory.read_map()).transpose()?.unwrap_or_default();
     run_outside_reserved_cores(&map, || {
-        let system = ClusterSystem::connect(access, directory, workload, arguments.api)?;
+        let system = ClusterSystem::connect(access, directory, workload, &options, arguments.api)?;
         let servers = machines.map(|machines| Arc::new(machines) as Arc<dyn Servers>);
         run_benchmark(workload, &options, Arc::new(system), servers)
     })

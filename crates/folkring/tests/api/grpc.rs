@@ -18,6 +18,7 @@ use crate::support::*;
 
 fn create_batch(operations: impl IntoIterator<Item = Option<Operation>>) -> v1::WriteBatch {
     v1::WriteBatch {
+        send_time_us: None,
         writes: (0..).zip(operations).map(|(tag, operation)| v1::TaggedWrite { tag, operation }).collect(),
     }
 }

@@ -10,10 +10,10 @@ use crate::support::*;
 #[test]
 fn lists_gateways_and_nodes() {
     let api = Api::for_admin();
-    assert_eq!(
-        api.get("/v1/gateways").expect_success(),
-        json!({ "endpoints": CLUSTER.get_access().unwrap().endpoints })
-    );
+    let list = api.get("/v1/gateways").expect_success();
+    for field in ["endpoints", "write_endpoints", "read_endpoints"] {
+        assert_eq!(list[field], json!(CLUSTER.get_access().unwrap().endpoints), "{field}");
+    }
     wait_until(|| {
         let status = api.get("/v1/cluster").expect_success();
         let nodes = status["machines"]

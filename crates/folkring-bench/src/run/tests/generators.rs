@@ -87,7 +87,7 @@ fn check_reused_book(outcome: Outcome) -> (folkring_checker::Report, u64) {
     let [first, ..] = run_generators(create_options(), |_| system.clone());
     assert_verified(&first.unwrap());
     let system = DefectiveSystem::new(&system.reference, move |_, request| match request.sender {
-        Sender::FleetClass(_) if request.id.is_multiple_of(2) => Action::HideCommit(outcome.clone()),
+        Sender::Fleet(_) if request.id.is_multiple_of(2) => Action::HideCommit(outcome.clone()),
         _ => Action::Execute,
     });
     let [second, ..] = run_generators(create_options(), |_| system.clone());

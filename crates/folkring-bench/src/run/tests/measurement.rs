@@ -55,7 +55,7 @@ fn false_stale_rejections_count_as_missed_in_their_slice() {
 #[test]
 fn acknowledging_without_executing_is_a_violation() {
     let system = create_system(|_, request| match request.sender {
-        Sender::FleetClass(_) if request.id % 50 == 0 => {
+        Sender::Fleet(_) if request.id % 50 == 0 => {
             Action::Answer(Outcome::Committed(Commit { revision: 1, ..Commit::default() }))
         }
         _ => Action::Execute,
@@ -67,7 +67,7 @@ fn acknowledging_without_executing_is_a_violation() {
 #[test]
 fn retries_avoid_a_silent_endpoint() {
     let system = create_system(|endpoint_index, request| match request.sender {
-        Sender::FleetClass(_) if endpoint_index == 1 => Action::Discard,
+        Sender::Fleet(_) if endpoint_index == 1 => Action::Discard,
         _ => Action::Execute,
     });
     let workload = create_workload(&["retries.max_attempts=2", "pass.max_refused_share=0"]);
@@ -80,7 +80,7 @@ fn retries_avoid_a_silent_endpoint() {
 #[test]
 fn closed_connection_is_retried_before_the_timeout() {
     let system = create_system(|endpoint_index, request| match request.sender {
-        Sender::FleetClass(_) if endpoint_index == 1 => Action::Disconnect,
+        Sender::Fleet(_) if endpoint_index == 1 => Action::Disconnect,
         _ => Action::Execute,
     });
     let workload = create_workload(&["retries.timeout_ms=30000", "pass.max_refused_share=0"]);
@@ -127,7 +127,7 @@ fn bulk_expiry_closes_additional_offers_that_no_request_uses() {
 fn replica_keeps_no_offer_of_an_interrupted_snapshot() {
     let (workload, system) = (create_workload(&[]), create_system(|_, _| Action::Execute));
     run_benchmark(&workload, &create_options(), system.clone(), None).unwrap();
-    let reader = Reader { fleet_index: 0, endpoint_index: 0, needs_offers: true };
+    let reader = Reader { fleet_index: 0, needs_offers: true };
     let mut chunk = system.read_snapshot(reader, None).next().now_or_never().flatten().unwrap().unwrap();
     chunk.offers.truncate(chunk.offers.len() / 2);
     for offer in &chunk.offers {

@@ -49,29 +49,30 @@ impl DefectiveSystem {
 
     /// Commits a write of a client other than the benchmark.
     pub fn commit_foreign_write(&self, id: u128, operation: &Operation) {
-        let responses =
-            self.reference.execute_batch(&[Request { tag: 0, id, sender: Sender::Trader, operation }]);
+        let responses = self.reference.execute_batch(&[Request {
+            tag: 0,
+            id,
+            sender: Sender::Trader(0),
+            avoids_usual_server: false,
+            operation,
+        }]);
         assert!(matches!(responses[0].outcome, Outcome::Committed(_)), "{responses:?}");
     }
 }
 
 struct DefectiveLink {
     reference: ReferenceSystem,
-    endpoint_index: usize,
     defect: Defect,
-    is_connected: bool,
     responses: ResponseSender,
 }
 
 impl Link for DefectiveLink {
-    fn is_connected(&self) -> bool {
-        self.is_connected
-    }
-
     fn submit_batch(&mut self, batch: &[Request<'_>]) {
         for request in batch {
             let execute_request = || self.reference.execute_batch(&[*request]).remove(0);
-            let response = match (self.defect)(self.endpoint_index, request) {
+            let (Sender::Trader(index) | Sender::Fleet(index)) = request.sender;
+            let endpoint_index = (index as usize + usize::from(request.avoids_usual_server)) % 3;
+            let response = match (self.defect)(endpoint_index, request) {
                 Action::Execute => execute_request(),
                 Action::HideCommit(outcome) => match execute_request() {
                     Response { tag, outcome: Outcome::Committed(_), .. } => {
@@ -81,10 +82,7 @@ impl Link for DefectiveLink {
                 },
                 Action::Answer(outcome) => Response::new(request.tag, outcome, "STALE_VERSION"),
                 Action::Discard => continue,
-                Action::Disconnect => {
-                    self.is_connected = false;
-                    continue;
-                }
+                Action::Disconnect => Response::new(request.tag, Outcome::Unknown, "CONNECTION_CLOSED"),
             };
             self.responses.send_responses([response]);
         }
@@ -96,9 +94,9 @@ impl System for DefectiveSystem {
         3
     }
 
-    fn open_link(&self, endpoint_index: usize, responses: ResponseSender) -> Result<Box<dyn Link>> {
+    fn open_link(&self, _senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>> {
         let (reference, defect) = (self.reference.clone(), Arc::clone(&self.defect));
-        Ok(Box::new(DefectiveLink { reference, endpoint_index, defect, is_connected: true, responses }))
+        Ok(Box::new(DefectiveLink { reference, defect, responses }))
     }
 
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>> {
