@@ -55,6 +55,10 @@ The model has a counterexample without each of three guards: the comparison of t
 Generations are random, so the membership's log index decides which of two ids is the former. Only an id that was a voter's
 counts. A learner that is missing from a later membership may have started on an empty disk.
 
+Four of the first 1,200 simulator seeds then crashed the adopting node. On hearing a new process, the leader forgot only the
+acknowledgements of the id that the process stated, so it sent the adopted id a commit index beyond its log. It now forgets those
+of every id of that node.
+
 Two copies remain indistinguishable from a lost log: one taken during an earlier rebuild, and one from before the sequencer
 moved to its machine. With three voters and a restart of all, those still wait, and the guarantees now say so.
 

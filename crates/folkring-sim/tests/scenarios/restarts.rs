@@ -1,7 +1,7 @@
 //! Restarts of sequencers that need no operator, and similar ones that must still wait.
 
 use folkring_protocol::NodeId;
-use folkring_sim::{CrashKind, MILLISECOND, SECOND};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 use folkring_storage::MemoryDiskSnapshot;
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
@@ -95,6 +95,25 @@ fn cluster_restarts_with_one_disk_copy_from_before_a_rebuild() {
             fixture.assert_branch_reached("sequencer_successor_ids_adopted");
         });
     }
+}
+
+#[test]
+fn leader_forgets_what_the_adopted_id_had_acknowledged() {
+    run_scenario(|fixture| {
+        let damaged = fixture.list_sequencers()[1];
+        let snapshot = rebuild_sequencer(fixture, damaged);
+        fixture.cycle_power([damaged]);
+        fixture.cluster.get_damaged_disk(damaged).restore_snapshot(&snapshot);
+        let deadline = fixture.cluster.now + SECOND;
+        while fixture.cluster.get_process_counter(damaged, "sequencer_successor_ids_adopted") == 0 {
+            assert!(fixture.cluster.now < deadline, "node {damaged} has adopted no id");
+            fixture.run_events(1);
+        }
+        // The leader's next heartbeat reaches the new id before any message from it reaches the leader.
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| envelope.from == damaged);
+        fixture.run_for(SECOND);
+        fixture.assert_loop_cleared_once();
+    });
 }
 
 /// The membership on the old disk names the rebuilt sequencer's former id.

@@ -59,13 +59,14 @@ impl Consensus {
             direct_until_tick: 0,
         };
         self.peers.insert(sender.raft_id.node_id(), peer);
-        // The new process may have lost entries that the previous one acknowledged.
+        // The new process may have lost entries that the previous one acknowledged, under any Raft id that it
+        // may adopt.
         let next_index = self.log().get_last_index() + 1;
-        if let Some(progress) =
-            self.raft.mut_prs().get_mut(sender.raft_id.0).filter(|progress| progress.matched > 0)
-        {
-            context.count_event("sequencer_follower_progress_resets");
-            *progress = Progress::new(next_index, MAX_INFLIGHT_APPEND_COUNT);
+        for (&raft_id, progress) in self.raft.mut_prs().iter_mut() {
+            if RaftId(raft_id).node_id() == sender.raft_id.node_id() && progress.matched > 0 {
+                context.count_event("sequencer_follower_progress_resets");
+                *progress = Progress::new(next_index, MAX_INFLIGHT_APPEND_COUNT);
+            }
         }
     }
 
