@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::pool::GatewayPool;
 use crate::retry::RetryPolicy;
 use crate::writer::{BATCH_WRITE_COUNT, Reply, Submission, build_failure_result, spawn_writer};
-use crate::{Error, Operation, Result, Route, generate_request_id};
+use crate::{CredentialSource, Error, Operation, Result, Route, generate_request_id};
 
 /// Receives each write with its result and the time of its first attempt. It must not block.
 pub type WriteObserver = Arc<dyn Fn(&Operation, &v1::WriteResult, std::time::Instant) + Send + Sync>;
@@ -32,9 +32,9 @@ pub struct ClientStatistics {
 pub struct ClientOptions {
     /// One gateway's URL suffices; the client discovers the others.
     pub endpoints: Vec<String>,
-    pub token: String,
+    pub token: CredentialSource,
     /// The authority that signed the gateways' certificates. `None` uses the system's authorities.
-    pub ca_certificate_pem: Option<String>,
+    pub ca_certificate_pem: Option<CredentialSource>,
     /// Selects the gateways for this client's writes and feeds. Clients with consecutive indexes spread evenly
     /// over the gateways. `None` draws a random index.
     pub client_index: Option<usize>,
@@ -51,6 +51,15 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     pub fn new(endpoints: Vec<String>, token: String, ca_certificate_pem: Option<String>) -> Self {
+        Self::from_sources(endpoints, token.into(), ca_certificate_pem.map(Into::into))
+    }
+
+    /// Like [`Self::new`], for credentials that may be in files.
+    pub fn from_sources(
+        endpoints: Vec<String>,
+        token: CredentialSource,
+        ca_certificate_pem: Option<CredentialSource>,
+    ) -> Self {
         Self {
             endpoints,
             token,

@@ -33,6 +33,11 @@ impl Error {
         }
     }
 
+    /// Whether the cluster cannot serve the call now, although the call itself may be valid.
+    pub fn is_outage(&self) -> bool {
+        self.is_gateway_failure() || self.reason == Reason::Overloaded
+    }
+
     pub(crate) fn is_gateway_failure(&self) -> bool {
         matches!(self.reason, Reason::Unavailable | Reason::Timeout)
     }

@@ -32,9 +32,14 @@ struct Subscription {
 }
 
 impl Subscription {
-    fn open(pool: &GatewayPool, gateway: Arc<Gateway>, after_revision: Option<u64>) -> Self {
+    fn open(
+        pool: &GatewayPool,
+        gateway: Arc<Gateway>,
+        after_revision: Option<u64>,
+        include_client_references: bool,
+    ) -> Self {
         let stub = pool.connector.create_stub(&gateway.endpoint);
-        let request = v1::StreamFeedRequest { after_revision, ..Default::default() };
+        let request = v1::StreamFeedRequest { after_revision, include_client_references };
         let call = async move {
             Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
         };
@@ -82,6 +87,7 @@ fn remove_changes_until(frame: v1::FeedFrame, revision: u64) -> Result<v1::FeedF
 pub struct Feed {
     pool: Arc<GatewayPool>,
     cursor: FeedCursor,
+    include_client_references: bool,
     delay_monitor: FeedDelayMonitor,
     silence_monitor: SilenceMonitor,
     /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
@@ -100,6 +106,7 @@ impl Client {
             cursor: FeedCursor::new(after_revision),
             delay_monitor: FeedDelayMonitor::default(),
             silence_monitor: SilenceMonitor::default(),
+            include_client_references: false,
             waited_us: 0,
             assigned_index: None,
             subscription: None,
@@ -109,6 +116,11 @@ impl Client {
 }
 
 impl Feed {
+    /// Makes posts and edits carry their `client_reference`, except for a solver. Call it before the first frame.
+    pub fn with_client_references(self) -> Self {
+        Self { include_client_references: true, ..self }
+    }
+
     /// The last revision delivered.
     pub fn position(&self) -> Option<u64> {
         self.cursor.position()
@@ -141,7 +153,8 @@ impl Feed {
             Some(_) => return,
             None => self.pool.select_gateway(),
         };
-        self.subscription = Some(Subscription::open(&self.pool, gateway, self.position()));
+        self.subscription =
+            Some(Subscription::open(&self.pool, gateway, self.position(), self.include_client_references));
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
@@ -205,7 +218,12 @@ impl Feed {
         let used =
             Vec::from_iter(self.subscription.iter().chain(&self.competitor).map(|used| used.gateway.index));
         if let Some(gateway) = self.pool.select_replacement(&used) {
-            self.competitor = Some(Subscription::open(&self.pool, gateway, self.position()));
+            self.competitor = Some(Subscription::open(
+                &self.pool,
+                gateway,
+                self.position(),
+                self.include_client_references,
+            ));
         }
     }
 }

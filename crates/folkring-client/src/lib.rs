@@ -18,7 +18,7 @@ mod writer;
 
 pub use book_follower::{BookUpdate, LiveBook};
 pub use client::{Client, ClientOptions, ClientStatistics, ResultHandler, WriteObserver};
-pub use connection::{Connector, Stub};
+pub use connection::{Connector, CredentialSource, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;
 pub use folkring_api::v1;

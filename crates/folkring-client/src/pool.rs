@@ -86,7 +86,7 @@ impl GatewayPool {
             return Err(Error::new(Reason::InvalidArgument, "endpoints is empty; name at least one gateway"));
         }
         let pool = Arc::new(Self {
-            connector: Connector::new(&options.token, options.ca_certificate_pem.as_deref())?,
+            connector: Connector::from_sources(&options.token, options.ca_certificate_pem.as_ref())?,
             policy: options.retry,
             gateways: Mutex::default(),
             known_gateways: Mutex::default(),

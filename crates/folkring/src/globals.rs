@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use folkring_client::{ClientOptions, CredentialSource};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use folkring_server::files::read_text;
 use serde::Serialize;
@@ -64,7 +65,7 @@ impl Globals {
     /// Resolves the options to endpoints, a token and a certificate authority. An explicit option overrides
     /// the cluster's directory. The default directory's admin token is never sent to an `--endpoint`,
     /// which may belong to another cluster.
-    pub fn resolve_access(&self) -> Result<ClientAccess> {
+    pub fn resolve_client_options(&self) -> Result<ClientOptions> {
         let directory = self.get_cluster_directory();
         let uses_directory = self.uses_directory();
         let endpoints =
@@ -74,10 +75,24 @@ impl Globals {
             .context("--endpoint requires --token-file FILE; create a token with `folkring token create`")?;
         let ca_file = (self.ca_file.clone())
             .or_else(|| Some(directory.ca_certificate_file()).filter(|path| uses_directory && path.exists()));
+        Ok(ClientOptions::from_sources(
+            endpoints,
+            CredentialSource::File(token_file),
+            ca_file.map(CredentialSource::File),
+        ))
+    }
+
+    /// Like [`Self::resolve_client_options`], with the present contents of the files.
+    pub fn resolve_access(&self) -> Result<ClientAccess> {
+        let ClientOptions { endpoints, token, ca_certificate_pem, .. } = self.resolve_client_options()?;
+        let read_source = |source| match source {
+            CredentialSource::Text(text) => Ok(text),
+            CredentialSource::File(path) => read_text(&path),
+        };
         Ok(ClientAccess {
             endpoints,
-            token: read_text(&token_file)?.trim().to_owned(),
-            ca_certificate_pem: ca_file.as_deref().map(read_text).transpose()?,
+            token: read_source(token)?.trim().to_owned(),
+            ca_certificate_pem: ca_certificate_pem.map(read_source).transpose()?,
         })
     }
 

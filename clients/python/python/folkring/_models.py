@@ -2,11 +2,14 @@
 
 from datetime import datetime
 from enum import StrEnum
-from typing import Self
+from typing import Literal, Self
 
 from msgspec import Struct
 
 from ._errors import RefusedError, RejectedError, UnknownOutcomeError
+
+Order = Literal["oldest", "newest"]
+StatusFilter = Literal["open", "all"]
 
 
 class Outcome(StrEnum):
@@ -68,6 +71,7 @@ class FillRecord(Fill, frozen=True):
     revision: int
     proposal_id: str
     committed_at: datetime
+    client_reference: str = ""
 
 
 class Receipt(Struct, frozen=True):
@@ -121,6 +125,37 @@ class OfferPage(Struct, frozen=True):
 class FillPage(Struct, frozen=True):
     fills: tuple[FillRecord, ...]
     next_page_token: str
+
+
+class FillStreamPage(Struct, frozen=True):
+    """Every fill after the previous page, up to and including `last_revision`. No page splits a loop."""
+
+    fills: tuple[FillRecord, ...]
+    last_revision: int
+
+
+class OfferChange(Struct, frozen=True):
+    """An offer after a change. Only a post or an edit has the terms, from `member_id` on."""
+
+    offer_id: int
+    version: int
+    filled_quantity: int
+    status: OfferStatus
+    member_id: int | None = None
+    give_good: int | None = None
+    quantity: int | None = None
+    wants: tuple[Want, ...] | None = None
+    lot_size: int | None = None
+    minimum_fill: int | None = None
+    expires_at: datetime | None = None
+    client_reference: str | None = None
+
+
+class ChangeEvent(Struct, frozen=True):
+    """The changes of one transaction. An event without offers only advances the revision."""
+
+    revision: int
+    offers: tuple[OfferChange, ...]
 
 
 class ReceiptPage(Struct, frozen=True):

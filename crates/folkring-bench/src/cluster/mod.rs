@@ -54,6 +54,8 @@ pub struct ApiOptions {
 /// Connects each trader and fleet once, for its writes and its reads.
 struct Clients {
     options: ClientOptions,
+    /// The token of every client if there is no `directory`.
+    shared_token: String,
     directory: Option<ClusterDirectory>,
     connected: Mutex<FxHashMap<Sender, Client>>,
 }
@@ -66,7 +68,7 @@ impl Clients {
         };
         match &self.directory {
             Some(directory) => Ok(directory.create_token(role, &subject, None, TOKEN_LIFETIME)?.token),
-            None => Ok(self.options.token.clone()),
+            None => Ok(self.shared_token.clone()),
         }
     }
 
@@ -80,7 +82,7 @@ impl Clients {
             Sender::Fleet(index) => FIRST_FLEET_CLIENT_INDEX + index as usize,
         });
         let options =
-            ClientOptions { token: self.create_token(sender)?, client_index, ..self.options.clone() };
+            ClientOptions { token: self.create_token(sender)?.into(), client_index, ..self.options.clone() };
         let client = Client::connect(options).await?;
         Ok(self.connected.lock().entry(sender).or_insert(client).clone())
     }
@@ -102,7 +104,8 @@ impl ClusterSystem {
         api_options: ApiOptions,
     ) -> Result<Self> {
         folkring_server::supervisor::raise_descriptor_limit();
-        let mut options = ClientOptions::new(access.endpoints, access.token, access.ca_certificate_pem);
+        let mut options =
+            ClientOptions::new(access.endpoints, access.token.clone(), access.ca_certificate_pem);
         let list = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             Client::connect(options.clone()).await?.list_gateways(v1::ListGatewaysRequest {}).await
         })?;
@@ -116,7 +119,12 @@ impl ClusterSystem {
         options.max_pending_write_count = MAX_PENDING_WRITE_COUNT;
         options.max_message_write_count = run_options.max_batch_size;
         Ok(Self {
-            clients: Arc::new(Clients { options, directory, connected: Mutex::default() }),
+            clients: Arc::new(Clients {
+                options,
+                shared_token: access.token,
+                directory,
+                connected: Mutex::default(),
+            }),
             api_options,
         })
     }

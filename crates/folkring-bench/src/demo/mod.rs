@@ -41,7 +41,9 @@ pub async fn run_demo(
     let connect_client = async |role, subject| {
         let (token, write_observer) =
             (cluster.create_token(role, subject, None)?, Some(recorder.create_observer()));
-        anyhow::Ok(Client::connect(ClientOptions { token, write_observer, ..options.clone() }).await?)
+        anyhow::Ok(
+            Client::connect(ClientOptions { token: token.into(), write_observer, ..options.clone() }).await?,
+        )
     };
     let trader = connect_client(Role::Trader, "traders").await?;
     let mut solvers = Vec::new();
