@@ -151,7 +151,11 @@ fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
     assert_eq!(gateway.drain_outputs().count(), 88);
     assert_eq!(submits[2].1.1, Task::Write(cancel));
     for (proxy, (task_id, _)) in submits {
-        gateway.handle_responses(context, proxy, &encode_value(&(task_id, Response::ResultNotFound)));
+        gateway.handle_responses(
+            context,
+            proxy,
+            &encode_value(&(task_id, None::<()>, Response::ResultNotFound)),
+        );
     }
     assert_eq!(poll_submits(gateway, context, 1)[1].1.1, Task::Write(other));
 }
