@@ -2,6 +2,9 @@
 
 use std::borrow::Cow;
 
+use folkring_book::CompactString;
+use icu_normalizer::ComposingNormalizerBorrowed;
+
 use crate::DecimalSeparator;
 
 const GROUP_SEPARATORS: [char; 9] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
@@ -84,6 +87,17 @@ pub(crate) fn escape_text(text: &str) -> Cow<'_, str> {
 /// Reverses [`escape_text`]; trims a cell that was not escaped.
 pub(crate) fn unescape_text(cell: &str) -> &str {
     cell.strip_prefix('\'').filter(|text| needs_escape(text)).unwrap_or_else(|| cell.trim())
+}
+
+/// Gives one result for references that a person would take for the same: those that differ only in letter case,
+/// Unicode form, the kind and length of spaces, or final periods.
+pub(crate) fn normalize_reference(reference: &str) -> CompactString {
+    let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(reference);
+    let mut normalized = CompactString::default();
+    for word in composed.trim_end_matches('.').split_whitespace() {
+        normalized.extend([word, " "]);
+    }
+    normalized.to_lowercase()
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use folkring_api::columns::decode_offers;
 use folkring_book::{Offer, SLOT_COUNT};
 use folkring_client::{Client, v1};
 
-use crate::cell::escape_text;
+use crate::cell::{escape_text, normalize_reference};
 use crate::header::{COLUMN_NAMES, REQUIRED_COLUMN_COUNT};
 use crate::spool::Spool;
 use crate::{Result, format_time};
@@ -47,14 +47,14 @@ impl OfferExport {
         self.optional_columns[1] |= offer.minimum_fill > 0;
         self.optional_columns[2] |= offer.expires_at.is_some();
         self.offer_count += 1;
-        Ok(self.offers.push(&offer.client_reference, &offer)?)
+        Ok(self.offers.push(&normalize_reference(&offer.client_reference), &offer)?)
     }
 
     fn has_duplicate_reference(&mut self) -> Result<bool> {
         for index in 0..self.offers.partition_count() {
             let offers = self.offers.read_partition(index)?;
             let mut references = HashSet::with_capacity(offers.len());
-            if !offers.iter().all(|offer| references.insert(&offer.client_reference)) {
+            if !offers.iter().all(|offer| references.insert(normalize_reference(&offer.client_reference))) {
                 return Ok(true);
             }
         }

@@ -122,7 +122,9 @@ impl Import {
                             )
                             .await;
                     }
-                    Match::Ambiguous(_) => unreachable!("the plan has rejected row {row_number}"),
+                    Match::Ambiguous(_) | Match::Respelled(_) => {
+                        unreachable!("the plan has rejected row {row_number}")
+                    }
                 }
                 queue.collect_results(RESULT_QUEUE_LENGTH).await?;
             }

@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use folkring_book::{MemberId, Offer, OfferTerms};
 
+use crate::cell::normalize_reference;
 use crate::reader::Row;
 use crate::request_ids::hash_terms;
 
@@ -18,6 +19,8 @@ pub(crate) enum Match<'a> {
     Different(&'a Offer),
     /// The row may describe this open offer or another.
     Ambiguous(&'a Offer),
+    /// The row may describe this open offer, whose `offer_ref` is spelled differently.
+    Respelled(&'a Offer),
 }
 
 pub(crate) fn extract_terms(offer: &Offer) -> OfferTerms {
@@ -68,15 +71,27 @@ pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Ma
     }
 
     let mut groups: HashMap<_, (Vec<&Offer>, Vec<usize>)> = HashMap::new();
+    let mut similar_offers = HashMap::new();
     for (offer, _) in unpaired_offers {
+        similar_offers
+            .insert((offer.member_id, offer.give_good, normalize_reference(&offer.client_reference)), offer);
         groups.entry((offer.member_id, offer.client_reference.as_str())).or_default().0.push(offer);
     }
     let mut absent_terms = HashSet::new();
     for index in unpaired_indexes {
-        if let Some((_, indexes)) = groups.get_mut(&get_key(&rows[index])) {
+        let row @ Row { terms, .. } = &rows[index];
+        if let Some((_, indexes)) = groups.get_mut(&get_key(row)) {
             indexes.push(index);
+        } else if row.offer_id == 0
+            && let Some(offer) = similar_offers.get(&(
+                terms.member_id,
+                terms.give_good,
+                normalize_reference(&terms.client_reference),
+            ))
+        {
+            matches[index] = Match::Respelled(offer);
         } else {
-            absent_terms.insert((rows[index].terms.member_id, hashes[index]));
+            absent_terms.insert((terms.member_id, hashes[index]));
         }
     }
     for (offers, indexes) in groups.into_values() {

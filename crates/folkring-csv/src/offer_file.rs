@@ -6,11 +6,12 @@ use std::io::Read;
 use folkring_book::OfferTerms;
 use folkring_book::limits::MAX_WANT_COUNT;
 
+use crate::cell::normalize_reference;
 use crate::header::Column;
 use crate::open_offers::OfferKeys;
 use crate::reader::{Row, read_rows};
 use crate::spool::Spool;
-use crate::{FileFormat, Result};
+use crate::{Error, FileFormat, Result};
 
 /// The offers of a valid file.
 pub struct OfferFile {
@@ -24,11 +25,16 @@ impl OfferFile {
     pub fn read(input: impl Read, format: FileFormat) -> Result<Self> {
         let (mut rows, mut keys) = (Spool::new(), OfferKeys::new());
         let ignored_columns = read_rows(input, format, |row| {
-            keys.insert_key(row.terms.member_id, &row.terms.client_reference);
-            Ok(rows.push(&row.terms.client_reference, &row)?)
+            let reference = normalize_reference(&row.terms.client_reference);
+            keys.insert_key(row.terms.member_id, &reference);
+            Ok(rows.push(&reference, &row)?)
         })?;
         let mut file = Self { rows, keys, offer_count: 0, ignored_columns };
-        file.offer_count = file.read_batches().map(|batch| Ok(batch?.len() as u64)).sum::<Result<u64>>()?;
+        for index in 0..file.batch_count() {
+            let offers = file.read_batch(index)?;
+            check_spellings(&offers)?;
+            file.offer_count += offers.len() as u64;
+        }
         Ok(file)
     }
 
@@ -62,6 +68,29 @@ fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<Row>> {
         }
     }
     Ok(offers)
+}
+
+/// One offer whose rows spell `offer_ref` in two ways would become two offers, each with the whole quantity.
+fn check_spellings(offers: &[Row]) -> Result<()> {
+    let mut first_rows = HashMap::with_capacity(offers.len());
+    for row in offers {
+        let OfferTerms { member_id, give_good, quantity, client_reference: reference, .. } = &row.terms;
+        let key = (normalize_reference(reference), row.offer_id, member_id, give_good, quantity);
+        if let Some(first) = first_rows.insert(key, row) {
+            let other = format!("{:?} in row {}", first.terms.client_reference, first.number);
+            return Err(build_spelling_error(row, &other));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn build_spelling_error(row: &Row, other_offer: &str) -> Error {
+    let cause = format!(
+        "{:?} differs from {other_offer} only in letter case, spaces, a final period or Unicode form; copy that spelling if \
+         they are one offer, or else give them different numbers in a column offer_id",
+        row.terms.client_reference
+    );
+    Column::OfferRef.build_error(row.number, cause)
 }
 
 /// The cells that are equal in all rows of an offer.

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
+use crate::cell::normalize_reference;
 use crate::export::assign_reference;
 use crate::spool::Spool;
 
@@ -21,7 +22,7 @@ const SLOTS_PER_RANGE: u32 = 32;
 const CONCURRENT_READ_COUNT: usize = 4;
 const FILTER_BIT_COUNT: usize = 1 << 26;
 
-/// A summary of a file's pairs of member and `offer_ref`, of a fixed size.
+/// A summary of a file's pairs of member and normalized `offer_ref`, of a fixed size.
 pub(crate) struct OfferKeys {
     /// Incomplete if it has more than `MAX_LISTED_MEMBER_COUNT`.
     member_ids: HashSet<MemberId>,
@@ -50,7 +51,7 @@ impl OfferKeys {
 
     fn select_offer(&self, mut offer: Offer) -> Option<Offer> {
         assign_reference(&mut offer);
-        let (index, mask) = locate_bit(offer.member_id, &offer.client_reference);
+        let (index, mask) = locate_bit(offer.member_id, &normalize_reference(&offer.client_reference));
         (self.filter[index] & mask != 0).then_some(offer)
     }
 
@@ -66,7 +67,9 @@ impl OfferKeys {
         };
         let mut offers = Spool::new();
         while let Some(batch) = batches.try_next().await? {
-            batch.iter().try_for_each(|offer| offers.push(&offer.client_reference, offer))?;
+            batch
+                .iter()
+                .try_for_each(|offer| offers.push(&normalize_reference(&offer.client_reference), offer))?;
         }
         Ok(offers)
     }

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::header::{COLUMN_NAMES, Column};
 use crate::matching::{Match, extract_terms};
-use crate::offer_file::{format_cell, list_shared_cells};
+use crate::offer_file::{build_spelling_error, format_cell, list_shared_cells};
 use crate::reader::Row;
 
 const MAX_LISTED_CHANGE_COUNT: usize = 1_000;
@@ -58,6 +58,10 @@ impl ImportPlan {
                     offer.give_good, offer.offer_id
                 );
                 return Err(Column::GiveGood.build_error(row.number, cause));
+            }
+            Match::Respelled(offer) => {
+                let other = format!("{:?} of open offer {}", offer.client_reference, offer.offer_id);
+                return Err(build_spelling_error(row, &other));
             }
             Match::Ambiguous(offer) => {
                 let cause = format!(

@@ -85,6 +85,8 @@ fn errors_name_the_row_the_column_and_the_cause() {
         ("c,1,2,3,4,5", "row 6, column limit_receive: the value is missing"),
         ("c,1,2,3,000,4,5,6", "row 6: 8 cells"),
         ("b,8,8,9,1,1,1", "row 6, column member_id: 8 conflicts with 7 in row 3"),
+        ("B.,7,8,9,1,1,1", "row 6, column offer_ref: \"B.\" differs from \"b\" in row 3 only in letter case"),
+        ("e\u{301},1,2,3000,1,1,1", "row 6, column offer_ref: \"e\\u{301}\" differs from \"é\" in row 2"),
         ("\"c,1,2,3,4,5,6\nd,1,2,3,4,5,6", "row 6: a quotation mark is never closed"),
     ] {
         for terminator in ["\n", "\r\n"] {
@@ -126,10 +128,24 @@ fn groups_distant_rows_of_a_file_that_exceeds_the_buffers() {
 
 #[test]
 fn export_contains_no_formula_and_round_trips() {
-    let references =
-        ["=1+1", "'=1+1", "-5", "@a", "a;=b", " padded ", "\"quoted\",\r\n", "007", "same", "same"];
+    assert_export_round_trips(&[
+        "=1+1",
+        "'=1+1",
+        "-5",
+        "@a",
+        "a;=b",
+        " padded ",
+        "\"quoted\",\r\n",
+        "007",
+        "same",
+        "same",
+    ]);
+    assert_export_round_trips(&["similar", "Similar"]);
+}
+
+fn assert_export_round_trips(references: &[&str]) {
     let (mut export, mut expected) = (OfferExport::default(), Vec::new());
-    for (index, reference) in (1..).zip(references) {
+    for (index, &reference) in (1..).zip(references) {
         let terms = OfferTerms {
             member_id: MemberId(u64::MAX),
             give_good: Good(3),

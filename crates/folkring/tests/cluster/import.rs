@@ -42,6 +42,8 @@ fn corrected_row_is_refused_or_edits_its_open_offer() {
     );
     let message = import_rows(&cluster, "b,2,2,5,3,1,1\na,1,9,80,3,1,2", "--update").unwrap_err();
     assert!(message.contains("row 3, column give_good"), "{message}");
+    let message = import_rows(&cluster, &original.replace('a', "A"), "--update").unwrap_err();
+    assert!(message.contains("\"A\" differs from \"a\" of open offer"), "{message}");
     assert_eq!(api.get_revision(), revision);
 
     // After the first edit, each finds that an earlier post or edit has taken its request id.
