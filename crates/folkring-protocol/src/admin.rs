@@ -46,8 +46,8 @@ pub enum AdminCommand {
         last_slot: Slot,
         shard_id: ShardId,
     },
-    /// Declares that the disks of the running sequencers are current, so that they can elect a leader
-    /// without the missing ones. If that is untrue, committed writes can be lost. Any sequencer executes it.
+    /// Lets the running sequencers elect a leader without the missing ones, after recovering from the shards what
+    /// their logs lack. The sequencer with the longest log executes it.
     AcceptSurvivingDisks,
 }
 

@@ -12,6 +12,7 @@ use crate::certification::VerdictBatch;
 use crate::query::{ShardQuery, ShardReply};
 use crate::sequencer::{CommitNotice, SequencerMessage};
 use crate::shard::ShardMessage;
+use crate::shard::inspection::{InspectionReply, InspectionRequest};
 use crate::status::{ClusterStatus, NodeHealth};
 use crate::stream::{DurableReport, FetchReply, FetchRequest, PublisherMessage, SubscriberMessage};
 use crate::validation::{BatchName, ValidationPart, ValidationReply};
@@ -173,6 +174,16 @@ pub enum Message {
     PathDown,
     /// Only opens the connection, or keeps it in use.
     Keepalive,
+
+    /// To a shard replica, from a sequencer that executes `AcceptSurvivingDisks`.
+    Inspect {
+        attempt_id: u64,
+        request: InspectionRequest,
+    },
+    Inspected {
+        attempt_id: u64,
+        reply: InspectionReply,
+    },
 }
 
 impl Message {
@@ -189,7 +200,7 @@ impl Message {
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
-            Self::Shard(_) => Channel::Bulk,
+            Self::Shard(_) | Self::Inspect { .. } | Self::Inspected { .. } => Channel::Bulk,
             _ => Channel::Clearing,
         }
     }

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::batch::LogGeneration;
+use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
 use folkring_protocol::status::{ClusterStatus, NodeStatus};
 use folkring_protocol::{Channel, ClusterMap, Message, NodeId, Role};
 use rand::seq::IteratorRandom;
@@ -150,26 +152,34 @@ impl Operator {
         Ok(reports.collect())
     }
 
-    /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer, and returns those that executed it.
-    pub fn accept_surviving_disks(&self) -> Result<Vec<NodeId>> {
-        if let Some(leader) = find_leader(&self.fetch_sequencer_views()?) {
+    /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer. Returns the one that executed it, and the
+    /// generation in which the log continues.
+    pub fn accept_surviving_disks(mut self) -> Result<(NodeId, LogGeneration)> {
+        self.refresh_map()?;
+        let views = self.fetch_sequencer_views()?;
+        if let Some(leader) = find_leader(&views) {
             bail!("sequencer {leader} is the leader, so no disk has to be accepted");
         }
+        self.reply_timeout = LOG_RECOVERY_TIMEOUT + LONG_REPLY_TIMEOUT;
         let request =
             Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
-        let replies = self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, |_, _| false)?;
-        let mut error = anyhow!("no sequencer answered");
-        let mut sequencers = Vec::new();
-        for (sender, reply) in replies {
-            match reply {
-                Envelope::Protocol(Message::AdminReply { result: Ok(_), .. }) => sequencers.push(sender),
-                Envelope::Protocol(Message::AdminReply { result: Err(reason), .. }) => {
-                    error = anyhow!(reason)
-                }
-                _ => {}
+        let is_success = |_, reply: &Envelope| {
+            matches!(reply, Envelope::Protocol(Message::AdminReply { result: Ok(_), .. }))
+        };
+        let mut reasons = Vec::new();
+        for (sender, reply) in self.exchange_messages(views.into_keys(), &request, is_success)? {
+            let Envelope::Protocol(Message::AdminReply { result, .. }) = reply else { continue };
+            match result {
+                Ok(map_version) => return Ok((sender, LogGeneration::from_map_version(map_version))),
+                Err(reason) => reasons.push(format!("sequencer {sender} has changed nothing: {reason}")),
             }
         }
-        if sequencers.is_empty() { Err(error) } else { Ok(sequencers) }
+        if reasons.is_empty() {
+            bail!(
+                "no sequencer gave a result; run `folkring cluster status`, and repeat the command if none leads"
+            );
+        }
+        Err(anyhow!(reasons.join("\n")))
     }
 
     /// Restarts the machine of `node_id`.

@@ -4,7 +4,9 @@
 //! case nothing here ends the wait, and the run fails.
 
 use folkring_protocol::{
-    MachineId, Message, NodeId, Role, admin::AdminCommand, sequencer::LOST_LOG_CONDITION,
+    MachineId, Message, NodeId, Role,
+    admin::{AdminCommand, AdminResult},
+    sequencer::LOST_LOG_CONDITION,
 };
 
 use crate::{Cluster, Envelope, SECOND, Simulation, cluster::PROBE_NODE_ID};
@@ -54,6 +56,21 @@ impl Cluster {
 }
 
 impl Simulation {
+    /// Runs `folkring cluster accept-surviving-disks`. Returns `None` if no sequencer gives a result.
+    pub fn execute_disk_acceptance(&mut self) -> Option<AdminResult> {
+        self.cluster.probe_replies.clear();
+        self.cluster.accept_surviving_disks();
+        let deadline = self.cluster.now + 10 * SECOND;
+        while self.run_next_event(deadline) {
+            while let Some(reply) = self.cluster.probe_replies.pop() {
+                if let Message::AdminReply { result, .. } = reply {
+                    return Some(result);
+                }
+            }
+        }
+        None
+    }
+
     /// Waits until all sequencers are healthy, and accepts the surviving disks if they need that for 3 s.
     pub(crate) fn recover_sequencers(&mut self) {
         let mut command_time = self.cluster.now + 3 * SECOND;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::membership::Membership;
-use crate::batch::{CommittedBatch, Control, Position};
+use crate::batch::{CommittedBatch, Control, LogGeneration, Position};
 use crate::codec::decode_value;
 use crate::stream::DurableReport;
 use crate::{ClusterMap, ShardId};
@@ -125,6 +125,19 @@ impl AppliedState {
             control: header.control,
             transactions: entry.transactions.clone(),
         }
+    }
+
+    /// Makes this the state with which the generation of `position` starts.
+    pub fn start_generation(&mut self, position: Position, map: &Arc<ClusterMap>, membership: Membership) {
+        (self.position, self.term) = (position, LogGeneration::from_index(position.index).first_term());
+        (self.membership, self.membership_index) = (Arc::new(membership), position.index);
+        self.resume_indexes = Arc::default();
+        self.apply_map(map);
+    }
+
+    /// Until a new generation commits an entry, only this sequencer may have it, and no other role may follow it.
+    pub fn is_awaiting_first_leader(&self) -> bool {
+        self.term > 0 && self.term == LogGeneration::from_index(self.index()).first_term()
     }
 
     fn apply_map(&mut self, map: &Arc<ClusterMap>) {

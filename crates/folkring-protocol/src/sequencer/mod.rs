@@ -11,6 +11,7 @@ mod entry;
 mod health;
 mod leader;
 mod log;
+mod log_recovery;
 mod membership;
 mod publication;
 mod reachability;
@@ -22,16 +23,19 @@ use folkring_storage::Result;
 
 use self::consensus::Consensus;
 pub use self::consensus::{DurableMark, SequencerMessage};
-use self::entry::{EntryHeader, LogEntry};
+use self::entry::{AppliedState, EntryHeader, LogEntry};
 use self::health::MapSender;
 use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
+pub use self::log_recovery::LOG_RECOVERY_TIMEOUT;
+use self::log_recovery::LogRecovery;
 use self::membership::RaftId;
 pub use self::publication::CommitNotice;
 use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
+use crate::shard::inspection::LogExcerpt;
 use crate::status::RoleStatus;
 use crate::stream::{FetchReply, FetchRequest, SubscriberMessage};
 use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, RoleMachine};
@@ -45,6 +49,7 @@ enum Completion {
     Fetched { to: NodeId, tag: u64, reply: FetchReply },
     Retention(RetentionCompletion),
     Planned(Box<Plan>),
+    ExcerptRead { attempt_id: u64, excerpt: LogExcerpt },
 }
 
 /// How the status of a cluster without a leader describes a voter with an empty or corrupt disk.
@@ -59,6 +64,7 @@ pub struct Sequencer {
     publication: Publication,
     map_sender: MapSender,
     reachability: LeaderReachability,
+    log_recovery: Option<LogRecovery>,
     /// The last term in which this sequencer proposed the first map of a new cluster.
     initial_map_term: u64,
 }
@@ -66,7 +72,7 @@ pub struct Sequencer {
 impl Sequencer {
     pub fn open(context: &mut Context, config: &NodeConfig) -> Result<Self> {
         let consensus = Consensus::new(EntryLog::open(context, config)?);
-        context.update_map(&consensus.applied().map);
+        publish_map(context, consensus.applied());
         Ok(Self {
             consensus,
             leader: None,
@@ -74,6 +80,7 @@ impl Sequencer {
             publication: Publication::default(),
             map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
+            log_recovery: None,
             initial_map_term: 0,
         })
     }
@@ -89,7 +96,7 @@ impl Sequencer {
     fn follow_consensus(&mut self, context: &mut Context) {
         self.publication.append_committed_batches(context, &mut self.consensus);
         let (term, state) = (self.consensus.term(), self.consensus.applied());
-        context.update_map(&state.map);
+        publish_map(context, state);
         if self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader()).is_some() {
             tracing::info!(term, "this sequencer is no longer the leader");
             self.publication.clear_subscriptions();
@@ -181,6 +188,12 @@ impl Sequencer {
     }
 }
 
+fn publish_map(context: &mut Context, state: &AppliedState) {
+    if !state.is_awaiting_first_leader() {
+        context.update_map(&state.map);
+    }
+}
+
 impl RoleMachine for Sequencer {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
@@ -191,6 +204,7 @@ impl RoleMachine for Sequencer {
             Message::RequestCommitNotices => self.publication.handle_notice_request(context, from),
             Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
             Message::FindLeader => self.handle_leader_search(context, from),
+            Message::FetchLog { .. } if self.consensus.applied().is_awaiting_first_leader() => {}
             Message::FetchLog { tag, request } => {
                 // A subscriber that knows the leader fetches from it last.
                 if self.leader.is_some() && matches!(request, FetchRequest::AfterIndex { .. }) {
@@ -203,10 +217,18 @@ impl RoleMachine for Sequencer {
                 context.send_message(from, Message::Status { tag, status: Box::new(status) });
             }
             Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks }
-                if self.consensus.can_accept_disks() =>
+                if self.consensus.get_leader().is_none() =>
             {
-                let result = self.consensus.accept_surviving_disks(context).map(|()| context.map().version);
-                context.send_message(from, Message::AdminReply { tag, result });
+                if !self.consensus.can_accept_disks() {
+                    // Another sequencer gives the result. This only ends the operator's wait for this one.
+                    return context.send_message(from, Message::Keepalive);
+                }
+                self.log_recovery.get_or_insert_with(|| LogRecovery::new(context)).caller = (from, tag);
+            }
+            Message::Inspected { attempt_id, reply } => {
+                if let Some(recovery) = &mut self.log_recovery {
+                    recovery.handle_reply(context, from, attempt_id, reply);
+                }
             }
             Message::Certify { .. }
             | Message::Durable(_)
@@ -235,6 +257,11 @@ impl RoleMachine for Sequencer {
                     leader.finish_controller_run(context, &mut self.consensus, *plan);
                 }
             }
+            Ok(Completion::ExcerptRead { attempt_id, excerpt }) => {
+                if let Some(recovery) = &mut self.log_recovery {
+                    recovery.add_excerpt(context.node_id, attempt_id, excerpt);
+                }
+            }
             Err(error) => context.stop_node(format!("the sequencer's log failed: {error}")),
         }
         self.follow_consensus(context);
@@ -245,6 +272,7 @@ impl RoleMachine for Sequencer {
     }
 
     fn poll(&mut self, context: &mut Context) {
+        self.log_recovery.take_if(|recovery| recovery.poll(context, &mut self.consensus));
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {

@@ -10,7 +10,7 @@ use folkring_book::store::InvariantError;
 use super::copy::{CopySource, CopyStatus, SlotCopy, SourceSearch};
 use super::integrity::list_peers;
 use super::replica::Replica;
-use crate::batch::{CommittedBatch, slice_batch};
+use crate::batch::{CommittedBatch, Position, slice_batch};
 use crate::map::SlotSet;
 use crate::query::ShardReply;
 use crate::{Context, NodeId};
@@ -25,8 +25,8 @@ const SEARCH_ATTEMPT_COUNT: usize = 8;
 #[derive(Debug)]
 struct Round {
     slots: SlotSet,
-    /// `buffered` holds the slots' transactions after this log index.
-    start_index: u64,
+    /// `buffered` holds the slots' transactions after this position.
+    start: Position,
     buffered: Vec<CommittedBatch>,
     last_search_attempt: usize,
     copy: Option<SlotCopy>,
@@ -61,7 +61,9 @@ impl SlotImporter {
         let position = source.metadata.position;
         let slots: SlotSet =
             round.slots.iter().filter(|&slot| source.metadata.slots.held.contains(slot)).collect();
-        if position.index >= round.start_index && slots != SlotSet::default() {
+        // While a new log generation starts, a source can have a higher index and a lower revision.
+        let is_current = position.index >= round.start.index && position.revision >= round.start.revision;
+        if is_current && slots != SlotSet::default() {
             round.copy.insert(SlotCopy::new(from, slots, position.revision)).pause_factor = COPY_PAUSE_FACTOR;
         }
     }
@@ -85,7 +87,7 @@ impl SlotImporter {
         missing.rotate_left(self.search.attempt_count / SEARCH_ATTEMPT_COUNT % round_count * SLOTS_PER_ROUND);
         Round {
             slots: missing.into_iter().take(SLOTS_PER_ROUND).collect(),
-            start_index: replica.state.position().index,
+            start: replica.state.position(),
             buffered: Vec::new(),
             last_search_attempt: self.search.attempt_count + SEARCH_ATTEMPT_COUNT,
             copy: None,

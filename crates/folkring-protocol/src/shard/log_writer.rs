@@ -61,6 +61,16 @@ impl LogWriter {
         self.pending.push(batch);
     }
 
+    /// Logs the empty slices that `state` has applied since the last record, so that a restart finds its position.
+    pub fn append_position(&mut self, state: &ShardState) {
+        let (position, log_time) = (state.position(), state.metadata.log_time);
+        let previous = std::mem::replace(&mut self.last_position, position);
+        if previous != position {
+            let transactions = Default::default();
+            self.pending.push(CommittedBatch { previous, position, log_time, control: None, transactions });
+        }
+    }
+
     /// Whether a slice arrived before the previous one was synced.
     pub fn has_backlog(&self) -> bool {
         !self.pending.is_empty()

@@ -16,6 +16,7 @@ mod export;
 mod history;
 mod history_task;
 mod import;
+pub mod inspection;
 mod integrity;
 mod loader;
 mod log_writer;
@@ -42,6 +43,7 @@ use self::copy::{CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
 use self::import::SlotImporter;
+use self::inspection::Inspection;
 use self::integrity::Integrity;
 use self::reader::Reader;
 use self::rebuild::Rebuild;
@@ -77,6 +79,7 @@ pub struct Shard {
     expiry_notifier: ExpiryNotifier,
     integrity: Integrity,
     importer: SlotImporter,
+    inspection: Inspection,
     /// The replica has applied the end of the log at least once since it was opened or rebuilt.
     has_caught_up: bool,
     /// The sequencers no longer have the next batch.
@@ -102,6 +105,7 @@ impl Shard {
         let (replica, quarantine_reason) = recovery::recover_replica(context, &directory, shard_id)?;
         let last_generation = directory.find_last_generation()?;
         let mut shard = Self {
+            inspection: Inspection::open(&config.file_system, replica.state.position())?,
             directory,
             replica,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
@@ -159,12 +163,18 @@ impl Shard {
 
     fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
         let (mut batch_count, mut transaction_count) = (0, 0);
-        while !self.replica.is_waiting_for_disk(&context.settings) {
+        while !self.replica.is_waiting_for_disk(&context.settings) && !self.inspection.is_paused(context) {
             if batch_count + transaction_count > context.settings.shard_step_count / 2 {
                 context.request_poll(context.now);
                 break;
             }
             match self.backlog.take_event(&mut self.subscriber) {
+                Some(StreamEvent::Batch(batch))
+                    if self.inspection.is_abandoned(context, batch.position.index) =>
+                {
+                    self.subscriber.mark_behind();
+                    self.restart_subscription();
+                }
                 Some(StreamEvent::Batch(batch)) => transaction_count += self.apply_batch(context, batch)?,
                 Some(StreamEvent::Truncated) => self.is_log_truncated = true,
                 Some(StreamEvent::Started(_)) => unreachable!("the subscriber always has a position"),
@@ -244,6 +254,10 @@ impl Shard {
                 self.reader.reading_count -= 1;
                 context.send_message(sender, reply?);
             }
+            JobOutcome::Inspected(sequencer, reply) => {
+                self.inspection.finish_read();
+                context.send_message(sequencer, reply?);
+            }
             JobOutcome::Finished(result) => result?,
             JobOutcome::Synced(result) if is_active => {
                 result?;
@@ -270,6 +284,9 @@ impl RoleMachine for Shard {
                 Some(rebuild) => rebuild.handle_reply(context, tag, reply),
                 None => self.importer.handle_reply(context, &mut self.replica, tag, reply),
             },
+            Message::Inspect { attempt_id, request } => {
+                self.handle_inspection(context, from, attempt_id, request)
+            }
             Message::Shard(message) => self.handle_shard_message(context, from, message),
             message => self.subscriber.handle_message(context, from, message),
         }

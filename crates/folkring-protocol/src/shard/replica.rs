@@ -25,6 +25,7 @@ pub enum JobOutcome {
     Synced(Result<()>),
     Loaded(Result<Vec<(LoadId, LoadedValue)>>),
     QueryRead(NodeId, Result<Message>),
+    Inspected(NodeId, Result<Message>),
     Maintenance(MaintenanceOutcome),
     /// A rebuild's generation was created.
     Created(Result<Box<Replica>>),

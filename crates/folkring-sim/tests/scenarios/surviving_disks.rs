@@ -24,8 +24,7 @@ fn accept_disks_during_replacement(fixture: &mut Fixture, detail: &str) {
     fixture.cycle_power([wiped, lagging]);
     fixture.cluster.get_damaged_disk(wiped).wipe_disk();
     fixture.run_for(3 * SECOND);
-    fixture.cluster.accept_surviving_disks();
-    fixture.run_for(MILLISECOND);
+    fixture.execute_disk_acceptance().unwrap().unwrap();
     // The other two are a majority in the lagging follower's membership.
     fixture.isolate_node(successor);
     fixture.run_for(3 * SECOND);

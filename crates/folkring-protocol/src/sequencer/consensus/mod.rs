@@ -4,6 +4,7 @@
 //! index and each new message after every step. `collect_output` is the only place where they leave the
 //! library. It keeps the contract of `Ready`: a message that makes a promise waits until the log is synced.
 
+mod acceptance;
 mod catch_up;
 mod durable_mark;
 mod forwarding;
@@ -186,13 +187,11 @@ impl Consensus {
                     self.admit_message(context, sender, is_for_this_incarnation, message);
                 }
             }
-            Body::AcceptDisk(raft_id) if is_for_this_incarnation => {
-                self.accept_own_disk(context, raft_id, sender.log_end)
-            }
+            Body::AcceptDisk if is_for_this_incarnation => self.recovery.accept_disk(context, sender.log_end),
             Body::RequestLeadership => self.begin_handover(context, sender.raft_id),
             Body::Hello => self.report_superseded_id(context, sender),
             Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),
-            Body::AcceptDisk(_) => {}
+            Body::AcceptDisk => {}
         }
     }
 

@@ -11,10 +11,10 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Consensus;
-use super::wire::{Body, Sender};
+use super::wire::Sender;
+use crate::Context;
 use crate::sequencer::LOST_LOG_CONDITION;
 use crate::sequencer::membership::RaftId;
-use crate::{Context, NodeId};
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -41,6 +41,12 @@ impl Recovery {
     pub fn finish_recovery(&mut self, context: &mut Context) {
         context.count_event("sequencer_recoveries_completed");
         self.is_complete = true;
+    }
+
+    pub fn accept_disk(&mut self, context: &mut Context, min_log_end: Option<(u64, u64)>) {
+        tracing::warn!(?min_log_end, "the operator has accepted this sequencer's disk");
+        context.count_event("sequencer_disks_accepted");
+        (self.is_complete, self.min_log_end) = (true, min_log_end);
     }
 
     pub fn start_campaign(&mut self) {
@@ -75,6 +81,9 @@ impl Consensus {
         mut message: Message,
     ) {
         match message.msg_type {
+            message_type if self.is_from_other_generation(sender, message_type) => {
+                return context.count_event("sequencer_other_generations_refused");
+            }
             MessageType::MsgAppend | MessageType::MsgSnapshot
                 if self.log().queued_bytes() > context.settings.max_uncommitted_bytes =>
             {
@@ -180,58 +189,5 @@ impl Consensus {
     pub(super) fn get_log_end(&self) -> Option<(u64, u64)> {
         let raft_log = &self.raft.raft_log;
         self.membership.is_voter(self.raft_id()).then(|| (raft_log.last_term(), raft_log.last_index()))
-    }
-
-    /// Only a voter with the longest log answers the command, because the others' memberships may be outdated.
-    pub fn can_accept_disks(&self) -> bool {
-        let log_end = self.get_log_end();
-        self.get_leader().is_none()
-            && log_end.is_some()
-            && self.list_live_peers().all(|peer| peer.sender.log_end <= log_end)
-    }
-
-    /// Ends the recovery of every running voter. If they are no majority, just enough sequencers without a log
-    /// resume their old Raft ids. All of them then elect only a log that is at least as long as this one.
-    pub fn accept_surviving_disks(&mut self, context: &mut Context) -> Result<(), String> {
-        let membership = self.membership.clone();
-        let is_surviving = |voter: &RaftId| *voter == self.raft_id() || self.get_live_peer(*voter).is_some();
-        let (mut accepted, mut lost): (Vec<_>, Vec<_>) = membership.list_voters().partition(is_surviving);
-        let running: Vec<NodeId> = self.list_live_peers().map(|peer| peer.sender.raft_id.node_id()).collect();
-        lost.retain(|voter| {
-            running.contains(&voter.node_id())
-                && accepted.iter().all(|other| other.node_id() != voter.node_id())
-        });
-        while membership.compute_majority_value(|voter| u64::from(accepted.contains(&voter))) == 0 {
-            accepted.push(lost.pop().ok_or_else(|| {
-                format!("only {} of {} sequencers are running; start a majority, with empty directories if necessary", accepted.len(), membership.voters.len())
-            })?);
-        }
-        for voter in accepted.into_iter().filter(|&voter| voter != self.raft_id()) {
-            let message = self.build_message(context, voter.node_id(), Body::AcceptDisk(voter));
-            context.send_message(voter.node_id(), crate::Message::Sequencer(message));
-        }
-        self.accept_own_disk(context, self.raft_id(), self.get_log_end());
-        Ok(())
-    }
-
-    pub(super) fn accept_own_disk(
-        &mut self,
-        context: &mut Context,
-        raft_id: RaftId,
-        min_log_end: Option<(u64, u64)>,
-    ) {
-        // The sender's membership is outdated if it takes this voter for one that has lost its log.
-        if raft_id != self.raft_id() && self.membership.is_voter(self.raft_id()) {
-            return;
-        }
-        tracing::warn!(
-            last_index = self.log().get_last_index(),
-            "the operator has accepted this sequencer's disk"
-        );
-        context.count_event("sequencer_disks_accepted");
-        (self.recovery.is_complete, self.recovery.min_log_end) = (true, min_log_end);
-        if raft_id != self.raft_id() {
-            self.set_raft_id(context, raft_id);
-        }
     }
 }

@@ -79,8 +79,8 @@ pub(super) enum Body {
     Raft(Box<RaftMessage>),
     /// From a sequencer that hears no leader. It is how a leader learns of a new Raft id.
     Hello,
-    /// The operator has accepted the recipient's disk as that of this voter. The sender has the longest log.
-    AcceptDisk(RaftId),
+    /// The operator has accepted the recipient's disk. The sender has the longest log.
+    AcceptDisk,
     /// From a follower that hears nodes which cannot reach the leader.
     RequestLeadership,
     /// The sender's committed membership and its log index. Another voter has replaced the recipient's Raft id in it.

@@ -3,6 +3,7 @@
 //! Writes are asynchronous, with one group in flight. A conflicting suffix is never erased: the entries that
 //! replace it are appended, and readers tell the two apart by their terms.
 
+mod excerpt;
 mod read;
 mod repair;
 mod replay;

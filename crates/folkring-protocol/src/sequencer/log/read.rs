@@ -87,6 +87,11 @@ pub(super) fn append_slice(slices: &mut Vec<CommittedBatch>, mut slice: Committe
     slices.push(slice);
 }
 
+/// Whether a replica at `index` has more of a lost log than the recovery that built `slice` found. It must copy a peer.
+fn is_abandoned_by(slice: &CommittedBatch, index: u64) -> bool {
+    slice.starts_generation() && (slice.previous.index + 1..slice.position.index).contains(&index)
+}
+
 fn slice_batches<'a>(batches: impl IntoIterator<Item = &'a CommittedBatch>, slots: &SlotSet) -> FetchReply {
     let mut slices = Vec::new();
     batches.into_iter().for_each(|batch| append_slice(&mut slices, slice_batch(batch, slots)));
@@ -162,6 +167,7 @@ impl EntryLog {
         if let FetchRequest::AfterIndex { index, slice: Some((shard_id, slots)) } = request
             && let Some(slices) =
                 self.slices.get(shard_id).filter(|slices| slices[0].previous.index <= *index)
+            && !slices.iter().any(|slice| is_abandoned_by(slice, *index))
         {
             context.count_event("sequencer_retained_slices_served");
             let mut byte_count = 0;

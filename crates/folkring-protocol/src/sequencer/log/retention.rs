@@ -15,6 +15,7 @@ use super::{EntryLog, IndexPoint, Snapshot, Vote};
 use crate::batch::{CommittedBatch, Control, slice_batch};
 use crate::codec::encode_value;
 use crate::sequencer::Completion;
+use crate::sequencer::entry::AppliedState;
 use crate::{ClusterMap, Context, DiskLane, Instant, Pacer, ShardId};
 
 pub(super) const CHECKPOINT_NAME: &str = "sequencer.checkpoint";
@@ -47,6 +48,14 @@ pub(super) struct Retention {
     next_checkpoint_at: Instant,
     /// While the disk is nearly full: the size of the log when that began. The log does not grow beyond it.
     max_bytes_on_full_disk: Option<u64>,
+}
+
+impl Snapshot {
+    /// Returns `None` if the snapshot would not fit in one message.
+    pub fn new(state: AppliedState, slices: RetainedSlices) -> Option<Self> {
+        let snapshot = Self { state, slices: Arc::new(slices) };
+        (encode_value(&snapshot).len() <= MAX_CHECKPOINT_BYTES).then_some(snapshot)
+    }
 }
 
 impl EntryLog {

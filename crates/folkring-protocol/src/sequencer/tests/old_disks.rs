@@ -134,20 +134,9 @@ fn corrupt_log_is_replaced_by_a_full_copy() {
 }
 
 #[test]
-fn operator_accepts_the_surviving_disks_without_a_leader() {
-    for erased_indexes in [&[0][..], &[0, 1]] {
-        let mut group = Group::start(3, build_settings());
-        group.post_offer(0, 0).unwrap();
-        (0..3).for_each(|index| group.stop_member(index));
-        group.restart_member(2);
-        assert!(
-            group.run_command(2, AdminCommand::AcceptSurvivingDisks).unwrap_err().contains("only 1 of 3")
-        );
-        group.restart_member(1);
-        erased_indexes.iter().for_each(|&index| group.erase_member(index));
-        group.run_for(3_000);
-        assert_eq!(group.find_leader(), None);
-        assert_eq!(group.run_command(2, AdminCommand::AcceptSurvivingDisks), Ok(1));
-        assert_recovers_with_revision(&mut group, 1);
-    }
+fn operator_cannot_accept_the_disks_of_a_minority() {
+    let mut group = Group::start(3, build_settings());
+    (0..3).for_each(|index| group.stop_member(index));
+    group.restart_member(2);
+    assert!(group.run_command(2, AdminCommand::AcceptSurvivingDisks).unwrap_err().contains("only 1 of 3"));
 }

@@ -33,9 +33,9 @@ pub enum Command {
     },
     /// Replace the certificate authority, the certificates and the token key, in three steps
     RotateKeys { step: Step },
-    /// Let the running sequencers elect a leader although too few are certain of their logs
+    /// Continue without the missing sequencers, and recover from the shards what the running ones lack
     AcceptSurvivingDisks {
-        /// Confirm that no running sequencer's disk was rolled back; otherwise committed writes can be lost
+        /// Confirm that writes which were never acknowledged, and which no running node has, may be dropped
         #[arg(long)]
         confirm: bool,
     },
@@ -81,12 +81,14 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         Command::AcceptSurvivingDisks { confirm } => {
             ensure!(
                 confirm,
-                "committed writes can be lost if a running sequencer has an old disk; add --confirm"
+                "unacknowledged writes that no running node has are dropped, and feed positions can expire; add --confirm"
             );
-            let node_ids: Vec<_> =
-                Operator::open(&directory)?.accept_surviving_disks()?.iter().map(|id| id.0).collect();
-            let result = json!({ "node_ids": node_ids });
-            globals.print_result(&result, || format!("Accepted the disks of sequencers {node_ids:?}."))
+            let (node_id, generation) =
+                Operator::open(&directory)?.with_long_timeout().accept_surviving_disks()?;
+            let result = json!({ "node_ids": [node_id], "log_generation": generation });
+            globals.print_result(&result, || {
+                format!("Sequencer {node_id} continues the log in generation {generation}.")
+            })
         }
     }
 }

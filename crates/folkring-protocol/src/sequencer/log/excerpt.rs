@@ -1,0 +1,45 @@
+//! What this sequencer's log contributes to a recovery from the shards.
+
+use std::sync::Arc;
+
+use folkring_storage::Result;
+
+use super::EntryLog;
+use crate::batch::CommittedBatch;
+use crate::sequencer::Completion;
+use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
+use crate::{Context, DiskLane, ShardId};
+
+impl EntryLog {
+    /// The batches that the entries beyond the commit index would become.
+    pub fn list_uncommitted_batches(&self) -> Vec<CommittedBatch> {
+        let mut state = self.applied.clone();
+        let entries = self.list_cached_entries(state.index() + 1).expect("unapplied entries are cached");
+        entries.map(|entry| state.apply_entry(entry, entry.decode_header())).collect()
+    }
+
+    /// The slices that precede the retained log.
+    pub fn get_retained_slices(&self, shard_id: ShardId) -> &[CommittedBatch] {
+        self.slices.get(&shard_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// The index at which the shard leaves the previous generation, while its slices are retained.
+    pub fn find_last_recovered_index(&self, shard_id: ShardId) -> Option<u64> {
+        let slice = self.get_retained_slices(shard_id).iter().find(|slice| slice.starts_generation())?;
+        Some(slice.previous.index)
+    }
+
+    /// Reads the committed entries that `filter` selects.
+    pub fn start_excerpt(&self, context: &mut Context, attempt_id: u64, filter: Arc<ExcerptFilter>) {
+        let mut reader = self.create_reader(filter.get_start_index().max(self.get_base_index()));
+        context.run_disk_job(DiskLane::Read, move || -> Result<_> {
+            let mut excerpt = LogExcerpt::default();
+            while let Some(reader) = &mut reader
+                && let Some((_, batch)) = reader.read_entry()?
+            {
+                excerpt.append_batch(&filter, &batch);
+            }
+            Ok(Completion::ExcerptRead { attempt_id, excerpt })
+        });
+    }
+}

@@ -1,0 +1,240 @@
+//! Builds the first snapshot of a new log generation from shards that have stopped at different entries.
+//!
+//! Every touched shard stores a transaction whole, so a shard that is ahead can supply the loops that it shares with
+//! one that is behind. Suppose that shard A has entry 8 and shard B only entry 7:
+//!
+//! ```text
+//! entry 8    revision 50 touches A      kept
+//!            revision 51 touches B      lost; it was never acknowledged
+//!            revision 52 touches A, B   kept, and given to B
+//! ```
+//!
+//! Nothing is undone, because A may have acknowledged a later write that depends on revision 52. If that loop spent
+//! a version which revision 51 created, B cannot apply it either, and the recovery is refused.
+//!
+//! What each shard lacks becomes its retained slices in the snapshot. Slices beyond the shard's end differ from those
+//! of the lost log, so they get indexes of the new generation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use folkring_book::Revision;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::survey::{ShardExtent, Survey};
+use crate::batch::{
+    CommittedBatch, Control, LogGeneration, Position, Record, TransactionReader, TransactionWriter,
+    slice_batch,
+};
+use crate::sequencer::entry::AppliedState;
+use crate::sequencer::log::{EntryLog, Snapshot};
+use crate::sequencer::membership::Membership;
+use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
+use crate::{ClusterMap, NodeId, ShardId};
+
+const ADVICE: &str = "start the missing nodes with their disks, or restore a backup";
+
+/// By the node that stores them.
+pub(super) type Excerpts = BTreeMap<NodeId, LogExcerpt>;
+/// What survives of the requested transactions, by log index.
+type Entries = BTreeMap<u64, CommittedBatch>;
+
+pub(super) fn build_snapshot(
+    survey: &Survey,
+    filter: &ExcerptFilter,
+    excerpts: &Excerpts,
+    log: &EntryLog,
+    generation: LogGeneration,
+    membership: Membership,
+) -> Result<Snapshot, String> {
+    let suffix = select_proven_suffix(survey, filter, excerpts, log);
+    let retained_slices = survey.shards.keys().flat_map(|&shard_id| log.get_retained_slices(shard_id));
+    let slices =
+        excerpts.values().chain([&suffix]).flat_map(|excerpt| &excerpt.slices).chain(retained_slices);
+    let ends = survey.shards.values().map(|extent| extent.end);
+    let first_index = ends.clone().map(|end| end.index).min().expect("a shard owns slots");
+    // This sequencer's log can be the snapshot of an earlier attempt, which no shard has followed.
+    let is_same_log = |position: &Position| {
+        LogGeneration::from_index(position.index) == LogGeneration::from_index(first_index)
+    };
+    let entries = merge_slices(slices.filter(|slice| is_same_log(&slice.position)))?;
+    let ends = ends.chain([log.applied().position]).filter(is_same_log);
+    let last = ends.max_by_key(|end| end.index).expect("a shard owns slots");
+
+    let renumber = |position: Position| Position {
+        index: generation.first_index() + (position.index - first_index),
+        revision: position.revision,
+        hash: xxh3_64_with_seed(&position.hash.to_le_bytes(), generation.0),
+    };
+    let revision = LogGeneration::compute_start_revision(last.revision.max(log.applied().position.revision));
+    if revision.epoch() != last.revision.epoch() {
+        return Err(format!("too few revisions remain in the epoch of revision {}; {ADVICE}", last.revision));
+    }
+    let position = renumber(Position { index: last.index + 1, revision, ..last });
+    let state = build_state(survey, log.applied(), generation, position, membership);
+    let mut retained = BTreeMap::new();
+    for (&shard_id, extent) in &survey.shards {
+        let start = find_covered_start(survey, excerpts, &suffix, log, shard_id)?;
+        let slices = build_slices(&entries, &start, extent, &state, renumber);
+        check_dependencies(shard_id, extent, &slices)?;
+        retained.insert(shard_id, slices);
+    }
+    Snapshot::new(state, retained)
+        .ok_or_else(|| format!("the shards are too far apart for one snapshot; {ADVICE}"))
+}
+
+/// The entries that this sequencer does not know to be committed, as far as a replica has the same hash.
+fn select_proven_suffix(
+    survey: &Survey,
+    filter: &ExcerptFilter,
+    excerpts: &Excerpts,
+    log: &EntryLog,
+) -> LogExcerpt {
+    let slice_positions = excerpts.values().flat_map(|excerpt| &excerpt.slices).map(|slice| slice.position);
+    let positions = slice_positions.chain(survey.states.values().map(|state| state.position));
+    let committed: BTreeSet<_> = positions.map(|position| (position.index, position.hash)).collect();
+    let mut batches = log.list_uncommitted_batches();
+    while batches.pop_if(|last| !committed.contains(&(last.position.index, last.position.hash))).is_some() {}
+    let mut suffix = LogExcerpt::default();
+    batches.iter().for_each(|batch| suffix.append_batch(filter, batch));
+    suffix
+}
+
+/// Requires that every transaction is known which a shard beyond `shard_id` may share with it. Returns the earliest
+/// position of one of its replicas after which all of its surviving transactions are known.
+fn find_covered_start(
+    survey: &Survey,
+    excerpts: &Excerpts,
+    suffix: &LogExcerpt,
+    log: &EntryLog,
+    shard_id: ShardId,
+) -> Result<Position, String> {
+    let (&ShardExtent { start, end, .. }, sequencer) =
+        (&survey.shards[&shard_id], log.vote().raft_id.node_id());
+    let retained_range = (log.get_retained_slices(shard_id).first())
+        .map(|first| (first.previous.index, log.get_base_index()))
+        .filter(|&(_, last_index)| {
+            LogGeneration::from_index(last_index) == LogGeneration::from_index(end.index)
+        });
+    // Whether the logs list all transactions between the two positions that touch both shards.
+    let is_covered = |other_id: ShardId, after: Position, last: Position| {
+        let sources = (excerpts.iter())
+            .filter(|&(&source, _)| source == sequencer || survey.is_replica_of(source, other_id))
+            .map(|(_, excerpt)| excerpt);
+        let ranges = sources.chain([suffix]).map(|excerpt| (excerpt.after_index, excerpt.last_index));
+        let mut covered_index = after.index;
+        for (after_index, last_index) in BTreeSet::from_iter(ranges.chain(retained_range)) {
+            if after_index <= covered_index {
+                covered_index = covered_index.max(last_index);
+            }
+        }
+        covered_index >= last.index
+    };
+    for (&other_id, other) in survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision) {
+        if !is_covered(other_id, end, other.end) {
+            return Err(format!(
+                "shard {shard_id} ends at revision {} and shard {other_id} at {}, and no log still lists the \
+                 loops between them; {ADVICE}",
+                end.revision, other.end.revision
+            ));
+        }
+    }
+    Ok(if is_covered(shard_id, start, end) { start } else { end })
+}
+
+fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {
+    let mut entries = BTreeMap::<u64, (&CommittedBatch, BTreeMap<Revision, Record>)>::new();
+    for slice in slices {
+        let (first, records) = entries.entry(slice.position.index).or_insert((slice, BTreeMap::new()));
+        if first.position != slice.position {
+            let positions = [first.position, slice.position];
+            return Err(format!("the nodes have different logs, at {positions:?}; restore a backup"));
+        }
+        let mut reader = TransactionReader::new(&slice.transactions);
+        while let Some((record, _)) = reader.take_record() {
+            records.insert(record.revision, record);
+        }
+    }
+    let entries = entries.into_iter().map(|(index, (first, records))| {
+        let mut writer = TransactionWriter::default();
+        records.values().for_each(|record| writer.append_record(record));
+        (index, CommittedBatch { transactions: writer.into_bytes(), ..first.clone() })
+    });
+    Ok(entries.collect())
+}
+
+fn build_state(
+    survey: &Survey,
+    own_state: &AppliedState,
+    generation: LogGeneration,
+    position: Position,
+    membership: Membership,
+) -> AppliedState {
+    let mut state = own_state.clone();
+    let furthest = survey.states.values().max_by_key(|replica| replica.position.index);
+    let is_newer = |index| index > own_state.index() || own_state.is_awaiting_first_leader();
+    if let Some(replica) = furthest.filter(|replica| is_newer(replica.position.index)) {
+        (state.log_time, state.id_horizon, state.fill_horizon) =
+            (replica.log_time, replica.id_horizon, replica.fill_horizon);
+    }
+    let map = ClusterMap { version: generation.first_map_version(), ..ClusterMap::clone(&survey.map) };
+    state.start_generation(position, &Arc::new(map), membership);
+    state
+}
+
+/// Consecutive slices from `start` to `state`. One of them ends exactly at the shard's end.
+fn build_slices(
+    entries: &Entries,
+    start: &Position,
+    ShardExtent { end, slots, .. }: &ShardExtent,
+    state: &AppliedState,
+    renumber: impl Fn(Position) -> Position,
+) -> Vec<CommittedBatch> {
+    let later_entries = entries.range((Excluded(start.index), Unbounded));
+    let mut slices: Vec<_> = later_entries.map(|(_, entry)| slice_batch(entry, slots)).collect();
+    slices.retain(|slice| !slice.transactions.is_empty() || slice.control.is_some());
+    let last = CommittedBatch {
+        previous: *end,
+        position: state.position,
+        log_time: state.log_time,
+        control: Some(Control::Map(state.map.clone())),
+        transactions: Bytes::new(),
+    };
+    let kept_count = slices.partition_point(|slice| slice.position.index <= end.index);
+    slices[kept_count..].iter_mut().for_each(|slice| slice.position = renumber(slice.position));
+    if slices[..kept_count].last().map_or(start, |slice| &slice.position) != end {
+        let log_time = slices.get(kept_count).unwrap_or(&last).log_time;
+        slices.insert(kept_count, CommittedBatch { position: *end, log_time, control: None, ..last.clone() });
+    }
+    slices.push(last);
+    let mut previous = *start;
+    slices.iter_mut().for_each(|slice| slice.previous = std::mem::replace(&mut previous, slice.position));
+    slices
+}
+
+/// Requires that the shard has, or will receive, each offer version that a transaction of `slices` replaces.
+fn check_dependencies(
+    shard_id: ShardId,
+    extent: &ShardExtent,
+    slices: &[CommittedBatch],
+) -> Result<(), String> {
+    let mut revisions = BTreeSet::new();
+    for transaction in slices.iter().flat_map(CommittedBatch::decode_transactions) {
+        for change in
+            transaction.changes.iter().filter(|change| extent.slots.contains(change.offer_id.slot()))
+        {
+            let version = change.previous_version;
+            if version > extent.end.revision && !revisions.contains(&version) {
+                return Err(format!(
+                    "shard {shard_id} cannot complete the transaction at revision {}, because no disk has \
+                     version {version} of offer {}; {ADVICE}",
+                    transaction.revision, change.offer_id
+                ));
+            }
+        }
+        revisions.insert(transaction.revision);
+    }
+    Ok(())
+}

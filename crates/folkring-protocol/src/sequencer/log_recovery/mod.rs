@@ -1,0 +1,197 @@
+//! Executes `accept-surviving-disks`: lets the running sequencers continue without losing an acknowledged write.
+//!
+//! A write is acknowledged only after a majority of each touched shard has synced it, so the shards have what the
+//! surviving sequencers may lack. The sequencer with the longest log pauses the replicas and takes a `survey` of
+//! their positions. If a majority of the voters still have logs, and no replica is beyond the longest, that log
+//! simply continues. Otherwise the sequencer reads the replicas' last slices, and `merge` turns them into the
+//! snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete.
+//!
+//! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
+
+mod merge;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::merge::Excerpts;
+use self::survey::{ReplicaStates, Survey};
+use super::consensus::Consensus;
+use crate::admin::AdminResult;
+use crate::batch::LogGeneration;
+use crate::shard::inspection::{ExcerptFilter, InspectionReply, InspectionRequest, LogExcerpt};
+use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
+
+/// The command fails if it has no result after this time.
+pub const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+struct Reading {
+    survey: Survey,
+    generation: LogGeneration,
+    filter: Arc<ExcerptFilter>,
+    /// From each surveyed replica, and from this sequencer.
+    excerpts: Excerpts,
+}
+
+/// One attempt. Pass it the replies, and call [`Self::poll`] until that returns true.
+pub(super) struct LogRecovery {
+    attempt_id: u64,
+    /// The sender and the tag of the newest command.
+    pub caller: (NodeId, u64),
+    started_at: Instant,
+    request_pacer: Pacer,
+    states: ReplicaStates,
+    reply_times: BTreeMap<NodeId, Instant>,
+    reading: Option<Reading>,
+}
+
+fn list_replicas(context: &Context) -> Vec<(NodeId, ShardId)> {
+    let replicas = context.map().nodes.iter().filter_map(|(&node_id, spec)| match spec.role {
+        Role::Shard(shard_id) => Some((node_id, shard_id)),
+        _ => None,
+    });
+    replicas.collect()
+}
+
+impl LogRecovery {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            attempt_id: context.incarnation.wrapping_add(context.now.0),
+            caller: Default::default(),
+            started_at: context.now,
+            request_pacer: Pacer::default(),
+            states: ReplicaStates::new(),
+            reply_times: BTreeMap::new(),
+            reading: None,
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        attempt_id: u64,
+        reply: InspectionReply,
+    ) {
+        match reply {
+            InspectionReply::State { state, newer_map } if attempt_id == self.attempt_id => {
+                newer_map.iter().for_each(|map| context.update_map(map));
+                self.states.insert(from, *state);
+                self.reply_times.insert(from, context.now);
+            }
+            InspectionReply::State { .. } => {}
+            InspectionReply::Excerpt(excerpt) => self.add_excerpt(from, attempt_id, excerpt),
+        }
+    }
+
+    pub fn add_excerpt(&mut self, source: NodeId, attempt_id: u64, excerpt: LogExcerpt) {
+        if let Some(reading) = self.reading.as_mut().filter(|_| attempt_id == self.attempt_id) {
+            reading.excerpts.insert(source, excerpt);
+        }
+    }
+
+    /// Returns whether the attempt has ended.
+    pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) -> bool {
+        let Some(result) = self.advance_attempt(context, consensus).transpose() else {
+            self.send_requests(context);
+            return false;
+        };
+        self.finish_attempt(context, result);
+        true
+    }
+
+    /// Returns the map version with which the log continues, or `None` while replies are missing.
+    fn advance_attempt(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+    ) -> Result<Option<u64>, String> {
+        if let Some(leader) = consensus.get_leader() {
+            return Err(format!("sequencer {leader} is the leader, so no disk has to be accepted"));
+        }
+        if !consensus.can_accept_disks() {
+            return Err("a sequencer with a longer log has started; repeat the command".to_owned());
+        }
+        if context.now >= self.started_at + LOG_RECOVERY_TIMEOUT {
+            return Err(format!("the logs were not read within {LOG_RECOVERY_TIMEOUT:?}"));
+        }
+        if !consensus.has_surviving_majority() {
+            consensus.plan_new_membership(context)?;
+        }
+        if let Some(reading) = &self.reading {
+            return self.finish_reading(context, consensus, reading);
+        }
+        let is_complete = list_replicas(context).iter().all(|(replica, _)| self.states.contains_key(replica));
+        if !is_complete && context.now < self.started_at + context.settings.health_timeout() {
+            return Ok(None);
+        }
+        let survey = Survey::new(context.map(), &self.states)?;
+        if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() {
+            consensus.accept_surviving_disks(context);
+            return Ok(Some(context.map().version.max(consensus.applied().map.version)));
+        }
+        let last_generation = survey.find_last_generation().max(consensus.find_last_generation());
+        let (generation, filter) = (LogGeneration(last_generation.0 + 1), Arc::new(survey.build_filter()?));
+        consensus.log().start_excerpt(context, self.attempt_id, filter.clone());
+        self.reading = Some(Reading { survey, generation, filter, excerpts: Excerpts::new() });
+        self.request_pacer = Pacer::default();
+        Ok(None)
+    }
+
+    fn finish_reading(
+        &self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        Reading { survey, generation, filter, excerpts }: &Reading,
+    ) -> Result<Option<u64>, String> {
+        for (replica, state) in &survey.states {
+            let is_silent = context.now > self.reply_times[replica] + context.settings.health_timeout() * 2;
+            if self.states[replica].position != state.position || is_silent && !excerpts.contains_key(replica)
+            {
+                return Err(format!("replica node {replica} has stopped or restarted; repeat the command"));
+            }
+        }
+        if !survey.states.keys().chain([&context.node_id]).all(|source| excerpts.contains_key(source)) {
+            return Ok(None);
+        }
+        let membership = consensus.plan_new_membership(context)?;
+        let snapshot =
+            merge::build_snapshot(survey, filter, excerpts, consensus.log(), *generation, membership)?;
+        consensus.start_generation(context, &snapshot);
+        Ok(Some(snapshot.state.map.version))
+    }
+
+    fn send_requests(&mut self, context: &mut Context) {
+        if !self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
+            return;
+        }
+        let (attempt_id, map_version) = (self.attempt_id, context.map().version);
+        for (replica, _) in list_replicas(context) {
+            let request = InspectionRequest::Pause { map_version };
+            context.send_message(replica, Message::Inspect { attempt_id, request });
+        }
+        let Some(Reading { survey, generation, filter, excerpts }) = &self.reading else { return };
+        for &replica in survey.states.keys().filter(|replica| !excerpts.contains_key(replica)) {
+            let request = InspectionRequest::Read { generation: *generation, filter: filter.clone() };
+            context.send_message(replica, Message::Inspect { attempt_id, request });
+        }
+    }
+
+    fn finish_attempt(&self, context: &mut Context, result: AdminResult) {
+        let reading = self.reading.as_ref().filter(|_| result.is_ok());
+        for (replica, shard_id) in list_replicas(context) {
+            let request = reading.and_then(|Reading { survey, generation, .. }| {
+                let last_index = survey.shards.get(&shard_id)?.end.index;
+                Some(InspectionRequest::ResumeIn { generation: *generation, last_index })
+            });
+            let request = request.unwrap_or(InspectionRequest::Resume);
+            context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });
+        }
+        if let Err(reason) = &result {
+            tracing::warn!(reason, "the surviving disks were not accepted");
+            context.count_event("sequencer_disk_acceptances_refused");
+        }
+        context.send_message(self.caller.0, Message::AdminReply { tag: self.caller.1, result });
+    }
+}

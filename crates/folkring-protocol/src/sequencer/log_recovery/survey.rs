@@ -1,0 +1,130 @@
+//! Derives from the replicas' positions how much of the log each shard has.
+//!
+//! An acknowledged write is on two replicas of each touched shard. So the furthest of any two intact replicas has
+//! it. If fewer are intact, all three must answer, and the furthest then has all that still exists.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::batch::{LogGeneration, Position};
+use crate::map::{REPLICA_COUNT, SlotSet};
+use crate::sequencer::log::EntryLog;
+use crate::shard::inspection::{ExcerptFilter, ReplicaState};
+use crate::{ClusterMap, NodeId, Role, ShardId};
+
+/// A replica that is more revisions than this behind its shard gets no slices, and copies a peer instead.
+const MAX_REPLICA_LAG: u64 = 1 << 14;
+
+pub(super) type ReplicaStates = BTreeMap<NodeId, ReplicaState>;
+
+pub(super) struct ShardExtent {
+    /// The position of the slowest replica that can continue from its own state.
+    pub start: Position,
+    /// The position of the furthest replica.
+    pub end: Position,
+    /// The slots that the shard stores at any of its replicas' positions, or in the newest map.
+    pub slots: SlotSet,
+}
+
+pub(super) struct Survey {
+    /// The newest that any replica or this sequencer knows.
+    pub map: Arc<ClusterMap>,
+    /// The replicas with data of the newest generation that any replica has.
+    pub states: ReplicaStates,
+    /// The shards that have such a replica.
+    pub shards: BTreeMap<ShardId, ShardExtent>,
+    generation: LogGeneration,
+    reserved_generation: LogGeneration,
+}
+
+impl Survey {
+    pub fn new(map: &Arc<ClusterMap>, states: &ReplicaStates) -> Result<Self, String> {
+        map.list_shards().try_for_each(|shard_id| check_quorum(map, states, shard_id))?;
+        let reserved_generation = states.values().map(|state| state.reserved_generation).max();
+        let get_generation = |state: &ReplicaState| LogGeneration::from_index(state.position.index);
+        let mut states = states.clone();
+        states.retain(|replica, state| state.has_data && map.nodes.contains_key(replica));
+        let generation = states.values().map(get_generation).max().unwrap_or_default();
+        // A replica of an earlier generation may have transactions that the previous recovery abandoned.
+        states.retain(|_, state| get_generation(state) == generation);
+        let mut survey = Self {
+            map: map.clone(),
+            states,
+            shards: BTreeMap::new(),
+            generation,
+            reserved_generation: reserved_generation.unwrap_or_default(),
+        };
+        let extents =
+            map.list_shards().filter_map(|shard_id| Some((shard_id, survey.find_extent(shard_id)?)));
+        survey.shards = extents.collect();
+        Ok(survey)
+    }
+
+    pub fn is_replica_of(&self, node_id: NodeId, shard_id: ShardId) -> bool {
+        self.map.nodes.get(&node_id).is_some_and(|spec| spec.role == Role::Shard(shard_id))
+    }
+
+    fn find_extent(&self, shard_id: ShardId) -> Option<ShardExtent> {
+        let states = self.states.iter().filter(|(replica, _)| self.is_replica_of(**replica, shard_id));
+        let positions = states.clone().map(|(_, state)| state.position);
+        let end = positions.clone().max_by_key(|position| position.index)?;
+        let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= end.revision.0;
+        let start = positions.filter(is_near).min_by_key(|position| position.index)?;
+        let mut slots = self.map.collect_stored_slots(shard_id);
+        states.flat_map(|(_, state)| state.slots.iter()).for_each(|slot| slots.insert(slot));
+        Some(ShardExtent { start, end, slots })
+    }
+
+    pub fn find_last_generation(&self) -> LogGeneration {
+        self.generation.max(self.reserved_generation).max(LogGeneration::from_map_version(self.map.version))
+    }
+
+    /// Whether every shard can continue with `log`. Fails if a shard contradicts one of its committed entries.
+    pub fn is_within_log(&self, log: &EntryLog) -> Result<bool, String> {
+        let (commit_index, uncommitted) = (log.applied().index(), log.list_uncommitted_batches());
+        let mut is_within_log = true;
+        for (&shard_id, &ShardExtent { end, .. }) in &self.shards {
+            if let Some(own) = log.positions().get_position(end.index).filter(|&own| own != end) {
+                return Err(format!(
+                    "shard {shard_id} is at {end:?}, but sequencer node {} has committed {own:?}; if that \
+                     sequencer has the disk of another cluster, move its directory away",
+                    log.vote().raft_id.node_id()
+                ));
+            }
+            is_within_log &= if self.generation < LogGeneration::from_index(commit_index) {
+                // An earlier attempt has written a snapshot, and no leader was elected.
+                log.find_last_recovered_index(shard_id).is_some_and(|index| end.index <= index)
+            } else {
+                end.index <= commit_index || uncommitted.iter().any(|batch| batch.position == end)
+            };
+        }
+        Ok(is_within_log)
+    }
+
+    /// Selects what any replica lacks. Fails if a shard has slots and no data.
+    pub fn build_filter(&self) -> Result<ExcerptFilter, String> {
+        if let Some(shard_id) = self.map.slot_owners.iter().find(|owner| !self.shards.contains_key(owner)) {
+            return Err(format!(
+                "no replica of shard {shard_id} has its data; start the missing sequencers with their disks, or \
+                 restore a backup"
+            ));
+        }
+        let mut filter = ExcerptFilter::default();
+        self.shards.values().for_each(|extent| filter.add_slots(extent.start.index, &extent.slots));
+        Ok(filter)
+    }
+}
+
+fn check_quorum(map: &ClusterMap, states: &ReplicaStates, shard_id: ShardId) -> Result<(), String> {
+    let replicas = map.get_replicas(shard_id);
+    let answers = replicas.iter().filter_map(|replica| states.get(replica));
+    let intact_count = answers.filter(|state| state.has_data && !state.has_lost_data).count();
+    let silent: Vec<_> = replicas.iter().filter(|id| !states.contains_key(id)).map(|id| id.0).collect();
+    if silent.is_empty() || intact_count > REPLICA_COUNT / 2 {
+        return Ok(());
+    }
+    Err(format!(
+        "replica nodes {silent:?} of shard {shard_id} do not answer, and may have the only copy of an \
+         acknowledged write; start them, with empty directories if their disks are lost"
+    ))
+}

@@ -1,0 +1,242 @@
+//! All that a sequencer asks of a replica in order to recover a lost log, and the replica's side of it.
+//!
+//! One attempt pauses the replica, may read its slices, and resumes it. A replica that applied more of the lost log
+//! after stating its position would hold transactions that the recovered log lacks. The pause expires by itself,
+//! because the sequencer may fail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use folkring_book::UnixMillis;
+use folkring_storage::{
+    FileSystem, Log, LogPosition, Result, StorageError, read_atomic_file, write_atomic_file,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use super::replica::JobOutcome;
+use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
+use crate::codec::{decode_value, encode_value};
+use crate::map::SlotSet;
+use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId};
+
+const GENERATION_NAME: &str = "log-generation";
+/// A pause ends after this many `health_timeout`s without a request.
+const PAUSE_TIMEOUT_COUNT: u32 = 4;
+/// An excerpt must fit in one message.
+const MAX_EXCERPT_BYTES: usize = 24 << 20;
+
+/// Every request can be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InspectionRequest {
+    /// Stops applying the log, and gives `State` once the position is durable.
+    Pause { map_version: u64 },
+    /// Durably reserves `generation` for this attempt, and gives `Excerpt`.
+    Read { generation: LogGeneration, filter: Arc<ExcerptFilter> },
+    /// Applies the log again.
+    Resume,
+    /// Likewise, but of the generations before `generation` only up to `last_index`.
+    ResumeIn { generation: LogGeneration, last_index: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InspectionReply {
+    /// `newer_map` is present if the request's `map_version` is old.
+    State {
+        state: Box<ReplicaState>,
+        newer_map: Option<Arc<ClusterMap>>,
+    },
+    Excerpt(LogExcerpt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaState {
+    pub position: Position,
+    pub log_time: UnixMillis,
+    pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
+    /// The slots that the replica subscribes to at `position`.
+    pub slots: SlotSet,
+    /// The disk reproduces every owned slot at `position`.
+    pub has_data: bool,
+    /// The replica started without data and has not caught up since, so it may lack what it reported as durable.
+    pub has_lost_data: bool,
+    pub reserved_generation: LogGeneration,
+}
+
+/// By log index: the slots whose later transactions are requested.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExcerptFilter(BTreeMap<u64, SlotSet>);
+
+impl ExcerptFilter {
+    pub fn add_slots(&mut self, after_index: u64, slots: &SlotSet) {
+        let earlier_slots = self.get_slots(after_index + 1).cloned().unwrap_or_default();
+        self.0.insert(after_index, earlier_slots);
+        for (_, later_slots) in self.0.range_mut(after_index..) {
+            slots.iter().for_each(|slot| later_slots.insert(slot));
+        }
+    }
+
+    /// No entry up to this index is requested.
+    pub fn get_start_index(&self) -> u64 {
+        self.0.first_key_value().map_or(u64::MAX, |(&index, _)| index)
+    }
+
+    fn get_slots(&self, index: u64) -> Option<&SlotSet> {
+        self.0.range(..index).next_back().map(|(_, slots)| slots)
+    }
+}
+
+/// Every requested transaction that one node stores of the entries `after_index + 1..=last_index`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogExcerpt {
+    pub after_index: u64,
+    pub last_index: u64,
+    pub slices: Vec<CommittedBatch>,
+    #[serde(skip)]
+    byte_count: usize,
+}
+
+impl LogExcerpt {
+    /// After a gap, or beyond the size limit, the excerpt starts again.
+    pub fn append_batch(&mut self, filter: &ExcerptFilter, batch: &CommittedBatch) {
+        if batch.previous.index != self.last_index || self.byte_count > MAX_EXCERPT_BYTES {
+            *self = Self { after_index: batch.previous.index, ..Self::default() };
+        }
+        self.last_index = batch.position.index;
+        let Some(slots) = filter.get_slots(batch.position.index) else { return };
+        let mut slice = slice_batch(batch, slots);
+        slice.control.take_if(|control| *control == Control::CompareHashes);
+        if !slice.transactions.is_empty() || slice.control.is_some() {
+            self.byte_count += slice.count_bytes() + encode_value(&slice.control).len();
+            self.slices.push(slice);
+        }
+    }
+}
+
+struct Pause {
+    attempt_id: u64,
+    expires_at: Instant,
+    /// `None` before the `Read`, and then whether its disk job is running.
+    is_reading: Option<bool>,
+    /// From `ResumeIn`.
+    limit: Option<(LogGeneration, u64)>,
+    is_over: bool,
+}
+
+pub(super) struct Inspection {
+    was_opened_empty: bool,
+    reserved_generation: LogGeneration,
+    pause: Option<Pause>,
+}
+
+impl Inspection {
+    pub fn open(file_system: &Arc<dyn FileSystem>, position: Position) -> Result<Self> {
+        let contents = match read_atomic_file(file_system, GENERATION_NAME) {
+            // The other replicas have the same reservation.
+            Err(error) if error.is_corruption() => None,
+            result => result?,
+        };
+        let reserved_generation = contents.map(|contents| decode_value(&contents)).unwrap_or_default();
+        Ok(Self { was_opened_empty: position.index == 0, reserved_generation, pause: None })
+    }
+
+    fn get_active_pause(&self, context: &Context) -> Option<&Pause> {
+        self.pause.as_ref().filter(|pause| !pause.is_over && context.now < pause.expires_at)
+    }
+
+    pub fn is_paused(&self, context: &Context) -> bool {
+        self.get_active_pause(context).is_some_and(|pause| pause.limit.is_none())
+    }
+
+    /// Whether `index` is in the part of the lost log that the recovered log lacks.
+    pub fn is_abandoned(&self, context: &Context, index: u64) -> bool {
+        let limit = self.get_active_pause(context).and_then(|pause| pause.limit);
+        limit.is_some_and(|(generation, last_index)| last_index < index && index < generation.first_index())
+    }
+
+    pub fn finish_read(&mut self) {
+        self.pause.iter_mut().flat_map(|pause| &mut pause.is_reading).for_each(|flag| *flag = false);
+    }
+}
+
+impl Shard {
+    pub(super) fn handle_inspection(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        attempt_id: u64,
+        request: InspectionRequest,
+    ) {
+        let Inspection { pause, reserved_generation, .. } = &mut self.inspection;
+        let expires_at = context.now + context.settings.health_timeout() * PAUSE_TIMEOUT_COUNT;
+        if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
+            && matches!(request, InspectionRequest::Pause { .. })
+        {
+            *pause = Some(Pause { attempt_id, expires_at, is_reading: None, limit: None, is_over: false });
+        }
+        let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
+        pause.expires_at = expires_at;
+        match request {
+            InspectionRequest::Pause { map_version } => {
+                if let Some(state) = self.describe_durable_state().map(Box::new) {
+                    let newer_map = (context.map().version > map_version).then(|| context.map().clone());
+                    let reply = InspectionReply::State { state, newer_map };
+                    context.send_message(from, Message::Inspected { attempt_id, reply });
+                }
+            }
+            InspectionRequest::Read { generation, filter } => {
+                if pause.is_reading.unwrap_or(generation <= *reserved_generation) {
+                    return;
+                }
+                (pause.is_reading, *reserved_generation) = (Some(true), generation);
+                let (file_system, log) = (self.directory.0.clone(), self.replica.log_writer.log.clone());
+                self.replica.run_job(context, DiskLane::Background, move || {
+                    let excerpt =
+                        write_atomic_file(&file_system, GENERATION_NAME, &encode_value(&generation))
+                            .and_then(|()| read_excerpt(&log, &filter));
+                    let reply = excerpt.map(InspectionReply::Excerpt);
+                    JobOutcome::Inspected(from, reply.map(|reply| Message::Inspected { attempt_id, reply }))
+                });
+            }
+            InspectionRequest::Resume => pause.is_over = true,
+            InspectionRequest::ResumeIn { generation, last_index } => {
+                pause.limit = Some((generation, last_index))
+            }
+        }
+    }
+
+    /// Returns `None` while the position is being synced.
+    fn describe_durable_state(&mut self) -> Option<ReplicaState> {
+        let (state, log_writer) = (&self.replica.state, &mut self.replica.log_writer);
+        let has_data = state.slots().map_version > 0
+            && state.slots().is_recoverable()
+            && !self.integrity.is_quarantined();
+        if has_data && log_writer.durable.resume_index != state.position().index {
+            log_writer.append_position(state);
+            return None;
+        }
+        Some(ReplicaState {
+            position: state.position(),
+            log_time: state.metadata.log_time,
+            id_horizon: state.metadata.horizons.id_time,
+            fill_horizon: state.metadata.horizons.fill_time,
+            slots: state.slots().required.clone(),
+            has_data,
+            has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up,
+            reserved_generation: self.inspection.reserved_generation,
+        })
+    }
+}
+
+fn read_excerpt(log: &Log, filter: &ExcerptFilter) -> Result<LogExcerpt> {
+    let mut excerpt = LogExcerpt::default();
+    for record in log.read_from(LogPosition::default()) {
+        // Another replica may have the rest.
+        if record.as_ref().is_err_and(StorageError::is_corruption) {
+            break;
+        }
+        excerpt.append_batch(filter, &decode_value(&record?.payload));
+    }
+    Ok(excerpt)
+}
