@@ -37,7 +37,7 @@ impl Report {
             style { (PreEscaped(STYLE)) }
             h1 { (self.format_title()) }
             p { (self.rates) }
-            (self.render_plot("Latency of cleared loops (ms)", &latencies, Axis::fit_logarithmic))
+            (self.render_plot("Latency of cleared loops in all phases (ms)", &latencies, Axis::fit_logarithmic))
             (self.render_plot("Loops per second", &loops, Axis::fit_linear))
             (self.render_plot("Requests per second", &requests.map(to_line), Axis::fit_linear))
             @for table in self.list_tables() {
@@ -54,11 +54,14 @@ impl Report {
     fn render_plot(&self, title: &str, lines: &[Line], fit_axis: fn(f64) -> Axis) -> Markup {
         let axis = fit_axis(lines.iter().flat_map(|line| &line.1).flatten().copied().fold(1.0, f64::max));
         let to_x = |time_s: f64| (time_s.min(self.duration_s) / self.duration_s * WIDTH).round();
-        let format_points = |values: &[Option<f64>]| -> String {
-            let points = values.iter().zip(0..).filter_map(|(value, second)| {
-                Some(format!("{},{} ", to_x(f64::from(second) + 0.5), axis.to_y((*value)?)))
+        // A second without a value interrupts the line. `h0` gives a lone point a round cap, which makes it visible.
+        let format_path = |values: &[Option<f64>]| -> String {
+            let commands = values.iter().enumerate().filter_map(|(second, value)| {
+                let point = format!("{},{}", to_x(second as f64 + 0.5), axis.to_y((*value)?));
+                let is_connected = second > 0 && values[second - 1].is_some();
+                Some(if is_connected { format!("L{point}") } else { format!("M{point}h0") })
             });
-            points.collect()
+            commands.collect()
         };
         let faults =
             self.faults.iter().map(|fault| (format_keyword(fault.kind), fault.start_s, fault.duration_s));
@@ -82,7 +85,7 @@ impl Report {
                     }
                 }
                 @for (index, ((name, values), color)) in lines.iter().zip(COLORS).enumerate() {
-                    polyline points=(format_points(values)) fill="none" stroke=(color) stroke-width="1.5" {}
+                    path d=(format_path(values)) fill="none" stroke=(color) stroke-width="2" stroke-linecap="round" {}
                     text x=(index * 150) y="-12" fill=(color) font-weight="bold" { (name) }
                 }
             }

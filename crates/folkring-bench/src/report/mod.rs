@@ -212,6 +212,8 @@ pub struct Report {
     pub criteria: Vec<Criterion>,
     /// By kind of request, without the phases that the ordinary criteria exclude.
     pub latency_ms: BTreeMap<&'static str, LatencySummary>,
+    /// Every loop that cleared after warmup, as in `timeline`.
+    pub all_phases_cleared_latency_ms: Option<LatencySummary>,
     pub spreads: Vec<Spread>,
     pub efficiency: BTreeMap<String, EfficiencySlice>,
     /// Attempts that did not commit, by reason.
@@ -235,6 +237,8 @@ impl Report {
         let evaluate_fault = |(index, fault)| {
             recovery::evaluate_fault(workload, measurements, fault, run_data.fault_machines.get(index))
         };
+        let mut all_cleared = Latencies::default();
+        measurements.seconds.iter().for_each(|second| all_cleared += second.cleared.clone());
         let mut report = Self {
             passed: false,
             failures: run_data.errors,
@@ -250,6 +254,7 @@ impl Report {
             latency_ms: latencies
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
+            all_phases_cleared_latency_ms: LatencySummary::new(&all_cleared),
             spreads: run_data
                 .spreads
                 .into_iter()

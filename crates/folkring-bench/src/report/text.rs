@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, Spread};
+use super::{LatencySummary, Report, Spread};
 use crate::workload::format_keyword;
 
 /// A table whose first row is its header.
@@ -43,6 +43,18 @@ pub(super) fn format_number(value: impl Into<Option<f64>>) -> String {
     }
 }
 
+fn build_latency_table(
+    title: &str,
+    summaries: impl IntoIterator<Item = (&'static str, LatencySummary)>,
+) -> Table {
+    let rows = summaries.into_iter().map(|(name, summary)| {
+        let [p50, p90, p99, p999, max] =
+            [summary.p50, summary.p90, summary.p99, summary.p999, summary.max].map(format_number);
+        [name.to_owned(), summary.count.to_string(), p50, p90, p99, p999, max]
+    });
+    Table::new([title, "count", "p50", "p90", "p99", "p99.9", "max"], rows)
+}
+
 impl Report {
     pub(super) fn format_title(&self) -> String {
         let verdict = if self.passed { "passed" } else { "FAILED" };
@@ -61,9 +73,14 @@ impl Report {
             let median = format_number(values[values.len() / 2].1);
             [format!("{} {group}s: {quantity}", values.len()), median, Vec::from_iter(worst).join(" ")]
         });
+        let has_excluded_phases = !self.faults.is_empty() || !self.overloads.is_empty();
+        let latency_title =
+            if has_excluded_phases { "latency outside faults and overload (ms)" } else { "latency (ms)" };
+        let all_phases = self.all_phases_cleared_latency_ms.filter(|_| has_excluded_phases);
         let tables = [
             self.build_criterion_table(),
-            self.build_latency_table(),
+            build_latency_table(latency_title, self.latency_ms.clone()),
+            build_latency_table("latency in all phases (ms)", all_phases.map(|summary| ("cleared", summary))),
             Table::new(["spread", "median", "worst"], spreads),
             Table::new(["server stage", "mean (ms)"], stages),
             self.build_fault_table(),
@@ -85,15 +102,6 @@ impl Report {
             ]
         });
         Table::new(["criterion", "measured", "limit", "result"], criteria)
-    }
-
-    fn build_latency_table(&self) -> Table {
-        let latencies = self.latency_ms.iter().map(|(name, summary)| {
-            let [p50, p90, p99, p999, max] =
-                [summary.p50, summary.p90, summary.p99, summary.p999, summary.max].map(format_number);
-            [name.to_string(), summary.count.to_string(), p50, p90, p99, p999, max]
-        });
-        Table::new(["latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"], latencies)
     }
 
     fn build_fault_table(&self) -> Table {

@@ -100,6 +100,27 @@ fn outage_longer_than_its_deadline_fails_the_run() {
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script>") && page.contains(">pause</text>"));
 }
 
+#[test]
+fn html_report_shows_an_outage_in_its_plot_and_its_table() {
+    let report = run_with_outage(&["duration_s=6", PAUSE, "retries.max_attempts=50"], 0.95..3.0, None);
+    let (page, plotted_ms) = (report.render_html(), &report.timeline.cleared_p99_ms);
+    assert_eq!(
+        plotted_ms.iter().map(Option::is_some).collect::<Vec<_>>(),
+        [true, false, false, true, true, true]
+    );
+    let path = page.split_once("<path d=\"").unwrap().1.split_once('"').unwrap().0;
+    assert_eq!(path.matches(['M', 'L']).collect::<String>(), "MMLL", "{path}");
+
+    let rows = page.split("<tr><td>cleared</td>").skip(1).map(|row| row.split_once("</td></tr>").unwrap().0);
+    let maximum_ms = rows.map(|row| row.rsplit_once('>').unwrap().1.parse().unwrap()).fold(0.0, f64::max);
+    let plotted_maximum_ms = plotted_ms.iter().flatten().copied().fold(0.0, f64::max);
+    assert!(
+        plotted_maximum_ms > 1000.0 && maximum_ms >= plotted_maximum_ms.floor(),
+        "{plotted_ms:?}\n{report}"
+    );
+    assert!(page.contains("latency outside faults and overload") && page.contains("latency in all phases"));
+}
+
 /// The fault is planned at 1 s, but lasts from 3 s to 4.5 s.
 fn run_with_late_fault(fault_times: Option<&Path>) -> Report {
     let overrides = [
