@@ -26,6 +26,7 @@ use crate::files::{
 };
 use crate::machine::Machine;
 use crate::operator::Operator;
+use crate::setting_limits::check_settings;
 use crate::tls::CertificateAuthority;
 use crate::token::{self, IssuedToken};
 
@@ -186,6 +187,7 @@ impl ClusterDirectory {
     pub fn create_cluster(&self, map: ClusterMap, mut config: ClusterConfig) -> Result<()> {
         let bundle = self.get_bundle();
         self.check_unused(&map)?;
+        check_settings(&config.build_settings(&map)?)?;
         create_private_directory(&bundle.path)?;
         create_private_directory(&self.secret_file(""))?;
 

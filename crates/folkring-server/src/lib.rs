@@ -17,6 +17,7 @@ mod mark_file;
 pub mod node;
 pub mod operator;
 pub mod process_usage;
+pub mod setting_limits;
 pub mod status;
 mod stop_record;
 pub mod supervisor;

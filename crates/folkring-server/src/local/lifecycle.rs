@@ -19,6 +19,7 @@ use crate::bundle::ClusterConfig;
 use crate::directory::ClusterDirectory;
 use crate::files::remove_file;
 use crate::machine::Machine;
+use crate::setting_limits::check_settings;
 
 /// Covers the recovery of a large book on a slow disk.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
@@ -43,6 +44,9 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
         let topology = TopologyOptions { is_local: true, shard_count, ..TopologyOptions::default() };
         let addresses = allocate_addresses(&[], options.machine_count as usize)?;
         return directory.create_cluster(plan_cluster(addresses, &topology)?, config);
+    }
+    if !options.settings.is_empty() {
+        check_settings(&config.build_settings(&*directory.read_map()?)?)?;
     }
     let is_changed = options.fault_injection || !options.settings.is_empty();
     if is_changed && directory.read_map()?.is_local { bundle.write_config(&config) } else { Ok(()) }

@@ -7,6 +7,7 @@ use folkring_protocol::MachineId;
 use folkring_server::deployment::{RotationStep, restart_machines, rotate_keys};
 use folkring_server::directory::ClusterDirectory;
 use folkring_server::operator::Operator;
+use folkring_server::setting_limits::check_settings;
 use serde_json::json;
 
 use crate::display::{create_progress_bar, format_table};
@@ -99,6 +100,7 @@ fn update_settings(directory: &ClusterDirectory, assignments: &[String], globals
     let mut config = directory.read_config()?;
     if !assignments.is_empty() {
         config.assign_settings(assignments)?;
+        check_settings(&config.build_settings(&map)?)?;
         directory.get_bundle().write_config(&config)?;
     }
     let settings = serde_json::to_value(config.build_settings(&map)?)?;
