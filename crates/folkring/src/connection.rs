@@ -1,6 +1,7 @@
 //! Connects a command to the cluster that the global options name.
 
 use anyhow::{Result, anyhow, ensure};
+use folkring_book::Refusal;
 use folkring_client::v1::Reason;
 use folkring_client::{Client, ClientOptions};
 
@@ -15,7 +16,7 @@ pub fn run_with_client<T>(globals: &Globals, command: impl AsyncFnOnce(Client) -
             Some(folkring_csv::Error::Cluster(cause)) => Some(cause),
             _ => error.downcast_ref::<folkring_client::Error>(),
         };
-        match cause.and_then(|cause| get_advice(cause.reason)) {
+        match cause.and_then(|cause| get_advice(cause.reason, &cause.message)) {
             Some(advice) => anyhow!("{error:#}\n{advice}"),
             None => error,
         }
@@ -34,8 +35,11 @@ pub async fn check_revision(client: &Client, revision: Option<u64>) -> Result<()
 }
 
 /// What the user can do about a failure.
-pub fn get_advice(reason: Reason) -> Option<&'static str> {
+pub fn get_advice(reason: Reason, message: &str) -> Option<&'static str> {
     Some(match reason {
+        Reason::Unavailable if message.contains(&Refusal::DiskFull.to_string()) => {
+            "`folkring cluster status` names the full machines. Free space on them, or run `folkring cluster add-machines`."
+        }
         Reason::Unavailable | Reason::Timeout => {
             "Check the cluster with `folkring cluster status`; `folkring cluster start` starts a local one."
         }
@@ -52,4 +56,12 @@ pub fn get_advice(reason: Reason) -> Option<&'static str> {
         Reason::RevisionExpired => "Name a more recent revision.",
         _ => return None,
     })
+}
+
+#[test]
+fn advises_freeing_space_for_a_full_disk() {
+    let result =
+        folkring_client::v1::WriteResult::from(&folkring_book::WriteResult::Refused(Refusal::DiskFull));
+    let advice = get_advice(result.reason(), &result.message).unwrap();
+    assert!(advice.contains("Free space") && !advice.contains("cluster start"), "{advice}");
 }

@@ -114,7 +114,7 @@ pub fn print_write_result(globals: &Globals, result: &v1::WriteResult, id_option
         }];
         lines.extend(result.offer.as_deref().map(|offer| format_offers(std::slice::from_ref(offer))));
         lines.extend(result.receipt.as_deref().map(format_receipt));
-        lines.extend(get_advice(result.reason()).map(str::to_owned));
+        lines.extend(get_advice(result.reason(), &result.message).map(str::to_owned));
         if result.outcome() == Outcome::Unknown && result.reason() != Reason::IdExpired {
             lines.push(format!("Repeat the command with {id_option}; it takes effect at most once."));
         }
