@@ -2,7 +2,8 @@
 //! revision, a new snapshot starts another restorable range.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
@@ -50,7 +51,8 @@ async fn resume_archiving(
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Infallible> {
     if let Some(range) = Catalog::read(archive).await?.list_ranges(Coverage::Restorable).pop() {
-        let Err(error) = copy_log(source, archive, *range.end(), interval, report_event).await;
+        let Err(error) =
+            copy_log(source, archive, *range.end(), &AtomicBool::new(true), interval, report_event).await;
         if !is_expired(&error) {
             return Err(error);
         }
@@ -58,13 +60,15 @@ async fn resume_archiving(
     }
     // The log is copied during the snapshot, which can take longer than the cluster retains it.
     let start = source.start_snapshot().await?;
+    let has_snapshot = AtomicBool::new(false);
     let copy_snapshot = async {
         let manifest = write_snapshot(source, archive, &start, |_| ()).await?;
+        has_snapshot.store(true, Relaxed);
         report_event(FollowEvent::SnapshotWritten(manifest.revision));
         Ok(())
     };
     futures::future::try_join(
-        copy_log(source, archive, start.revision, interval, report_event),
+        copy_log(source, archive, start.revision, &has_snapshot, interval, report_event),
         copy_snapshot,
     )
     .await
@@ -75,12 +79,13 @@ async fn copy_log(
     source: &Source,
     archive: &Archive,
     after_revision: Revision,
+    has_snapshot: &AtomicBool,
     interval: Duration,
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Infallible> {
     let mut buffer = LogBuffer::new(after_revision);
     loop {
-        let next_round = tokio::time::sleep(interval);
+        let (start_time, next_round) = (Instant::now(), tokio::time::sleep(interval));
         let commit_revision = source.start_snapshot().await?.revision;
         ensure!(
             buffer.last_revision() <= commit_revision,
@@ -91,6 +96,10 @@ async fn copy_log(
             buffer.read_batches(source, commit_revision).await?;
             buffer.write_object(archive, LOG_PREFIX).await?;
             report_event(FollowEvent::LogWritten(buffer.last_revision()));
+        }
+        // The log alone restores nothing.
+        if has_snapshot.load(Relaxed) {
+            source.report_completion(start_time).await;
         }
         next_round.await;
     }

@@ -55,7 +55,7 @@ pub async fn write_snapshot(
     start: &BackupStart,
     report_slots: impl Fn(u64),
 ) -> Result<Manifest> {
-    let prefix = format_snapshot_prefix(start.revision);
+    let (start_time, prefix) = (std::time::Instant::now(), format_snapshot_prefix(start.revision));
     let writer = SnapshotWriter { source, archive, prefix, current_start: Mutex::new(start.clone()) };
     let (end_sender, end_receiver) = oneshot::channel();
     // Dropping the handle cancels the task.
@@ -83,6 +83,7 @@ pub async fn write_snapshot(
     }
     let id = SnapshotId { revision: manifest.revision, start_revision: start.revision };
     archive.write_bytes(&id.format_manifest_name(), serde_json::to_vec_pretty(&manifest)?.into()).await?;
+    source.report_completion(start_time).await;
     Ok(manifest)
 }
 

@@ -1,5 +1,7 @@
 //! Reads backup data from a running cluster.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use folkring_client::{Client, v1};
 use folkring_protocol::codec::encode_value;
@@ -33,6 +35,13 @@ impl Source {
     /// Selects the current commit revision for a snapshot.
     pub async fn start_snapshot(&self) -> Result<BackupStart> {
         self.read_data(BackupRequest::Start).await
+    }
+
+    /// Tells the cluster, for its metrics, that every write acknowledged before `start_time` can be restored.
+    /// The archive is valid even if this fails.
+    pub(crate) async fn report_completion(&self, start_time: Instant) {
+        let age_ms = start_time.elapsed().as_millis() as u64;
+        let _ = call_gateway(&self.client, BackupRequest::Completed { age_ms }).await;
     }
 
     pub(crate) async fn read_data<T: DeserializeOwned>(&self, request: BackupRequest) -> Result<T> {

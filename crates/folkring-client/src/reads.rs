@@ -1,17 +1,14 @@
 //! Unary reads, retried across gateways, and the receipt follower.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
-use futures::StreamExt;
 
 use crate::connection::await_response;
 use crate::retry::RetryState;
-use crate::{Client, Error, Result, Stub};
+use crate::{Client, Result, Stub};
 
-const CONCURRENT_STATISTICS_CALL_COUNT: usize = 16;
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 macro_rules! define_reads {
@@ -81,42 +78,19 @@ impl Client {
         }
     }
 
-    /// Sums the counters of all reachable gateways: for the caller's fleet, or for every fleet to an admin.
+    /// The whole cluster's counters: for the caller's fleet, or for every fleet to an admin or a monitor.
     pub async fn get_fleet_statistics(&self) -> Result<v1::FleetStatisticsList> {
-        let endpoints = self.list_gateways(v1::ListGatewaysRequest {}).await?.endpoints;
-        let timeout = Duration::from_micros(self.pool.policy.attempt_timeout_us);
-        let mut responses = futures::stream::iter(endpoints)
-            .map(|endpoint: String| async move {
-                let mut stub = self.pool.connector.create_stub(&endpoint)?;
-                await_response(timeout, stub.get_fleet_statistics(v1::GetFleetStatisticsRequest {})).await
-            })
-            .buffer_unordered(CONCURRENT_STATISTICS_CALL_COUNT);
-        let mut totals = BTreeMap::new();
-        while let Some(response) = responses.next().await {
-            if !response.as_ref().is_err_and(Error::is_transient) {
-                for fleet in response?.into_inner().fleets {
-                    add_statistics(totals.entry(fleet.subject.clone()).or_default(), fleet);
-                }
-            }
-        }
-        Ok(v1::FleetStatisticsList { fleets: totals.into_values().collect() })
+        let request = v1::GetFleetStatisticsRequest { whole_cluster: true };
+        self.call_with_retry(
+            request,
+            |mut stub, request| async move { stub.get_fleet_statistics(request).await },
+        )
+        .await
     }
 
     /// Follows the receipts of loops cleared after `after_revision`; 0 starts at the first.
     pub fn follow_receipts(&self, after_revision: u64) -> ReceiptFollower {
         ReceiptFollower { client: self.clone(), position: after_revision }
-    }
-}
-
-fn add_statistics(total: &mut v1::FleetStatistics, fleet: v1::FleetStatistics) {
-    total.subject = fleet.subject;
-    total.proposal_count += fleet.proposal_count;
-    total.cleared_count += fleet.cleared_count;
-    total.win_rate = total.cleared_count as f64 / total.proposal_count.max(1) as f64;
-    total.feed_lag_revisions = total.feed_lag_revisions.max(fleet.feed_lag_revisions);
-    total.feed_stream_count += fleet.feed_stream_count;
-    for (reason, count) in fleet.reason_counts {
-        *total.reason_counts.entry(reason).or_default() += count;
     }
 }
 

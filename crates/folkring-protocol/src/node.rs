@@ -12,7 +12,7 @@ use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
 use crate::shard::Shard;
-use crate::status::{NodeHealth, NodeStatus, RoleStatus};
+use crate::status::{MachineReport, NodeHealth, NodeStatus, RoleStatus};
 use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
 
 /// The inputs of one role. `handle_*` methods record input; `poll` does the batched work.
@@ -63,6 +63,8 @@ pub enum StartError {
 /// 4. execute [`Context::drain_actions`] in order.
 pub struct Node {
     pub context: Context,
+    /// The driver maintains it, and health reports carry it.
+    pub machine_report: Option<MachineReport>,
     role: Box<dyn RoleMachine>,
     health_pacer: Pacer,
     keepalive_pacer: Pacer,
@@ -81,7 +83,13 @@ impl Node {
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
             Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),
         };
-        Ok(Self { context, role, health_pacer: Pacer::default(), keepalive_pacer: Pacer::default() })
+        Ok(Self {
+            context,
+            machine_report: None,
+            role,
+            health_pacer: Pacer::default(),
+            keepalive_pacer: Pacer::default(),
+        })
     }
 
     /// A caller whose machine can be suspended must then also set [`Context::boot_clock`].
@@ -138,6 +146,7 @@ impl Node {
             map_version: self.context.map().version,
             role: self.role.get_status(&self.context),
             counters: self.context.counters().iter().map(|(&name, &value)| (name.into(), value)).collect(),
+            machine: self.machine_report.clone(),
         }
     }
 

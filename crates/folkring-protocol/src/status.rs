@@ -1,5 +1,7 @@
 //! Health and counters, which relays aggregate toward the leader.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use folkring_book::{CompactString, Revision};
 use serde::{Deserialize, Serialize};
@@ -31,12 +33,27 @@ impl RoleStatus {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a node's process knows about its machine. It usually encodes to about 25 bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineReport {
+    /// The release of the node's binary.
+    pub version: CompactString,
+    /// The settings whose values are not the defaults.
+    pub setting_overrides: BTreeMap<String, String>,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_reserve_bytes: u64,
+    /// The forecast time until only the reserve is free. `None` without measurable growth.
+    pub disk_full_in_s: Option<u64>,
+    pub cpu_load_percent: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,
     pub map_version: u64,
     pub role: RoleStatus,
     pub counters: Vec<(CompactString, u64)>,
+    pub machine: Option<MachineReport>,
 }
 
 /// A [`NodeStatus`] that relays and the leader pass on without decoding it.
@@ -68,7 +85,7 @@ impl NodeHealth {
 }
 
 /// One sequencer's view. Only the leader's covers the whole cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Option<NodeId>,
     pub revision: Revision,
@@ -77,4 +94,6 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeHealth>,
     /// For the operator: conditions such as a missing quorum or a fenced shard.
     pub problems: Vec<String>,
+    /// The leader refuses writes to at least one shard.
+    pub is_refusing_writes: bool,
 }

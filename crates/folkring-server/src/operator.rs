@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::resolve_node_address;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
 use crate::directory::ClusterDirectory;
+use crate::gateway::StatisticsMessage;
 use crate::host_usage::HostUsage;
 use crate::tls::MachineCredentials;
 use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
@@ -44,6 +45,8 @@ pub enum Envelope {
     Report(Box<NodeReport>),
     /// Restarts the supervisor and all nodes of the recipient's machine. It has no reply.
     RestartMachine,
+    /// Between gateways.
+    Statistics(Box<StatisticsMessage>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

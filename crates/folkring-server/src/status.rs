@@ -1,30 +1,63 @@
 //! The result of `folkring cluster status`.
 //!
 //! The leader aggregates every node's health, so one request covers a cluster of any size. Without a
-//! leader, the reachable sequencers say what they are waiting for. The nodes of a local cluster are asked
-//! directly, which also shows a change that is younger than the last health report.
+//! leader, the reachable sequencers say what they are waiting for, and the nodes are asked directly. Those of a
+//! local cluster always are, which also shows a change that is younger than the last health report.
+
+mod conversion;
+mod diagnosis;
+mod observation;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use folkring_protocol::map::{NodeSpec, REPLICA_COUNT};
-use folkring_protocol::{ClusterMap, NodeId, Role, status as protocol};
+use folkring_protocol::map::REPLICA_COUNT;
+use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::addresses::list_endpoints;
+pub use self::diagnosis::format_bytes;
+pub(crate) use self::observation::Observation;
+use self::observation::SequencerViews;
 use crate::directory::ClusterDirectory;
-use crate::machine::ProcessState;
+use crate::machine::{Machine, ProcessState};
 use crate::operator::{Operator, find_leader};
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterState {
+    /// There is no problem.
+    Healthy,
+    /// There is a problem, but the leader accepts all writes.
+    Degraded,
+    /// The leader refuses writes to at least one shard.
+    RefusingWrites,
+    /// There is no leader.
+    #[default]
+    Unavailable,
+}
+
+impl ClusterState {
+    pub const ALL: [Self; 4] = [Self::Healthy, Self::Degraded, Self::RefusingWrites, Self::Unavailable];
+
+    pub fn as_str(self) -> &'static str {
+        ["healthy", "degraded", "refusing_writes", "unavailable"][self as usize]
+    }
+}
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ClusterStatus {
+    pub state: ClusterState,
+    /// The state and its causes in a few words.
+    pub summary: String,
     pub endpoints: Vec<String>,
     pub token_file: PathBuf,
     /// The commit revision, or 0 if no sequencer answered.
     pub revision: u64,
     pub map_version: u64,
-    /// For the operator: conditions such as a missing quorum.
+    /// For the operator: conditions such as a missing quorum. Empty only if `state` is healthy.
     pub problems: Vec<String>,
     /// `None` in a status that came through a gateway.
     pub slots: Option<SlotStatus>,
@@ -57,6 +90,12 @@ pub struct MachineStatus {
     pub pid: Option<u32>,
     /// The data directory, in a local cluster.
     pub directory: Option<PathBuf>,
+    /// This and the measurements are `None` if no node of the machine has reported.
+    pub version: Option<String>,
+    pub disk_free_bytes: Option<u64>,
+    /// Also `None` without measurable growth.
+    pub disk_full_in_s: Option<u64>,
+    pub cpu_load_percent: Option<u32>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -68,6 +107,8 @@ pub struct NodeStatus {
     pub shard_id: Option<u32>,
     pub is_leader: bool,
     pub healthy: bool,
+    /// The cluster has no leader and is too large for every node to be asked.
+    pub is_health_unknown: bool,
     pub revision: u64,
     /// Why the node is not healthy.
     pub detail: String,
@@ -86,6 +127,8 @@ impl ClusterStatus {
         self.list_nodes().any(|node| node.is_leader)
     }
 
+    /// Whether there is a leader and every node works. Other problems can remain, such as the different settings
+    /// during a rolling restart; `state` covers those too.
     pub fn is_healthy(&self) -> bool {
         self.has_leader() && self.list_nodes().all(|node| node.healthy)
     }
@@ -105,7 +148,8 @@ impl ClusterStatus {
     pub fn describe_problems(&self, max_line_count: usize) -> String {
         let mut lines = self.problems.clone();
         for machine in &self.machines {
-            for NodeStatus { role, node_id, detail, .. } in machine.nodes.iter().filter(|node| !node.healthy)
+            for NodeStatus { role, node_id, detail, .. } in
+                machine.nodes.iter().filter(|node| !node.healthy && !node.is_health_unknown)
             {
                 lines.push(format!("{role} {node_id} on machine {}: {detail}", machine.machine_id));
             }
@@ -120,68 +164,20 @@ impl ClusterStatus {
 
 pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatus> {
     let mut operator = Operator::open(directory)?;
-    let (leader, views) = fetch_current_views(&mut operator)?;
+    let (leader, mut views) = fetch_current_views(&mut operator)?;
     let map = operator.map();
-    let mut reports: BTreeMap<NodeId, protocol::NodeStatus> = if map.is_local || leader.is_none() {
-        let recipients = map.nodes.keys().filter(|node_id| map.is_local || views.contains_key(node_id));
-        let reports = operator.fetch_reports(recipients.copied())?;
-        reports.into_iter().map(|(node_id, report)| (node_id, report.status)).collect()
-    } else {
-        views
-            .values()
-            .flat_map(|view| &view.nodes)
-            .map(|health| (health.node_id, health.decode_status()))
-            .collect()
+    let observation = match leader.filter(|_| !map.is_local).and_then(|leader| views.remove_entry(&leader)) {
+        Some((leader, view)) => Observation::from_leader(leader, view),
+        None => Observation::probe_nodes(&operator, views, None)?,
     };
-    let machines = map.machines.iter().map(|(&machine_id, spec)| {
-        let machine = directory.get_machine(machine_id);
-        let mut processes = machine.read_processes();
-        let nodes = machine.list_nodes(map).map(|(node_id, _)| NodeStatus {
-            is_leader: leader == Some(node_id),
-            ..summarize_node(
-                node_id,
-                &map.nodes[&node_id],
-                processes.remove(&node_id),
-                reports.remove(&node_id),
-            )
-        });
-        MachineStatus {
-            machine_id: machine_id.0,
-            host: spec.address.host.clone(),
-            failure_domain: spec.address.failure_domain.clone(),
-            zone: spec.zone,
-            nodes: nodes.collect(),
-            pid: machine.find_supervisor().map(|pid| pid.as_raw_pid() as u32),
-            directory: map.is_local.then_some(machine.data_directory),
-        }
-    });
-    Ok(ClusterStatus {
-        endpoints: list_endpoints(operator.config(), map),
-        token_file: directory.admin_token_file(),
-        revision: views.values().map(|view| view.revision.0).max().unwrap_or(0),
-        map_version: map.version,
-        problems: list_problems(map, leader, &views),
-        slots: Some(map.as_ref().into()),
-        machines: machines.collect(),
-    })
-}
-
-type SequencerViews = BTreeMap<NodeId, protocol::ClusterStatus>;
-
-fn list_problems(map: &ClusterMap, leader: Option<NodeId>, views: &SequencerViews) -> Vec<String> {
-    let mut problems: Vec<String> = views.values().flat_map(|view| view.problems.clone()).collect();
-    problems.sort();
-    problems.dedup();
-    if leader.is_none() {
-        let sequencer_count = map.list_nodes(Role::Sequencer).count();
-        problems.insert(0, format!("no leader: {} of {sequencer_count} sequencers answered", views.len()));
-        if !map.is_local && !views.is_empty() && views.values().all(|view| view.revision.0 == 0) {
-            problems.push(
-                "a new cluster needs `folkring machine --initialize` before each host's first start".into(),
-            );
-        }
+    let mut status = observation.build_status(operator.config(), map);
+    status.token_file = directory.admin_token_file();
+    for machine_status in &mut status.machines {
+        let machine = directory.get_machine(MachineId(machine_status.machine_id));
+        add_processes(machine_status, &machine);
+        machine_status.directory = map.is_local.then_some(machine.data_directory);
     }
-    problems
+    Ok(status)
 }
 
 /// The leader with its view, or else the view of each sequencer that answers. Updates the operator's map.
@@ -203,29 +199,16 @@ fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Seque
     }
 }
 
-fn summarize_node(
-    node_id: NodeId,
-    spec: &NodeSpec,
-    process: Option<ProcessState>,
-    report: Option<protocol::NodeStatus>,
-) -> NodeStatus {
-    let ProcessState { pid, failure_count, last_error } = process.unwrap_or_default();
-    let (status, counters) = report.map(|report| (report.role, report.counters)).unwrap_or_else(|| {
-        let detail =
-            last_error.as_ref().map_or("no report".to_owned(), |error| format!("no report; {error}"));
-        (protocol::RoleStatus { detail, ..Default::default() }, Vec::new())
-    });
-    NodeStatus {
-        node_id: node_id.0,
-        role: spec.role.as_str().to_owned(),
-        pid,
-        shard_id: if let Role::Shard(shard_id) = spec.role { Some(shard_id.0.into()) } else { None },
-        is_leader: status.is_leader,
-        healthy: status.is_healthy,
-        revision: status.revision.0,
-        detail: status.detail,
-        failure_count,
-        last_error,
-        counters: counters.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+fn add_processes(status: &mut MachineStatus, machine: &Machine) {
+    status.pid = machine.find_supervisor().map(|pid| pid.as_raw_pid() as u32);
+    let mut processes = machine.read_processes();
+    for node in &mut status.nodes {
+        let ProcessState { pid, failure_count, last_error } =
+            processes.remove(&NodeId(node.node_id)).unwrap_or_default();
+        // Every report has counters.
+        if let Some(error) = last_error.as_ref().filter(|_| node.counters.is_empty()) {
+            node.detail += &format!("; {error}");
+        }
+        (node.pid, node.failure_count, node.last_error) = (pid, failure_count, last_error);
     }
 }

@@ -26,6 +26,8 @@ pub enum Role {
     Trader,
     /// Reads the book and proposes loops.
     Solver,
+    /// Reads the status, metrics and fleet statistics, and nothing of the book.
+    Monitor,
 }
 
 impl fmt::Display for Role {
@@ -34,6 +36,7 @@ impl fmt::Display for Role {
             Self::Admin => "admin",
             Self::Trader => "trader",
             Self::Solver => "solver",
+            Self::Monitor => "monitor",
         })
     }
 }
@@ -46,7 +49,8 @@ impl FromStr for Role {
             "admin" => Ok(Self::Admin),
             "trader" => Ok(Self::Trader),
             "solver" => Ok(Self::Solver),
-            _ => bail!("role {name:?} is not admin, trader or solver"),
+            "monitor" => Ok(Self::Monitor),
+            _ => bail!("role {name:?} is not admin, trader, solver or monitor"),
         }
     }
 }

@@ -166,7 +166,7 @@ class ReceiptPage(Struct, frozen=True):
 
 
 class FleetStatistics(Struct, frozen=True):
-    """Counters of one token subject, summed over the reachable gateways since each started."""
+    """Counters of one token subject, summed over all gateways and their restarts."""
 
     subject: str
     proposal_count: int

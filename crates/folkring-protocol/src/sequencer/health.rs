@@ -58,6 +58,7 @@ pub(super) fn build_cluster_status(
         map_version: context.map().version,
         nodes: Vec::new(),
         problems: Vec::new(),
+        is_refusing_writes: false,
     };
     if status.leader.is_none() {
         status.problems.push(describe_missing_leader(consensus));
@@ -72,6 +73,8 @@ pub(super) fn build_cluster_status(
     let reports =
         context.map().nodes.keys().filter_map(|&node_id| leader.health.get_report(context, node_id));
     status.nodes = reports.cloned().collect();
+    status.is_refusing_writes =
+        consensus.log().is_disk_full(context) || leader.durability.refusals().iter().any(Option::is_some);
     status.problems.extend(consensus.describe_impaired_voters());
     for (shard_id, refusal) in leader.durability.refusals().iter().enumerate() {
         status.problems.extend(refusal.as_ref().map(|refusal| match refusal {

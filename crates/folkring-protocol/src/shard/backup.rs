@@ -14,6 +14,8 @@ pub enum BackupRequest {
     Page { revision: Revision, cursor: ScanCursor, end_slot: Slot, limit: u32 },
     /// Gives a `Vec<CommittedBatch>`.
     Log { after_revision: Revision },
+    /// Tells the cluster that the archive holds every write from more than `age_ms` ago. It gives `()`.
+    Completed { age_ms: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -139,6 +139,14 @@ impl Caller {
         self.claims.role == Role::Solver
     }
 
+    pub fn can_monitor(&self) -> bool {
+        matches!(self.claims.role, Role::Admin | Role::Monitor)
+    }
+
+    pub fn check_monitor_access(&self) -> ApiResult<()> {
+        if self.can_monitor() { Ok(()) } else { self.check_access(false, "monitor the cluster") }
+    }
+
     pub fn check_admin_access(&self) -> ApiResult<()> {
         self.check_access(self.is_admin(), "administer the cluster")
     }
@@ -172,8 +180,9 @@ impl Caller {
         self.claims.member_id.is_none_or(|own_member_id| own_member_id == member_id.0)
     }
 
+    /// A monitor fails every such check, so it gains no access from a new one.
     fn check_access(&self, is_allowed: bool, action: impl std::fmt::Display) -> ApiResult<()> {
-        if is_allowed {
+        if is_allowed && self.claims.role != Role::Monitor {
             return Ok(());
         }
         let Claims { role, member_id, .. } = self.claims;

@@ -10,6 +10,7 @@ use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
 use super::reads::read_core;
+use crate::token::get_unix_time_ms;
 
 impl Service {
     pub async fn read_backup(
@@ -36,6 +37,10 @@ impl Service {
             BackupRequest::Log { after_revision } => {
                 read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
                 encode_value(&batches)
+            }
+            BackupRequest::Completed { age_ms } => {
+                *self.fleets.backup_time.lock() = Some(get_unix_time_ms().saturating_sub(age_ms));
+                Vec::new()
             }
         };
         Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use folkring_api::v1::{self, Reason};
-use folkring_book::{Revision, Subject};
+use folkring_api::v1::Reason;
+use folkring_book::{Revision, Subject, UnixMillis, WriteResult};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::{ApiError, ApiResult};
-use super::metrics::OperationKind;
+use super::metrics::{LATENCY_BUCKETS_S, OperationKind};
+use super::statistics::{FeedState, FleetCounts, Statistics};
 
 /// Further subjects are served but not listed.
-const MAX_LISTED_FLEET_COUNT: usize = 10_000;
+pub const MAX_LISTED_FLEET_COUNT: usize = 10_000;
 /// Feed and snapshot streams together.
 const MAX_STREAM_COUNT: usize = 4096;
 const MAX_STREAM_COUNT_PER_SUBJECT: usize = 1024;
@@ -23,10 +25,18 @@ const MAX_BUFFERED_BYTES_PER_SUBJECT: usize = 128 << 20;
 const MAX_UNREAD_BYTES_PER_SUBJECT: usize = 128 << 20;
 /// Exceeds every `Reason` number.
 pub const REASON_CAPACITY: usize = 32;
+/// The last bucket has no upper bound.
+pub const LATENCY_BUCKET_COUNT: usize = LATENCY_BUCKETS_S.len() + 1;
+pub const RECENT_LOOP_COUNT: usize = 4;
 
 pub struct Fleet {
     /// Indexed by `Reason`. A cleared proposal has the unspecified reason.
     proposal_counts: [AtomicU64; REASON_CAPACITY],
+    /// Of cleared proposals.
+    latency_counts: [AtomicU64; LATENCY_BUCKET_COUNT],
+    latency_sum_us: AtomicU64,
+    /// A ring buffer. An unused entry is 0.
+    recent_loop_revisions: [AtomicU64; RECENT_LOOP_COUNT],
     /// The last revision sent on each feed stream.
     feed_positions: Mutex<Vec<std::sync::Weak<AtomicU64>>>,
     buffered_byte_count: AtomicUsize,
@@ -38,6 +48,9 @@ impl Default for Fleet {
     fn default() -> Self {
         Self {
             proposal_counts: Default::default(),
+            latency_counts: Default::default(),
+            latency_sum_us: AtomicU64::new(0),
+            recent_loop_revisions: Default::default(),
             feed_positions: Mutex::default(),
             buffered_byte_count: AtomicUsize::new(0),
             unread_byte_count: AtomicUsize::new(0),
@@ -51,6 +64,24 @@ impl Fleet {
         if kind == OperationKind::Propose {
             self.count_proposals(reason, 1);
         }
+    }
+
+    /// Like [`Self::count_result`], for a result that can be a cleared loop.
+    pub fn record_result(
+        &self,
+        kind: OperationKind,
+        reason: Reason,
+        result: &WriteResult,
+        latency: Duration,
+    ) {
+        let (OperationKind::Propose, WriteResult::Committed(commit)) = (kind, result) else {
+            return self.count_result(kind, reason);
+        };
+        let loop_index = self.proposal_counts[reason as usize].fetch_add(1, Relaxed) as usize;
+        self.recent_loop_revisions[loop_index % RECENT_LOOP_COUNT].store(commit.revision.0, Relaxed);
+        let bucket_index = LATENCY_BUCKETS_S.partition_point(|&bound_s| bound_s < latency.as_secs_f64());
+        self.latency_counts[bucket_index].fetch_add(1, Relaxed);
+        self.latency_sum_us.fetch_add(latency.as_micros() as u64, Relaxed);
     }
 
     pub fn count_proposals(&self, reason: Reason, proposal_count: u64) {
@@ -75,32 +106,24 @@ impl Fleet {
         position
     }
 
-    pub fn get_statistics(&self, subject: &str, feed_revision: Revision) -> v1::FleetStatistics {
-        let counts = self.proposal_counts.each_ref().map(|count| count.load(Relaxed));
-        let (proposal_count, cleared_count) =
-            (counts.iter().sum::<u64>(), counts[Reason::Unspecified as usize]);
-        let reason_counts =
-            (0..).zip(counts).skip(1).filter(|(_, count)| *count > 0).filter_map(|(number, count)| {
-                Some((Reason::try_from(number).ok()?.as_str_name().to_owned(), count))
-            });
-        let positions: Vec<_> = self
-            .feed_positions
-            .lock()
-            .iter()
-            .filter_map(|position| Some(position.upgrade()?.load(Relaxed)))
-            .collect();
-        v1::FleetStatistics {
-            subject: subject.to_owned(),
-            proposal_count,
-            cleared_count,
-            win_rate: cleared_count as f64 / proposal_count.max(1) as f64,
-            reason_counts: reason_counts.collect(),
-            feed_lag_revisions: positions
-                .iter()
-                .min()
-                .map_or(0, |oldest| feed_revision.0.saturating_sub(*oldest)),
-            feed_stream_count: positions.len() as u32,
+    fn read_counts(&self) -> FleetCounts {
+        let load_value = |value: &AtomicU64| value.load(Relaxed);
+        let revisions = self.recent_loop_revisions.iter().map(load_value);
+        FleetCounts {
+            proposal_counts: self.proposal_counts.each_ref().map(load_value),
+            latency_counts: self.latency_counts.each_ref().map(load_value),
+            latency_sum_us: load_value(&self.latency_sum_us),
+            recent_loop_revisions: revisions.filter(|&revision| revision > 0).collect(),
         }
+    }
+
+    /// `None` without a feed stream.
+    fn read_feed_state(&self, feed_revision: u64) -> Option<FeedState> {
+        let streams = self.feed_positions.lock();
+        let positions =
+            Vec::from_iter(streams.iter().filter_map(|stream| Some(stream.upgrade()?.load(Relaxed))));
+        let lag_revisions = feed_revision.saturating_sub(*positions.iter().min()?);
+        Some(FeedState { stream_count: positions.len() as u32, lag_revisions })
     }
 }
 
@@ -143,12 +166,21 @@ impl Drop for BufferReservation {
 
 pub struct FleetRegistry {
     fleets: Mutex<BTreeMap<Subject, Arc<Fleet>>>,
+    /// The last revision of the feed, from which lags are measured.
+    feed_revision: AtomicU64,
+    /// That of the last backup which was reported to this process.
+    pub backup_time: Mutex<Option<UnixMillis>>,
     stream_permits: Arc<Semaphore>,
 }
 
 impl Default for FleetRegistry {
     fn default() -> Self {
-        Self { fleets: Mutex::default(), stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)) }
+        Self {
+            fleets: Mutex::default(),
+            feed_revision: AtomicU64::new(0),
+            backup_time: Mutex::default(),
+            stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
+        }
     }
 }
 
@@ -163,12 +195,28 @@ impl FleetRegistry {
         fleets.entry(subject.clone()).or_default().clone()
     }
 
-    pub fn list_statistics(&self, feed_revision: Revision) -> Vec<v1::FleetStatistics> {
-        self.fleets
-            .lock()
-            .iter()
-            .map(|(subject, fleet)| fleet.get_statistics(subject, feed_revision))
-            .collect()
+    pub fn set_feed_revision(&self, revision: Revision) {
+        self.feed_revision.store(revision.0, Relaxed);
+    }
+
+    pub fn read_statistics(&self) -> Statistics {
+        self.read_fleet_statistics(self.fleets.lock().iter())
+    }
+
+    /// Omits the subjects that have neither proposed a loop nor follow the feed.
+    pub fn read_fleet_statistics<'a>(
+        &self,
+        fleets: impl IntoIterator<Item = (&'a Subject, &'a Arc<Fleet>)>,
+    ) -> Statistics {
+        let mut statistics = Statistics::default();
+        statistics.totals.backup_time = *self.backup_time.lock();
+        for (subject, fleet) in fleets {
+            let counts = Some(fleet.read_counts()).filter(|counts| counts.count_proposals() > 0);
+            let feed_state = fleet.read_feed_state(self.feed_revision.load(Relaxed));
+            statistics.totals.fleets.extend(counts.map(|counts| (subject.clone(), counts)));
+            statistics.feeds.extend(feed_state.map(|state| (subject.clone(), state)));
+        }
+        statistics
     }
 
     pub fn admit_stream(&self, fleet: &Fleet) -> ApiResult<StreamPermit> {

@@ -19,6 +19,7 @@ use super::error::{ApiError, ApiResult, get_http_status};
 use super::feed::{FeedFormat, encode_error_event};
 use super::fleets::BufferReservation;
 use super::json::{check_required_ids, create_json_response, decode_body, decode_query, read_body};
+use super::scrape::ScrapeScope;
 use super::timing::add_timing_header;
 
 type SharedService = State<Arc<Service>>;
@@ -103,6 +104,8 @@ pub fn create_router(service: Arc<Service>) -> Router {
         .route("/healthz", get(get_health))
         .route("/metrics", get(get_gateway_metrics))
         .route("/metrics/cluster", get(get_cluster_metrics))
+        .route("/metrics/targets", create_discovery_route(ScrapeScope::Gateway))
+        .route("/metrics/cluster/targets", create_discovery_route(ScrapeScope::Cluster))
         .fallback(async |request: Request| refuse_route(StatusCode::NOT_FOUND, request).await)
         .method_not_allowed_fallback(async |request: Request| {
             refuse_route(StatusCode::METHOD_NOT_ALLOWED, request).await
@@ -239,6 +242,12 @@ async fn get_cluster_metrics(
     Extension(caller): Authentication,
 ) -> ApiResult<Response> {
     Ok((METRICS_HEADERS, service.encode_cluster_metrics(&*caller?).await?).into_response())
+}
+
+fn create_discovery_route(scope: ScrapeScope) -> MethodRouter<Arc<Service>> {
+    get(move |service: SharedService, Extension(caller): Authentication| async move {
+        ApiResult::Ok(create_json_response(StatusCode::OK, &service.list_scrape_targets(&*caller?, scope)?))
+    })
 }
 
 async fn refuse_route(status: StatusCode, request: Request) -> Response {

@@ -1,12 +1,10 @@
-//! Prometheus metrics. `/metrics` describes one gateway. `/metrics/cluster` describes every node, from the health
-//! reports that relays carry to the leader anyway, so no scraper needs to reach the other roles.
+//! The counters and histograms that a gateway maintains as it serves requests.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkring_api::v1::{self, Outcome, Reason};
+use folkring_api::v1::{Outcome, Reason};
 use folkring_book::Operation;
-use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -14,15 +12,10 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use rustc_hash::FxHashMap;
 
-use super::Service;
-use super::auth::Caller;
-use super::error::ApiResult;
-
-const LATENCY_BUCKETS_S: [f64; 15] =
+pub const LATENCY_BUCKETS_S: [f64; 15] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
-type OwnedLabels = Vec<(&'static str, String)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum OperationKind {
@@ -56,7 +49,7 @@ impl OperationKind {
 }
 
 pub struct Metrics {
-    registry: Registry,
+    pub registry: Registry,
     write_counts: Family<Labels<3>, Counter>,
     write_latencies: Family<Labels<2>, Histogram>,
     pub undecoded_refusal_count: Counter,
@@ -71,11 +64,11 @@ pub struct Metrics {
     pub snapshot_offer_count: Counter,
 }
 
-fn create_registry() -> Registry {
+pub fn create_registry() -> Registry {
     Registry::with_prefix("folkring")
 }
 
-fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+pub fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
@@ -165,77 +158,5 @@ impl WriteRecorder {
         });
         counter.inc();
         histogram.observe(latency.as_secs_f64());
-    }
-}
-
-impl Service {
-    /// A caller other than an admin sees no other fleet and none of the node's internal counters.
-    pub async fn encode_gateway_metrics(&self, caller: &Caller) -> ApiResult<String> {
-        let fleets = self.get_fleet_statistics(caller, v1::GetFleetStatisticsRequest {}).await?.fleets;
-        let registry = &mut create_registry();
-        add_metric::<Gauge>(registry, "ready", "1 if the gateway follows the log")
-            .set(self.core.view.borrow().is_ready.into());
-        add_metric::<Gauge>(registry, "revision", "Last revision in the feed")
-            .set(self.feed.get_last_revision().0 as i64);
-        add_fleet_metrics(registry, fleets);
-        if caller.is_admin() {
-            let values: Family<Labels<1>, Gauge> =
-                add_metric(registry, "gateway_value", "Counters and gauges of the gateway node");
-            for (name, value) in self.core.list_counters().await {
-                values.get_or_create(&[("name", name)]).set(value as i64);
-            }
-        }
-        let mut text = String::new();
-        encode_registry(&mut text, &self.metrics.registry)
-            .and_then(|()| encode(&mut text, registry))
-            .expect("writing to a String cannot fail");
-        Ok(text)
-    }
-
-    pub async fn encode_cluster_metrics(&self, caller: &Caller) -> ApiResult<String> {
-        let status = self.get_cluster_status(caller, Default::default()).await?;
-        let registry = &mut create_registry();
-        add_metric::<Gauge>(registry, "cluster_revision", "Commit revision").set(status.revision as i64);
-        add_metric::<Gauge>(registry, "cluster_problems", "Problems in `cluster status`")
-            .set(status.problems.len() as i64);
-        let leader_count: Gauge =
-            add_metric(registry, "cluster_leaders", "Sequencers that report leadership");
-        let health: Family<OwnedLabels, Gauge> =
-            add_metric(registry, "node_healthy", "1 if the node is healthy");
-        let values: Family<OwnedLabels, Gauge> =
-            add_metric(registry, "role_value", "Counters and gauges of nodes, summed by role");
-        for machine in status.machines {
-            for node in machine.nodes {
-                let role = ("role", node.role);
-                let labels = vec![
-                    ("machine_id", machine.machine_id.to_string()),
-                    ("node_id", node.node_id.to_string()),
-                    role.clone(),
-                ];
-                health.get_or_create(&labels).set(node.healthy.into());
-                leader_count.inc_by(node.is_leader.into());
-                for (name, value) in node.counters {
-                    values.get_or_create(&vec![role.clone(), ("name", name)]).inc_by(value as i64);
-                }
-            }
-        }
-        let mut text = String::new();
-        encode(&mut text, registry).expect("writing to a String cannot fail");
-        Ok(text)
-    }
-}
-
-fn add_fleet_metrics(registry: &mut Registry, fleets: Vec<v1::FleetStatistics>) {
-    let proposal_counts: Family<OwnedLabels, Counter> =
-        add_metric(registry, "fleet_proposals", "Proposals by fleet");
-    let cleared_counts: Family<OwnedLabels, Counter> =
-        add_metric(registry, "fleet_cleared", "Cleared proposals by fleet");
-    let lags: Family<OwnedLabels, Gauge> =
-        add_metric(registry, "fleet_feed_lag_revisions", "Revisions not yet sent to the fleet");
-    for fleet in fleets {
-        let labels = vec![("subject", fleet.subject)];
-        proposal_counts.get_or_create(&labels).inc_by(fleet.proposal_count);
-        cleared_counts.get_or_create(&labels).inc_by(fleet.cleared_count);
-        lags.get_or_create(&labels).set(fleet.feed_lag_revisions as i64);
     }
 }

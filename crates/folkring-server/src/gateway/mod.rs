@@ -11,6 +11,7 @@
 mod admin;
 mod auth;
 mod backup;
+mod cluster_status;
 mod console;
 mod core_link;
 mod error;
@@ -31,7 +32,9 @@ mod parse_errors;
 mod reads;
 mod result_pacer;
 mod result_queue;
+mod scrape;
 mod snapshot;
+mod statistics;
 mod timing;
 mod visibility;
 mod writes;
@@ -39,11 +42,14 @@ mod writes;
 use std::sync::Arc;
 
 use anyhow::Context;
+use folkring_protocol::NodeId;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::core_link::FrontEnd;
+pub use self::statistics::StatisticsMessage;
 use crate::bundle::ClusterConfig;
+use crate::machine::Machine;
 use crate::token::Verifier;
 
 pub struct FrontEndConfig {
@@ -51,6 +57,8 @@ pub struct FrontEndConfig {
     /// `None` only on loopback.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub cluster: ClusterConfig,
+    pub machine: Machine,
+    pub node_id: NodeId,
     /// Threads for client connections. With 0 they share the caller's runtime, which is best on one core.
     pub worker_thread_count: usize,
 }
@@ -64,6 +72,8 @@ struct Service {
     fleets: Arc<fleets::FleetRegistry>,
     metrics: Arc<metrics::Metrics>,
     snapshots: snapshot::Snapshots,
+    statistics: statistics::StatisticsHandle,
+    status_probe: cluster_status::StatusProbe,
     submitted_weights: Arc<intake::ClassWeights>,
 }
 
@@ -73,7 +83,11 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
     let verifier = Verifier::new(&config.cluster.token_public_keys)?;
     let metrics = Arc::new(metrics::Metrics::new());
     let fleets = Arc::new(fleets::FleetRegistry::default());
-    let (front_end, core, log_events) = core_link::create_link(metrics.clone());
+    let (mut front_end, core, log_events) = core_link::create_link(metrics.clone());
+    let node_directory = config.machine.node_directory(config.node_id);
+    let (statistics_link, statistics, exchange_statistics) =
+        statistics::create_task(config.node_id, node_directory, fleets.clone(), core.view.clone());
+    front_end.statistics = Some(statistics_link);
     let (snapshots, pace_chunks) = snapshot::Snapshots::new(config.worker_thread_count);
     let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
     let service = Arc::new(Service {
@@ -84,6 +98,8 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
         fleets,
         metrics,
         snapshots,
+        statistics,
+        status_probe: cluster_status::StatusProbe::new(config.machine),
         submitted_weights: Arc::default(),
     });
 
@@ -96,6 +112,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
             return;
         }
         tokio::spawn(pace_chunks);
+        tokio::spawn(exchange_statistics);
         let tls = config.tls.map(TlsAcceptor::from);
         let acceptor = tokio::spawn(listener::accept_connections(listener, tls, service.clone()));
         feed::publish_frames(&service, log_events).await;

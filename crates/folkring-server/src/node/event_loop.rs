@@ -20,6 +20,7 @@ use uuid::Uuid;
 use super::affinity::NodeAffinity;
 use super::disk::DiskLanes;
 use super::faults::FaultInjector;
+use super::machine_monitor::MachineMonitor;
 use super::timer::DeadlineTimer;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
@@ -49,6 +50,7 @@ pub struct EventLoop {
     own_messages: Vec<Message>,
     turn_count: u64,
     contention: ContentionMeter,
+    machine_monitor: MachineMonitor,
     next_counter_update_at: Instant,
 }
 
@@ -77,6 +79,7 @@ impl EventLoop {
             own_messages: Vec::new(),
             turn_count: 0,
             contention: ContentionMeter::default(),
+            machine_monitor: MachineMonitor::default(),
             next_counter_update_at: Instant::now(),
         })
     }
@@ -138,12 +141,19 @@ impl EventLoop {
             self.node.handle_disk_completion(completion);
         }
         let mut operator_requests = Vec::new();
+        let statistics = self.front_end.as_ref().and_then(|front_end| front_end.statistics.as_ref());
         let has_more_input = self.transport.poll_receive(task, now, |event| match event {
             Event::Message { from, message: Envelope::Protocol(message) } => {
                 self.node.handle_message(from, message)
             }
+            Event::Message { from, message: Envelope::Statistics(message) } => {
+                statistics.inspect(|link| link.handle_message(from, *message));
+            }
             Event::Message { from, message } => operator_requests.push((from, message)),
-            Event::LinkDown { peer } => self.node.handle_link_down(peer),
+            Event::LinkDown { peer } => {
+                statistics.inspect(|link| link.handle_link_down(peer));
+                self.node.handle_link_down(peer)
+            }
         });
         for (operator, request) in operator_requests {
             self.answer_operator(operator, request);
@@ -159,6 +169,11 @@ impl EventLoop {
         let deadline = self.node.poll();
         if let Some((front_end, (core, context))) = self.front_end.as_mut().zip(self.node.as_gateway()) {
             front_end.drain_output(core, context);
+            while let Some((peer, message)) =
+                front_end.statistics.as_mut().and_then(|link| link.take_message(task))
+            {
+                self.transport.send_message(peer, Channel::Bulk, &Envelope::Statistics(Box::new(message)));
+            }
         }
         self.started_at.checked_add(Duration::from_micros(deadline.0))
     }
@@ -187,6 +202,8 @@ impl EventLoop {
         let (context, traffic) = (&mut self.node.context, self.transport.traffic());
         self.next_counter_update_at = Instant::now() + context.settings.health_interval();
         self.affinity.update_core(context.map(), context.node_id);
+        let report = self.node.machine_report.get_or_insert_default();
+        self.machine_monitor.update_report(report, context, &self.machine.data_directory);
         context.set_gauge("uptime_us", context.now.0);
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);
@@ -214,7 +231,9 @@ impl EventLoop {
                 Envelope::Report(Box::new(NodeReport { incarnation, status, host: HostUsage::read() }))
             }
             Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
-            Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) => return,
+            Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) | Envelope::Statistics(_) => {
+                return;
+            }
         };
         self.transport.send_message(operator, Channel::Bulk, &reply);
     }

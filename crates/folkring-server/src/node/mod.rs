@@ -2,8 +2,10 @@
 
 mod affinity;
 mod disk;
+mod disk_forecast;
 mod event_loop;
 mod faults;
+mod machine_monitor;
 mod time_slice;
 mod timer;
 
@@ -12,7 +14,6 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_protocol::map::MachineAddress;
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
@@ -118,7 +119,9 @@ fn connect_node(
     let mut affinity = NodeAffinity::new();
     affinity.avoid_reserved_cores(&map);
     let front_end = (spec.role == Role::Gateway)
-        .then(|| start_gateway_front_end(config, &map, address, credentials.as_ref(), host_core_count))
+        .then(|| {
+            start_gateway_front_end(config, &map, &machine, node_id, credentials.as_ref(), host_core_count)
+        })
         .transpose()?;
     let identity = Identity { cluster_id, epoch: map.epoch, node_id, incarnation: node.context.incarnation };
     let transport = Transport::start(identity, credentials, listeners);
@@ -128,10 +131,12 @@ fn connect_node(
 fn start_gateway_front_end(
     config: &ClusterConfig,
     map: &ClusterMap,
-    address: &MachineAddress,
+    machine: &Machine,
+    node_id: NodeId,
     credentials: Option<&MachineCredentials>,
     host_core_count: usize,
 ) -> Result<FrontEnd> {
+    let address = &map.machines[&machine.machine_id].address;
     let tls = match uses_client_tls(config, &address.host) {
         true => Some(credentials.context("the gateway needs a certificate")?.gateway_config()),
         false => None,
@@ -146,6 +151,8 @@ fn start_gateway_front_end(
         listener: bind_host_port(&address.host, address.client_port)?,
         tls,
         cluster: config.clone(),
+        machine: machine.clone(),
+        node_id,
         worker_thread_count: worker_thread_count.min(MAX_GATEWAY_WORKER_COUNT),
     })
 }

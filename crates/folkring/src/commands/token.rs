@@ -21,7 +21,7 @@ pub struct Arguments {
 enum Command {
     /// Sign a token with the key in the cluster's directory, and print it
     Create {
-        /// admin, trader or solver
+        /// admin, trader, solver or monitor
         #[arg(long)]
         role: Role,
         /// The token's owner, and the scope of its request ids

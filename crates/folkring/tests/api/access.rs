@@ -61,11 +61,36 @@ fn limits_reads_to_role_and_member() {
         ("/v1/gateways", [200, 200, 200]),
         ("/v1/identity", [200, 200, 200]),
         ("/v1/cluster", [403, 403, 403]),
-        ("/metrics/cluster", [403, 403, 403]),
+        ("/metrics/cluster", [403, 403, 200]),
+        ("/metrics/targets", [403, 403, 403]),
     ] {
         let statuses = callers.each_ref().map(|api| api.build_get(path).call().unwrap().status().as_u16());
         assert_eq!(statuses, expected_statuses, "{path}");
     }
+}
+
+#[test]
+fn lets_a_monitor_read_the_health_but_nothing_of_the_book() {
+    let (monitor, offers) = (Api::for_role(Role::Monitor, None), Api::for_admin().post_ring(3, json!({})));
+    for path in
+        ["/metrics", "/metrics/cluster", "/metrics/targets", "/v1/cluster", "/v1/fleets", "/v1/gateways"]
+    {
+        monitor.get(path).expect_success();
+    }
+    let expect_denial = |reply: Reply| reply.expect_error(403, "PERMISSION_DENIED", "role monitor may not");
+    let [offer_id, member_id] = ["offer_id", "member_id"].map(|name| parse_u64(&offers[0][name]));
+    let paths = format!(
+        "offers?offer_ids={offer_id} members/{member_id}/offers members/{member_id}/fills snapshot changes activity \
+         fills receipts proposals/x"
+    );
+    for path in paths.split(' ') {
+        expect_denial(monitor.get(&format!("/v1/{path}")));
+    }
+    expect_denial(monitor.post("/v1/offers", create_post(json!({}))));
+    expect_denial(monitor.change_offer(&offers[0], "cancel", json!({})));
+    expect_denial(monitor.post("/v1/proposals", create_proposal(&offers, 1)));
+    expect_denial(monitor.post("/v1/tokens/revoke", json!({ "subject": "nobody" })));
+    expect_denial(monitor.post("/v1/cluster/commands", "{}"));
 }
 
 #[test]

@@ -39,11 +39,15 @@ fn counts_fleet_results_and_exports_every_metric_that_monitoring_files_use() {
             "version",
         );
     }
+    let mut fleets = solver.get("/v1/fleets").expect_success()["fleets"].take();
+    assert_eq!(fleets[0]["latency_counts"].take().as_array().unwrap().iter().map(parse_u64).sum::<u64>(), 1);
+    assert!(parse_u64(&fleets[0]["latency_sum_us"].take()) > 0);
     let expected = json!([{
         "subject": r#"fleet "7"\"#, "proposal_count": "4", "cleared_count": "1", "win_rate": 0.25,
         "reason_counts": { "STALE_VERSION": "3" }, "feed_lag_revisions": "0", "feed_stream_count": 0,
+        "latency_counts": null, "latency_sum_us": null,
     }]);
-    assert_eq!(solver.get("/v1/fleets").expect_success()["fleets"], expected);
+    assert_eq!(fleets, expected);
 
     let fetch_metrics = |path| admin.get(path).expect_success().as_str().unwrap().to_owned();
     // Node counters arrive with the health reports, which a new leader lacks for up to `health_interval_ms`.
@@ -51,6 +55,7 @@ fn counts_fleet_results_and_exports_every_metric_that_monitoring_files_use() {
     wait_until(|| {
         text = fetch_metrics("/metrics/cluster");
         text.lines().any(|line| line == "folkring_cluster_leaders 1")
+            && text.contains("folkring_cluster_fleet_cleared_total{")
     });
     text += &fetch_metrics("/metrics");
     assert!(text.contains(r#"folkring_fleet_proposals_total{subject="fleet \"7\"\\"} 4"#), "{text}");
@@ -63,6 +68,20 @@ fn counts_fleet_results_and_exports_every_metric_that_monitoring_files_use() {
             "metric {name} is not exported"
         );
     }
+}
+
+#[test]
+fn lists_an_added_machine_as_a_scrape_target() {
+    let cluster = start_cluster(&[]);
+    let monitor = Api::for_gateway(&cluster, 0)
+        .with_token(&cluster.create_token(Role::Monitor, "scraper", None).unwrap());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_folkring"));
+    command.env_clear().args(["cluster", "add-machines", "--count", "1", "--directory"]);
+    assert!(command.arg(cluster.directory().path()).output().unwrap().status.success());
+    let address = cluster.get_access().unwrap().endpoints[3].replace("http://", "");
+    let expected = json!({ "targets": [address], "labels": { "__scheme__": "http", "machine_id": "3" } });
+    wait_until(|| monitor.get("/metrics/targets").expect_success()[3] == expected);
+    assert_eq!(monitor.get("/metrics/cluster/targets").expect_success().as_array().unwrap().len(), 3);
 }
 
 #[test]

@@ -289,3 +289,32 @@ fn snapshot_outlasts_max_pin_and_restores_every_offer_and_receipt() {
     run_command(cluster.directory(), "cluster start").unwrap();
     assert_eq!(read_state(), expected);
 }
+
+#[test]
+fn reports_the_age_of_the_last_backup_at_every_gateway() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = format!("{}/archive", temporary.path().display());
+    let fetch_age_s = |gateway_index| -> Option<f64> {
+        let metrics = Api::for_gateway(&cluster, gateway_index).get("/metrics/cluster").expect_success();
+        metrics
+            .as_str()?
+            .lines()
+            .find_map(|line| line.strip_prefix("folkring_backup_age_seconds "))?
+            .parse()
+            .ok()
+    };
+    wait_until(|| fetch_age_s(0) == Some(f64::INFINITY));
+    let is_backed_up = |time: std::time::Instant, gateway_index| {
+        let elapsed_s = time.elapsed().as_secs_f64();
+        fetch_age_s(gateway_index).is_some_and(|age_s| age_s < elapsed_s)
+    };
+    let before_snapshot = std::time::Instant::now();
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    wait_until(|| (0..3).all(|gateway_index| is_backed_up(before_snapshot, gateway_index)));
+
+    // An archiver keeps the age low even if nothing is written.
+    let after_snapshot = std::time::Instant::now();
+    assert!(!is_backed_up(after_snapshot, 0));
+    let _archiver = Archiver::start(&cluster, &location);
+    wait_until(|| is_backed_up(after_snapshot, 0));
+}

@@ -1,5 +1,9 @@
 //! A cluster from `cluster init`: TCP with mutual TLS between machines, and TLS for clients, all on loopback.
 
+#[allow(dead_code, reason = "these tests use only a part of the console tests' helpers")]
+#[path = "../api/console/browser.rs"]
+mod browser;
+
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -8,7 +12,7 @@ use folkring_client::{Connector, v1};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use serde_json::{Value, json};
 
-use crate::api::allocate_id;
+use crate::api::{Api, TIMEOUT, allocate_id};
 use crate::support::*;
 use crate::workload::Workload;
 
@@ -209,4 +213,24 @@ fn restored_hosts_start_one_by_one_and_fill_a_host_without_data() {
     wait_until_healthy(&hosts.directory);
     let access = hosts.directory.read_admin_access().unwrap();
     assert_eq!(crate::api::Api::new(&access.endpoints[2], &access.token).get_offer(&offer), offer);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn console_works_over_tls_with_and_without_a_leader() {
+    let mut hosts = Hosts::start();
+    Workload::start(&hosts.directory).verify_results();
+    let access = hosts.directory.read_admin_access().unwrap();
+    let browser = browser::Browser::open_console(&Api::new(&access.endpoints[0], &access.token));
+    assert_eq!(browser.run_script("return location.protocol", json!([])), "https:");
+    for (selector, text) in
+        [("header", "18 of 18 nodes healthy"), ("#loops", "good"), ("#fleets", "Win rate")]
+    {
+        browser.wait_for_text(selector, text);
+    }
+    (1..3).for_each(|index| hosts.stop_machine(index));
+    browser.wait_for_text(
+        "#problems",
+        &format!("no node reports from machines 1 ({0}), 2 ({0})", hosts.address),
+    );
 }

@@ -1,13 +1,14 @@
-// The cluster map. A large cluster is one cell per machine, grouped by failure domain; only unhealthy machines
-// and the selected one list their nodes.
+// The health in the header, and the cluster map. A large cluster is one cell per machine, grouped by failure domain;
+// only unhealthy machines and the selected one list their nodes.
 
-import { createElement, replaceContent } from "./elements.js";
+import { createElement, formatNumber, replaceContent } from "./elements.js";
 
 const MAX_LISTED_MACHINE_COUNT = 8;
 
 let selectedMachineId = null;
 
 function selectClass(nodes) {
+  if (nodes.some((node) => node.is_health_unknown)) return "unknown";
   if (nodes.some((node) => !node.healthy)) return "failure";
   return nodes.some((node) => node.is_leader) ? "leader" : "";
 }
@@ -16,12 +17,21 @@ function describeMachine(machine) {
   return `machine ${machine.machine_id} (${machine.host})`;
 }
 
+function describeResources({ version, cpu_load_percent: cpuLoadPercent, disk_free_bytes: freeBytes }) {
+  if (version === undefined) return "no report";
+  return `version ${version}, CPU ${formatNumber(cpuLoadPercent)}%, ${formatNumber(freeBytes / 2 ** 30)} GiB free`;
+}
+
 function createMachineRow(machine) {
   const nodes = machine.nodes.map((node) => {
-    const words = [node.role, node.shard_id ?? "", node.is_leader ? "(leader)" : "", node.detail];
-    return createElement("span", { class: `node ${selectClass([node])}` }, words.join(" "));
+    const detail = machine.version === undefined ? "" : node.detail;
+    const words = [node.role, node.shard_id ?? "", node.is_leader ? "(leader)" : "", detail];
+    // Problems name sequencers by their node ids.
+    if (node.role === "sequencer") words[1] = `node ${node.node_id}`;
+    return createElement("span", { class: `node ${selectClass([node])}`, title: `node ${node.node_id}` }, words.join(" "));
   });
-  return createElement("div", { class: "machine" }, createElement("span", {}, describeMachine(machine)), ...nodes);
+  const name = createElement("span", {}, describeMachine(machine), createElement("small", {}, describeResources(machine)));
+  return createElement("div", { class: "machine" }, name, createElement("div", {}, ...nodes));
 }
 
 function createGrids(status) {
@@ -39,15 +49,19 @@ function createGrids(status) {
   ]);
 }
 
+export function renderHealth(state, text, problems) {
+  replaceContent("health", createElement("span", { class: state }, text));
+  replaceContent("problems", ...problems.map((problem) => createElement("li", {}, problem)));
+}
+
 export function renderCluster(status) {
-  const { machines, problems } = status;
+  const { state, summary, machines, problems } = status;
   const nodes = machines.flatMap((machine) => machine.nodes);
   const healthyCount = nodes.filter((node) => node.healthy).length;
-  replaceContent("cluster-summary", `${machines.length} machines, ${healthyCount} of ${nodes.length} nodes healthy`);
+  renderHealth(state, `${summary}, ${healthyCount} of ${nodes.length} nodes healthy`, problems);
   const isLarge = machines.length > MAX_LISTED_MACHINE_COUNT;
   const selected = machines.filter((machine) => machine.machine_id === selectedMachineId);
   const unhealthy = machines.filter((machine) => selectClass(machine.nodes) === "failure");
   const listed = isLarge ? [...new Set([...selected, ...unhealthy])].slice(0, MAX_LISTED_MACHINE_COUNT) : machines;
-  replaceContent("cluster", ...problems.map((problem) => createElement("p", { class: "failure" }, problem)),
-    ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
+  replaceContent("cluster", ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
 }

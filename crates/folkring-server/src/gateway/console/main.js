@@ -1,105 +1,81 @@
 // Signs in, shows the panels that the token's role may read, and refreshes each of them independently.
 
-import { renderCluster } from "./cluster.js";
-import { createElement, createNote, createTable, formatNumber, replaceContent } from "./elements.js";
-import { lookups } from "./lookup.js";
+import { renderActivity } from "./activity.js";
+import { renderCluster, renderHealth } from "./cluster.js";
+import { createElement, getElement, replaceContent } from "./elements.js";
+import { renderFleets } from "./fleets.js";
+import { enableLookup } from "./lookup.js";
 import { renderMetrics } from "./rates.js";
-import { createRing } from "./ring.js";
+import { endSession, fetchRoute, getSavedToken, startSession, takeNotice } from "./session.js";
 
-const TOKEN_KEY = "folkring-token";
-const SHOWN_LOOP_COUNT = 4;
+// A panel whose request has had no answer for this long discards its values.
+const STALE_TIMEOUT_MS = 5000;
 
-const getElement = (id) => document.getElementById(id);
-const errorsByPath = new Map();
-const session = { scopes: {}, fetchJson: async (path) => JSON.parse(await fetchText(path)) };
-
-async function fetchText(path) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(path, { headers, cache: "no-store" });
-  const text = await response.text();
-  if (response.ok) return text;
-  const { reason, message } = JSON.parse(text);
-  throw new Error(`${reason}: ${message}`);
-}
-
-async function pollRoute(path, intervalMs, renderText) {
-  if (!document.hidden) {
-    try {
-      renderText(await fetchText(path));
-      errorsByPath.delete(path);
-    } catch (error) {
-      errorsByPath.set(path, error.message);
+// Repeats `refreshPanels`, which fills the elements whose `data-source` is `source`. They never keep an old value.
+async function pollSource(source, intervalMs, refreshPanels) {
+  const showFailure = (message) => {
+    for (const { id, tagName } of document.querySelectorAll(`[data-source=${source}]`)) {
+      replaceContent(id, tagName === "DIV" ? createElement("p", { class: "failure" }, message) : "");
     }
-    replaceContent("error", ...[...errorsByPath.values()].slice(0, 1));
-  }
-  setTimeout(pollRoute, intervalMs, path, intervalMs, renderText);
-}
-
-function renderActivity({ recent_loops: receipts, hot_offers: offers }) {
-  const rings = receipts.slice(0, SHOWN_LOOP_COUNT).map(createRing);
-  replaceContent("loops", ...(rings.length > 0 ? rings : [createNote("None.")]));
-  const createLink = (offerId) => createElement("button", {
-    onclick: () => {
-      getElement("lookup-kind").value = "offer";
-      getElement("lookup-id").value = offerId;
-      getElement("lookup").requestSubmit();
-    },
-  }, offerId);
-  const rows = offers.map((offer) => [createLink(offer.offer_id), formatNumber(offer.change_count)]);
-  replaceContent("hot-offers", createTable(["Offer", "Changes"], rows));
-}
-
-function renderFleets({ fleets }) {
-  const rows = fleets
-    .filter((fleet) => fleet.proposal_count !== "0" || fleet.feed_stream_count > 0)
-    .sort((left, right) => right.cleared_count - left.cleared_count)
-    .map((fleet) => [
-      fleet.subject, formatNumber(fleet.cleared_count), `${formatNumber(100 * fleet.win_rate)}%`,
-      formatNumber(fleet.feed_lag_revisions),
-    ]);
-  replaceContent("fleets", createTable(["Fleet", "Cleared", "Win rate", "Lag"], rows));
-}
-
-async function submitLookup(event) {
-  event.preventDefault();
-  const [kind, id, solver] = ["kind", "id", "solver"].map((name) => getElement(`lookup-${name}`).value);
-  const nodes = await lookups[kind](session, kind === "proposal" ? id : id.trim(), solver)
-    .catch((error) => [createElement("p", { class: "failure" }, error.message)]);
-  replaceContent("lookup-result", ...nodes);
-  getElement("lookup-result").scrollIntoView({ block: "nearest" });
-}
-
-async function signIn() {
-  const { subject, role, member_id: memberId } = await session.fetchJson("/v1/identity");
-  session.scopes = {
-    admin: role === "admin", book: memberId === undefined, fills: role !== "solver", proposals: role !== "trader",
+    if (source === "health") renderHealth("unknown", "Health unknown", [message]);
   };
-  for (const element of document.querySelectorAll("[data-scope]")) element.hidden = !session.scopes[element.dataset.scope];
-  replaceContent("identity", `${subject} (${role}${session.scopes.book ? "" : ` of member ${memberId}`})`);
-  replaceContent("error");
+  if (!document.hidden) {
+    const timer = setTimeout(showFailure, STALE_TIMEOUT_MS, `The gateway at ${location.host} has not answered yet.`);
+    await refreshPanels().catch((error) => showFailure(error.message));
+    clearTimeout(timer);
+  }
+  setTimeout(pollSource, intervalMs, source, intervalMs, refreshPanels);
+}
+
+async function refreshGatewayHealth() {
+  await fetchRoute("/v1/identity");
+  await fetchRoute("/healthz");
+  renderHealth("healthy", "Gateway serving", []);
+}
+
+function showPanels({ subject, role, member_id: memberId }) {
+  const isOperator = role === "admin" || role === "monitor";
+  const scopes = {
+    admin: role === "admin",
+    cluster: isOperator,
+    totals: role !== "solver" && memberId === undefined,
+    fleets: isOperator || role === "solver",
+    own: role === "solver",
+    book: role !== "monitor" && memberId === undefined,
+    lookup: role !== "monitor",
+    fills: role !== "solver",
+    proposals: role !== "trader",
+  };
+  for (const element of document.querySelectorAll("[data-scope]")) element.hidden = !scopes[element.dataset.scope];
+  for (const element of document.querySelectorAll(".fleet-scope")) {
+    element.textContent = scopes.own ? "your fleet" : "all fleets";
+  }
+  replaceContent("identity", `${subject} (${role}${memberId === undefined ? "" : ` of member ${memberId}`})`);
   getElement("sign-in").remove();
   getElement("sign-out").hidden = document.querySelector("main").hidden = false;
-  if (session.scopes.book) {
-    pollRoute("/metrics", 1000, renderMetrics);
-    pollRoute("/v1/activity", 3000, (text) => renderActivity(JSON.parse(text)));
-    pollRoute("/v1/fleets", 3000, (text) => renderFleets(JSON.parse(text)));
+  enableLookup({ subject, scopes });
+  pollSource("health", 2000, scopes.cluster ? () => fetchRoute("/v1/cluster").then(renderCluster) : refreshGatewayHealth);
+  if (memberId === undefined) pollSource("metrics", 1000, () => fetchRoute("/metrics").then(renderMetrics));
+  if (scopes.fleets) pollSource("fleets", 1000, () => fetchRoute("/v1/fleets?whole_cluster=true").then(renderFleets));
+  if (scopes.book) pollSource("activity", 3000, () => fetchRoute("/v1/activity").then(renderActivity));
+}
+
+async function signIn(token) {
+  // A disabled button also keeps the form from being submitted again.
+  const button = document.querySelector("#sign-in button");
+  button.disabled = true;
+  try {
+    showPanels(await startSession(token));
+  } catch (error) {
+    replaceContent("error", error.message);
+    button.disabled = false;
   }
-  if (session.scopes.admin) pollRoute("/v1/cluster", 5000, (text) => renderCluster(JSON.parse(text)));
 }
 
-function handleSignInError(error) {
-  sessionStorage.removeItem(TOKEN_KEY);
-  replaceContent("error", error.message);
-}
-
-getElement("lookup").addEventListener("submit", submitLookup);
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
-  signIn().catch(handleSignInError);
+  signIn(getElement("token").value.trim());
 });
-getElement("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN_KEY);
-  location.reload();
-});
-if (sessionStorage.getItem(TOKEN_KEY)) signIn().catch(handleSignInError);
+getElement("sign-out").addEventListener("click", () => endSession(""));
+replaceContent("error", takeNotice());
+if (getSavedToken()) signIn(getSavedToken());

@@ -6,11 +6,14 @@ use axum::routing::get;
 
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/console/main.js", SCRIPT_TYPE, include_str!("main.js")),
     ("/console/elements.js", SCRIPT_TYPE, include_str!("elements.js")),
+    ("/console/session.js", SCRIPT_TYPE, include_str!("session.js")),
+    ("/console/activity.js", SCRIPT_TYPE, include_str!("activity.js")),
+    ("/console/fleets.js", SCRIPT_TYPE, include_str!("fleets.js")),
     ("/console/rates.js", SCRIPT_TYPE, include_str!("rates.js")),
     ("/console/ring.js", SCRIPT_TYPE, include_str!("ring.js")),
     ("/console/lookup.js", SCRIPT_TYPE, include_str!("lookup.js")),

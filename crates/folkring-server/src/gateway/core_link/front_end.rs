@@ -18,6 +18,7 @@ use crate::gateway::metrics::{Metrics, WriteRecorder};
 use crate::gateway::overload::Overload;
 use crate::gateway::result_pacer::ResultPacer;
 use crate::gateway::result_queue::TaggedResult;
+use crate::gateway::statistics::StatisticsLink;
 use crate::gateway::timing::TimingSampler;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
@@ -29,6 +30,8 @@ const PREFETCH_DISTANCE: usize = 4;
 
 /// The event loop's end of the link.
 pub struct FrontEnd {
+    /// Messages between gateways, which bypass the core.
+    pub(crate) statistics: Option<StatisticsLink>,
     /// Cancels, and everything else.
     channels: [mpsc::UnboundedReceiver<Submission>; 2],
     /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
@@ -62,6 +65,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
     };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
+        statistics: None,
         channels,
         writes: Slab::new(),
         reads: Slab::new(),
@@ -217,11 +221,11 @@ impl FrontEnd {
         self.timing_sampler.log_if_slow(now, latency, (kind, outcome), &stage_times);
         match reply {
             Reply::Unary { fleet, result: sender } => {
-                fleet.count_result(kind, reason);
+                fleet.record_result(kind, reason, &result, latency);
                 let _ = sender.send((result, stage_times));
             }
             Reply::Stream { origin, tag } => {
-                origin.fleet.count_result(kind, reason);
+                origin.fleet.record_result(kind, reason, &result, latency);
                 let stage_times = self.timing_sampler.select_result(&result).then(|| Box::new(stage_times));
                 if self.unsent_results.as_ref().is_some_and(|(other, _)| !Arc::ptr_eq(other, &origin)) {
                     self.send_results();

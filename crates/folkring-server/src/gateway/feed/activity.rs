@@ -1,18 +1,22 @@
 //! Recent loops and hot offers for the console. Both are computed on request from what the feed retains anyway.
+//! Loops that it no longer has, or never had after a restart, are found through the fleet statistics.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use folkring_api::v1;
-use folkring_book::Receipt;
+use folkring_book::{Receipt, Revision, Subject};
 use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use rustc_hash::FxHashMap;
 
 use super::frame::Frame;
 use crate::gateway::Service;
 use crate::gateway::auth::Caller;
 use crate::gateway::error::ApiResult;
+use crate::gateway::fleets::RECENT_LOOP_COUNT;
+use crate::gateway::reads::read_core;
 use crate::gateway::visibility::Visibility;
 
 const RETAINED_BATCH_COUNT: usize = 64;
@@ -38,13 +42,30 @@ impl Service {
         let batches = self.feed.recent_loops.lock().0.clone();
         let frames =
             Vec::from_iter(self.feed.ring.borrow().list_newest_frames().take(SAMPLED_FRAME_COUNT).cloned());
-        let recent_loops = batches
-            .iter()
-            .flat_map(|batch| list_receipts(batch).into_iter().rev())
-            .filter(|receipt| !caller.is_solver() || receipt.solver == caller.subject)
-            .take(LISTED_LOOP_COUNT)
-            .map(|receipt| (&receipt).into());
-        Ok(v1::Activity { recent_loops: recent_loops.collect(), hot_offers: list_hot_offers(&frames) })
+        let solver = caller.is_solver().then_some(&caller.subject);
+        let is_visible = |receipt: &Receipt| solver.is_none_or(|solver| receipt.solver == *solver);
+        let receipts = batches.iter().flat_map(|batch| list_receipts(batch).into_iter().rev());
+        let mut receipts = Vec::from_iter(receipts.filter(is_visible).take(LISTED_LOOP_COUNT));
+        if receipts.is_empty() {
+            receipts.extend(self.read_older_loops(solver).await?.into_iter().filter(is_visible));
+        }
+        let recent_loops = receipts.iter().map(Into::into).collect();
+        Ok(v1::Activity { recent_loops, hot_offers: list_hot_offers(&frames) })
+    }
+
+    async fn read_older_loops(&self, solver: Option<&Subject>) -> ApiResult<Vec<Receipt>> {
+        let fleets = self.statistics.fetch_statistics(solver.cloned()).await?.totals.fleets;
+        let revisions =
+            BTreeSet::from_iter(fleets.into_values().flat_map(|counts| counts.recent_loop_revisions));
+        let mut all_receipts = Vec::new();
+        for revision in revisions.into_iter().rev().take(RECENT_LOOP_COUNT) {
+            let request = ReadRequest::Receipts { after_revision: Revision(revision - 1), limit: 1 };
+            read_core!(let ReadResponse::Receipts { receipts, .. } = self, request);
+            all_receipts.extend(receipts);
+        }
+        // A read past a receipt that `fill_retention_ms` has deleted returns the next one.
+        all_receipts.dedup_by_key(|receipt| receipt.revision);
+        Ok(all_receipts)
     }
 }
 

@@ -109,6 +109,7 @@ impl Publisher<'_> {
     }
 
     fn append_frame(&mut self, frame: Frame) {
+        self.service.fleets.set_feed_revision(frame.last_revision);
         self.last_publish_time = Instant::now();
         let retention = self.service.core.view.borrow().settings.revision_retention();
         self.service.feed.ring.send_modify(|ring| ring.push_frame(frame, self.last_publish_time, retention));

@@ -22,7 +22,7 @@ enum Command {
     /// Start a local cluster, or whatever is stopped of it, and return when it serves
     Start(start::Arguments),
     /// Show the machines, the nodes and their health
-    Status,
+    Status(status::Arguments),
     /// Stop every process of a local cluster
     Stop,
     /// Prepare a cluster of several hosts
@@ -36,7 +36,7 @@ enum Command {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     match arguments.command {
         Command::Start(arguments) => start::start_cluster(arguments, globals),
-        Command::Status => status::run(globals),
+        Command::Status(arguments) => status::run(arguments, globals),
         Command::Stop => start::stop_cluster(globals),
         Command::Init(arguments) => init::run(arguments, globals),
         Command::Admin(command) => admin::run(command, globals),

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use folkring_client::v1;
-use folkring_server::status::{ClusterStatus, MachineStatus, NodeStatus, SlotStatus, fetch_cluster_status};
+use folkring_server::status::{
+    ClusterState, ClusterStatus, MachineStatus, SlotStatus, fetch_cluster_status, format_bytes,
+};
 
 use crate::connection::run_with_client;
 use crate::display::format_table;
@@ -15,62 +16,41 @@ const MAX_MACHINE_ROW_COUNT: usize = 32;
 const MAX_DISPLAYED_ENDPOINT_COUNT: usize = 3;
 const MAX_PROBLEM_LINE_COUNT: usize = 30;
 
-pub fn run(globals: &Globals) -> Result<()> {
-    if globals.endpoints.is_empty() {
-        return print_status(globals, &fetch_cluster_status(&globals.get_cluster_directory())?);
-    }
-    let status =
-        run_with_client(globals, async |client| Ok(client.get_cluster_status(Default::default()).await?))?;
-    print_status(globals, &convert_status(status, globals))
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Exit with status 1 if the cluster has any problem
+    #[arg(long)]
+    check: bool,
 }
 
-fn convert_status(status: v1::ClusterStatus, globals: &Globals) -> ClusterStatus {
-    let convert_node = |node| {
-        let v1::NodeStatus { node_id, role, shard_id, is_leader, healthy, revision, detail, counters } = node;
-        let counters = counters.into_iter().collect();
-        NodeStatus {
-            node_id,
-            role,
-            shard_id,
-            is_leader,
-            healthy,
-            revision,
-            detail,
-            counters,
-            ..NodeStatus::default()
-        }
+pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    let directory = globals.get_cluster_directory();
+    let status = if globals.endpoints.is_empty() {
+        fetch_cluster_status(&directory)?
+    } else {
+        let status = run_with_client(globals, async |client| {
+            Ok(client.get_cluster_status(Default::default()).await?)
+        })?;
+        let token_file = globals.token_file.clone().unwrap_or_else(|| directory.admin_token_file());
+        ClusterStatus { token_file, ..status.into() }
     };
-    let convert_machine = |machine| {
-        let v1::MachineStatus { machine_id, host, failure_domain, nodes, .. } = machine;
-        let nodes = nodes.into_iter().map(convert_node).collect();
-        MachineStatus { machine_id, host, failure_domain, nodes, ..MachineStatus::default() }
-    };
-    ClusterStatus {
-        endpoints: status.endpoints,
-        token_file: globals
-            .token_file
-            .clone()
-            .unwrap_or_else(|| globals.get_cluster_directory().admin_token_file()),
-        revision: status.revision,
-        map_version: status.map_version,
-        problems: status.problems,
-        slots: None,
-        machines: status.machines.into_iter().map(convert_machine).collect(),
+    print_status(globals, &status)?;
+    if arguments.check && status.state != ClusterState::Healthy {
+        return Err(crate::ReportedFailure.into());
     }
+    Ok(())
 }
 
 pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
     globals.print_result(status, || {
         let healthy_count = status.list_nodes().filter(|node| node.healthy).count();
         let is_stopped = status.machines.iter().all(|machine| machine.directory.is_some() && machine.pid.is_none());
-        let state = match (status.is_healthy(), status.has_leader()) {
-            (true, _) => "healthy",
-            (false, true) => "degraded",
-            _ if is_stopped => return "The cluster is stopped; `folkring cluster start` starts it.".to_owned(),
-            _ => "unavailable",
-        };
+        if is_stopped && !status.has_leader() {
+            return "The cluster is stopped; `folkring cluster start` starts it.".to_owned();
+        }
         format!(
-            "Cluster:   {state}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}\n{}\n{}",
+            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}\n{}\n{}",
+            status.summary,
             status.list_nodes().count(),
             status.revision,
             format_endpoints(&status.endpoints),
@@ -102,20 +82,46 @@ fn format_machines(machines: &[MachineStatus]) -> String {
         )
     };
     if machines.len() > MAX_MACHINE_ROW_COUNT {
-        return format_role_summary(machines.iter().map(format_machine_roles));
+        return format_extremes(machines) + &format_role_summary(machines.iter().map(format_machine_roles));
     }
     let rows = machines.iter().map(|machine| {
         let MachineStatus { machine_id, host, failure_domain, nodes, .. } = machine;
         format!(
-            "{machine_id}\t{host}\t{}\t{}\t{}/{}\t{}",
+            "{machine_id}\t{host}\t{}\t{}\t{}\t{}\t{}\t{}/{}\t{}",
             failure_domain.escape_debug(),
-            machine.pid.map_or("-".to_owned(), |pid| pid.to_string()),
+            format_optional(machine.pid),
+            format_optional(machine.version.as_ref()),
+            format_optional(machine.cpu_load_percent.map(|percent| format!("{percent}%"))),
+            format_optional(machine.disk_free_bytes.map(format_bytes)),
             nodes.iter().filter(|node| node.healthy).count(),
             nodes.len(),
             format_machine_roles(machine)
         )
     });
-    format_table("MACHINE\tHOST\tDOMAIN\tPID\tHEALTHY\tNODES", rows)
+    format_table("MACHINE\tHOST\tDOMAIN\tPID\tVERSION\tCPU\tDISK FREE\tHEALTHY\tNODES", rows)
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+/// The lines that replace the columns of a table without a row per machine.
+fn format_extremes(machines: &[MachineStatus]) -> String {
+    let versions =
+        count_values(machines.iter().map(|machine| machine.version.as_deref().unwrap_or("unknown")));
+    let versions = versions.into_iter().map(|(version, count)| format!("{version} on {count} machines"));
+    let load =
+        machines.iter().filter_map(|machine| Some((machine.cpu_load_percent?, machine.machine_id))).max();
+    let space =
+        machines.iter().filter_map(|machine| Some((machine.disk_free_bytes?, machine.machine_id))).min();
+    format!(
+        "Versions:  {}\nCPU:       {}\nDisk free: {}\n\n",
+        Vec::from_iter(versions).join(", "),
+        format_optional(load.map(|(percent, id)| format!("at most {percent}%, on machine {id}"))),
+        format_optional(
+            space.map(|(bytes, id)| format!("at least {}, on machine {id}", format_bytes(bytes)))
+        )
+    )
 }
 
 /// For example `gateway, 8 shards`.

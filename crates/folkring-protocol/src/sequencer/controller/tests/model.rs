@@ -140,7 +140,7 @@ impl Model {
             let contention = self.contention_percents.get(&spec.machine_id);
             let counters =
                 contention.map(|&percent| (CONTENTION_GAUGE.into(), percent)).into_iter().collect();
-            let status = NodeStatus { node_id, map_version: map.version, role, counters };
+            let status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
             self.health.record_reports(&self.context, vec![NodeHealth::new(&status)]);
             let report = DurableReport {
                 durable_index: self.state.index(),
