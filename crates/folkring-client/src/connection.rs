@@ -9,11 +9,15 @@ use std::time::Duration;
 use folkring_api::MAX_RESPONSE_BYTES;
 use folkring_api::v1::Reason;
 use folkring_api::v1::clearing_house_client::ClearingHouseClient;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
 use rustls::client::WebPkiServerVerifier;
+use tokio::net::TcpStream;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tower::ServiceExt;
 
 pub use self::credentials::CredentialSource;
 use self::credentials::{Credential, parse_authorities, parse_token};
@@ -70,11 +74,19 @@ impl Connector {
 
     /// Creates a connection that stubs with different tokens can share.
     pub fn create_channel(&self, url: &str) -> Result<Channel> {
-        Ok(self.create_endpoint(url)?.connect_lazy())
+        let mut sockets = HttpConnector::new();
+        sockets.enforce_http(false);
+        sockets.set_nodelay(true);
+        let sockets = sockets.map_response(|socket: TokioIo<TcpStream>| {
+            // BBR, the default of some systems, spreads the packets of one message over time.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::net::sockopt::set_tcp_congestion(socket.inner(), "reno");
+            socket
+        });
+        Ok(self.create_endpoint(url)?.connect_with_connector_lazy(sockets))
     }
 
-    /// Returns the settings of a connection, for a caller that opens the socket itself.
-    pub fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
+    fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
         let mut endpoint = parse_endpoint(url)?;
         if endpoint.uri().scheme_str() == Some("https") {
             let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
