@@ -67,8 +67,13 @@ pub struct Claims {
     pub issued_at_ms: u64,
     pub expires_at_ms: u64,
     /// That of the newest cluster map that the issuer knew. Any later revocation of the subject covers the token.
-    #[serde(default)]
+    /// Release 0.1 refuses unknown claims, so 0 is omitted.
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub revocation_version: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// Both keys in PASERK text form.

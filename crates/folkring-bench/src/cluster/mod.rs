@@ -56,7 +56,8 @@ struct Clients {
     options: ClientOptions,
     /// The token of every client if there is no `directory`.
     shared_token: String,
-    directory: Option<ClusterDirectory>,
+    /// With the cluster's revocation version.
+    directory: Option<(ClusterDirectory, u64)>,
     connected: Mutex<FxHashMap<Sender, Client>>,
 }
 
@@ -67,7 +68,9 @@ impl Clients {
             Sender::Fleet(index) => (Role::Solver, format!("bench-fleet-{index}")),
         };
         match &self.directory {
-            Some(directory) => Ok(directory.create_token(role, &subject, None, TOKEN_LIFETIME)?.token),
+            Some((directory, version)) => {
+                Ok(directory.create_token_at_version(role, &subject, None, TOKEN_LIFETIME, *version)?.token)
+            }
             None => Ok(self.shared_token.clone()),
         }
     }
@@ -118,6 +121,9 @@ impl ClusterSystem {
             options.retry.attempt_timeout_us.max(ms_to_us(workload.retries.timeout_ms));
         options.max_pending_write_count = MAX_PENDING_WRITE_COUNT;
         options.max_message_write_count = run_options.max_batch_size;
+        let revocation_version =
+            directory.as_ref().map(ClusterDirectory::fetch_revocation_version).transpose()?;
+        let directory = directory.zip(revocation_version);
         Ok(Self {
             clients: Arc::new(Clients {
                 options,
