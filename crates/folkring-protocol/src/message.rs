@@ -174,6 +174,8 @@ pub enum Message {
     PathDown,
     /// Only opens the connection, or keeps it in use.
     Keepalive,
+    /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` lacks a revocation.
+    CertifyRefused(BatchName),
 
     /// To a shard replica, from a sequencer that executes `AcceptSurvivingDisks`.
     Inspect {

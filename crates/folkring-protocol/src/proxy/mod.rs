@@ -124,10 +124,22 @@ impl Proxy {
         if request.positions.iter().any(is_outdated) {
             return self.revalidate_request(context, request, self.commit_revision);
         }
+        if let Task::Write(write) = &request.task
+            && context.map().is_authorization_outdated(write.authorization, &write.request.subject)
+        {
+            context.count_event("proxy_revoked_writes_refused");
+            return self.refuse_request(context, request, Refusal::Unavailable);
+        }
         match decide_next_step(&request, self.commit_revision) {
             Decision::Certify => self.submitter.add_candidate(context, request, None),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
+            }
+            // A stored result needs no verdict, but only the leader can rule out a revocation that this map lacks.
+            Decision::Respond(Response::Write(WriteResult::Committed(_)))
+                if request.read_revision.is_none() =>
+            {
+                self.start_attempt(context, request, true)
             }
             Decision::Respond(response) => self.responder.respond(context, request, response),
             Decision::Refuse(refusal) => self.refuse_request(context, request, refusal),
@@ -266,6 +278,7 @@ impl RoleMachine for Proxy {
                 }
             }
             Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
             Message::TermStarted { term, revision } => self.handle_term_start(context, from, term, revision),
             Message::Leader { term, leader } => self.submitter.observe_leader(context, from, term, leader),
             _ => {}

@@ -1,6 +1,7 @@
 //! Sends candidate batches to the leader and tracks them until their verdicts arrive.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use folkring_book::Rejection;
 
@@ -10,11 +11,10 @@ use super::request::Request;
 use crate::batch::Position;
 use crate::stream::LeaderTracker;
 use crate::validation::BatchName;
-use crate::{Context, Instant, Message, NodeId};
+use crate::{ClusterMap, Context, Instant, Message, NodeId};
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-#[derive(Default)]
 pub(super) struct Batch {
     /// One per candidate.
     pub(super) writers: Vec<Request>,
@@ -22,6 +22,9 @@ pub(super) struct Batch {
     pub(super) readers: Vec<Request>,
     /// When the first request was added, and later when the batch was sent.
     pub(super) time: Instant,
+    /// The map when the first request was added. Every writer has passed its revocations, and if the leader answers
+    /// the batch, no later revocation was acknowledged before any of the requests arrived.
+    pub(super) map: Arc<ClusterMap>,
 }
 
 #[derive(Default)]
@@ -66,7 +69,12 @@ impl Submitter {
     }
 
     pub(super) fn open_batch(&mut self, context: &Context) -> &mut Batch {
-        self.open_batch.get_or_insert_with(|| Batch { time: context.now, ..Batch::default() })
+        self.open_batch.get_or_insert_with(|| Batch {
+            writers: Vec::new(),
+            readers: Vec::new(),
+            time: context.now,
+            map: context.map().clone(),
+        })
     }
 
     /// Adds the request's candidate, or its `rejection` with whether that is permanent.
@@ -106,7 +114,7 @@ impl Submitter {
                     name,
                     term: self.leader.term(),
                     tick: self.tick,
-                    map_version: context.map().version,
+                    map_version: batch.map.version,
                     positions,
                     candidates,
                 },
@@ -130,6 +138,10 @@ impl Submitter {
 
     pub(super) fn take_batch(&mut self, name: BatchName) -> Option<Batch> {
         self.sent_batches.remove(&name)
+    }
+
+    pub(super) fn handle_refusal(&mut self, name: BatchName) {
+        self.abandoned.extend(self.sent_batches.remove(&name));
     }
 
     fn abandon_batch(&mut self, context: &mut Context, mut batch: Batch, was_sent: bool) {

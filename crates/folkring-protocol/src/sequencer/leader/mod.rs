@@ -87,6 +87,9 @@ impl Leader {
                 }
                 if !self.duplicates.insert_name(name) {
                     context.count_event("sequencer_duplicate_batches_dropped");
+                } else if map_version < state.map.get_revocation_version() {
+                    context.count_event("sequencer_batches_refused_for_revocations");
+                    context.send_message(from, Message::CertifyRefused(name));
                 } else if self.verdicts.count_uncommitted() < MAX_UNCOMMITTED_BATCH_COUNT {
                     self.certify_batch(context, consensus, name, &positions, &candidates);
                 }
