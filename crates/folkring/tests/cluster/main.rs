@@ -15,4 +15,5 @@ mod lifecycle;
 mod role_driver;
 mod stored_cluster;
 mod support;
+mod surviving_disks;
 mod workload;
