@@ -122,7 +122,7 @@ pub fn decode_query<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
     for (name, text) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         if name == "offer_ids" {
             offer_ids.extend(text.split_terminator(',').map(Value::from));
-        } else if fields.insert(name.to_string(), Value::from(&*text)).is_some() {
+        } else if fields.insert(name.to_string(), parse_parameter(&name, &text)).is_some() {
             return Err(ApiError::invalid_argument(format!(
                 "parameter {name} is repeated with value {text:?}"
             )));
@@ -132,6 +132,14 @@ pub fn decode_query<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
         fields.insert("offer_ids".to_owned(), offer_ids.into());
     }
     decode_document(&Value::Object(fields))
+}
+
+/// The JSON mapping accepts a number as a string, but not a boolean.
+fn parse_parameter(name: &str, text: &str) -> Value {
+    match text.parse::<bool>() {
+        Ok(value) if name == "whole_cluster" => value.into(),
+        _ => text.into(),
+    }
 }
 
 fn decode_document<T: DeserializeOwned>(document: &Value) -> ApiResult<T> {

@@ -27,10 +27,14 @@ pub(super) fn list_problems(
         !reports.contains_key(&MachineId(machine.machine_id))
             && machine.nodes.iter().all(|node| !node.healthy)
     };
-    let (down_machines, impaired_machines): (Vec<_>, Vec<_>) = machines
+    let (down_machines, mut impaired_machines): (Vec<_>, Vec<_>) = machines
         .iter()
         .filter(|machine| machine.nodes.iter().any(|node| !node.healthy && !node.is_health_unknown))
         .partition(|machine| is_down(machine));
+    // Without a leader every node waits, which says nothing about its machine.
+    if !machines.iter().flat_map(|machine| &machine.nodes).any(|node| node.is_leader) {
+        impaired_machines.clear();
+    }
     let describe_group = |condition: &str, machines: Vec<&MachineStatus>| {
         let names = format_machines(map, machines.iter().map(|machine| MachineId(machine.machine_id)));
         Vec::from_iter((!machines.is_empty()).then(|| format!("{condition} {names}")))

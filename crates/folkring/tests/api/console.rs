@@ -109,7 +109,11 @@ fn shows_failed_machines_at_the_top_and_no_health_without_its_gateway() {
     let problems = browser.wait_for_text("#problems", "on machine 1 is unreachable");
     assert!(problems.contains("no node reports from machines 1, 2"), "{problems}");
     let survivor = browser.get_text(".machine");
-    assert!(survivor.contains("GiB free") && !survivor.contains("no report"), "{survivor}");
+    assert!(
+        survivor.contains("running") && browser.get_text(".machine:first-child .failure").is_empty(),
+        "{survivor}"
+    );
+    browser.wait_for_text(".machine:last-child", "down or unreachable");
     let script = "return document.getElementById('problems').getBoundingClientRect().bottom < innerHeight";
     assert_eq!(browser.run_script(script, json!([])), true);
     browser.save_screenshot("unavailable");

@@ -304,17 +304,16 @@ fn reports_the_age_of_the_last_backup_at_every_gateway() {
             .ok()
     };
     wait_until(|| fetch_age_s(0) == Some(f64::INFINITY));
-    let is_backed_up = |time: std::time::Instant, gateway_index| {
-        let elapsed_s = time.elapsed().as_secs_f64();
-        fetch_age_s(gateway_index).is_some_and(|age_s| age_s < elapsed_s)
-    };
     let before_snapshot = std::time::Instant::now();
     run_command(cluster.directory(), &format!("backup {location}")).unwrap();
-    wait_until(|| (0..3).all(|gateway_index| is_backed_up(before_snapshot, gateway_index)));
+    let is_recent = |age_s| age_s < before_snapshot.elapsed().as_secs_f64();
+    wait_until(|| (0..3).all(|gateway_index| fetch_age_s(gateway_index).is_some_and(is_recent)));
 
     // An archiver keeps the age low even if nothing is written.
     let after_snapshot = std::time::Instant::now();
-    assert!(!is_backed_up(after_snapshot, 0));
+    let has_later_backup =
+        || after_snapshot.elapsed().as_secs_f64() > fetch_age_s(0).unwrap_or(f64::INFINITY);
+    assert!(!has_later_backup());
     let _archiver = Archiver::start(&cluster, &location);
-    wait_until(|| is_backed_up(after_snapshot, 0));
+    wait_until(has_later_backup);
 }

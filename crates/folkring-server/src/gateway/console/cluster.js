@@ -7,9 +7,9 @@ const MAX_LISTED_MACHINE_COUNT = 8;
 
 let selectedMachineId = null;
 
-function selectClass(nodes) {
+function selectClass(machine, nodes = machine.nodes) {
   if (nodes.some((node) => node.is_health_unknown)) return "unknown";
-  if (nodes.some((node) => !node.healthy)) return "failure";
+  if (nodes.some((node) => !node.healthy)) return machine.version === undefined ? "failure" : "waiting";
   return nodes.some((node) => node.is_leader) ? "leader" : "";
 }
 
@@ -17,26 +17,27 @@ function describeMachine(machine) {
   return `machine ${machine.machine_id} (${machine.host})`;
 }
 
-function describeResources({ version, cpu_load_percent: cpuLoadPercent, disk_free_bytes: freeBytes }) {
-  if (version === undefined) return "no report";
-  return `version ${version}, CPU ${formatNumber(cpuLoadPercent)}%, ${formatNumber(freeBytes / 2 ** 30)} GiB free`;
+function describeCondition(machine) {
+  const { version, cpu_load_percent: cpuLoadPercent, disk_free_bytes: freeBytes } = machine;
+  if (version === undefined) return selectClass(machine) === "unknown" ? "unknown without a leader" : "down or unreachable";
+  return `running ${version}, CPU ${formatNumber(cpuLoadPercent)}%, ${formatNumber(freeBytes / 2 ** 30)} GiB free`;
 }
 
 function createMachineRow(machine) {
   const nodes = machine.nodes.map((node) => {
-    const detail = machine.version === undefined ? "" : node.detail;
+    const detail = machine.version === undefined || !node.detail ? "" : `– ${node.detail}`;
     const words = [node.role, node.shard_id ?? "", node.is_leader ? "(leader)" : "", detail];
     // Problems name sequencers by their node ids.
     if (node.role === "sequencer") words[1] = `node ${node.node_id}`;
-    return createElement("span", { class: `node ${selectClass([node])}`, title: `node ${node.node_id}` }, words.join(" "));
+    return createElement("span", { class: `node ${selectClass(machine, [node])}`, title: `node ${node.node_id}` }, words.join(" "));
   });
-  const name = createElement("span", {}, describeMachine(machine), createElement("small", {}, describeResources(machine)));
+  const name = createElement("span", {}, describeMachine(machine), createElement("small", {}, describeCondition(machine)));
   return createElement("div", { class: "machine" }, name, createElement("div", {}, ...nodes));
 }
 
 function createGrids(status) {
   const createCell = (machine) => createElement("button", {
-    class: selectClass(machine.nodes),
+    class: selectClass(machine),
     title: describeMachine(machine),
     onclick: () => {
       selectedMachineId = machine.machine_id;
@@ -61,7 +62,7 @@ export function renderCluster(status) {
   renderHealth(state, `${summary}, ${healthyCount} of ${nodes.length} nodes healthy`, problems);
   const isLarge = machines.length > MAX_LISTED_MACHINE_COUNT;
   const selected = machines.filter((machine) => machine.machine_id === selectedMachineId);
-  const unhealthy = machines.filter((machine) => selectClass(machine.nodes) === "failure");
+  const unhealthy = ["failure", "waiting"].flatMap((name) => machines.filter((machine) => selectClass(machine) === name));
   const listed = isLarge ? [...new Set([...selected, ...unhealthy])].slice(0, MAX_LISTED_MACHINE_COUNT) : machines;
   replaceContent("cluster", ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
 }
