@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::support::*;
 
 /// Reads each page from another gateway, and calls `between_pages` after each.
-fn read_pages(path: &str, mut between_pages: impl FnMut()) -> Vec<Value> {
+pub fn read_pages(path: &str, mut between_pages: impl FnMut()) -> Vec<Value> {
     let (mut pages, mut page_token) = (Vec::new(), String::new());
     loop {
         let page = Api::for_gateway(&CLUSTER, pages.len())
@@ -23,7 +23,7 @@ fn read_pages(path: &str, mut between_pages: impl FnMut()) -> Vec<Value> {
     }
 }
 
-fn collect_items(pages: &[Value], field: &str) -> Vec<Value> {
+pub fn collect_items(pages: &[Value], field: &str) -> Vec<Value> {
     pages.iter().flat_map(|page| page[field].as_array().unwrap().clone()).collect()
 }
 
@@ -80,7 +80,7 @@ fn lists_offers_fills_and_receipts() {
 
     let fills =
         collect_items(&read_pages(&format!("/v1/members/{member_id}/fills?page_size=1"), || ()), "fills");
-    let transaction = json!({ "revision": receipt["revision"], "proposal_id": receipt["proposal_id"], "committed_at": receipt["committed_at"] });
+    let transaction = json!({ "revision": receipt["revision"], "proposal_id": receipt["proposal_id"], "committed_at": receipt["committed_at"], "client_reference": "" });
     assert_eq!((fills.len(), &fills[0]), (2, &merge_fields(receipt["fills"][0].clone(), transaction)));
     assert_eq!(json!([fills[1]["give_quantity"], fills[1]["receive_quantity"]]), json!(["95", "0"]));
     let mut all_fills = collect_items(&read_pages("/v1/fills?page_size=3", || ()), "fills");

@@ -115,6 +115,11 @@ fn opens_every_stored_cluster() {
             assert_eq!(&api.post(path, body).expect_success(), result);
         }
         for (offer, fills) in &expected.offers {
+            // Release 0.1.0 listed fills without this field.
+            let add_reference = |fill: &Value| {
+                merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }))
+            };
+            let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
             assert_eq!((&api.get_offer(offer), &list_fills(&api, offer)), (offer, fills));
         }
         let cancel = api.change_offer(&expected.offers[0].0, "cancel", json!({ "request_id": "new" }));
