@@ -3,6 +3,8 @@
 //! Every transaction reaches at least one shard, so this copy is complete even when every client's
 //! subscription has expired. It is the checker's reference feed and the workload's view of the book.
 
+mod generations;
+
 use std::collections::BTreeMap;
 
 use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision, Slot};
@@ -12,9 +14,10 @@ use folkring_protocol::{
     stream::{FetchReply, PublisherMessage},
 };
 
+use self::generations::Generations;
 use crate::Microseconds;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct LoggedTransaction {
     pub revision: Revision,
     /// When this transaction and all earlier ones had been observed.
@@ -26,22 +29,25 @@ pub struct LoggedTransaction {
 
 #[derive(Debug, Default)]
 pub struct CommittedLog {
-    /// Without gaps, from revision 1 on.
+    /// From revision 1 on, without gaps except between log generations.
     pub transactions: Vec<LoggedTransaction>,
     /// Every version of every offer, oldest first.
     pub offers: BTreeMap<OfferId, Vec<Offer>>,
     /// Transactions after a gap.
     pending: BTreeMap<Revision, LoggedTransaction>,
     positions: BTreeMap<u64, Position>,
+    last_revision: Revision,
+    generations: Generations,
 }
 
 impl CommittedLog {
     pub fn get_last_revision(&self) -> Revision {
-        Revision(self.transactions.len() as u64)
+        self.last_revision
     }
 
     pub fn find_transaction(&self, revision: Revision) -> Option<&LoggedTransaction> {
-        self.transactions.get(revision.0.checked_sub(1)? as usize).or_else(|| self.pending.get(&revision))
+        let offset = self.transactions.binary_search_by_key(&revision, |logged| logged.revision);
+        offset.ok().map(|offset| &self.transactions[offset]).or_else(|| self.pending.get(&revision))
     }
 
     pub fn find_offer(&self, offer_id: OfferId) -> Option<&Offer> {
@@ -66,6 +72,7 @@ impl CommittedLog {
     fn observe_batch(&mut self, now: Microseconds, batch: &CommittedBatch) {
         let position = self.positions.entry(batch.position.index).or_insert(batch.position);
         assert_eq!(*position, batch.position, "two committed batches have the same index");
+        self.generations.observe_batch(batch);
         let last_revision = self.get_last_revision();
         if batch.position.revision <= last_revision {
             return;
@@ -79,7 +86,12 @@ impl CommittedLog {
             self.pending
                 .insert(revision, LoggedTransaction { revision, observed_at: now, changes, slots, receipt });
         }
-        while let Some(transaction) = self.pending.remove(&self.get_last_revision().next()) {
+        self.apply_pending(now);
+    }
+
+    fn apply_pending(&mut self, now: Microseconds) {
+        while let Some(transaction) = self.pending.remove(&self.last_revision.next()) {
+            self.last_revision = transaction.revision;
             transaction.changes.iter().for_each(|change| self.apply_change(change));
             self.transactions.push(LoggedTransaction { observed_at: now, ..transaction });
         }

@@ -78,7 +78,9 @@ impl Simulation {
     }
 
     pub fn wait_until_healthy(&mut self) -> Microseconds {
-        self.wait_until("all nodes are healthy", |simulation| simulation.cluster.is_healthy())
+        let elapsed = self.wait_until("all nodes are healthy", |simulation| simulation.cluster.is_healthy());
+        self.cluster.log.follow_generation(self.cluster.now);
+        elapsed
     }
 
     /// See [`Clients::submit_write`].

@@ -117,8 +117,6 @@ impl LogExcerpt {
 struct Pause {
     attempt_id: u64,
     expires_at: Instant,
-    /// `None` before the `Read`, and then whether its disk job is running.
-    is_reading: Option<bool>,
     /// From `ResumeIn`.
     limit: Option<(LogGeneration, u64)>,
     is_over: bool,
@@ -126,7 +124,9 @@ struct Pause {
 
 pub(super) struct Inspection {
     was_opened_empty: bool,
-    reserved_generation: LogGeneration,
+    /// The highest generation that an attempt has reserved, and the id of that attempt.
+    reservation: (LogGeneration, u64),
+    is_reading: bool,
     pause: Option<Pause>,
 }
 
@@ -137,8 +137,8 @@ impl Inspection {
             Err(error) if error.is_corruption() => None,
             result => result?,
         };
-        let reserved_generation = contents.map(|contents| decode_value(&contents)).unwrap_or_default();
-        Ok(Self { was_opened_empty: position.index == 0, reserved_generation, pause: None })
+        let reservation = contents.map(|contents| decode_value(&contents)).unwrap_or_default();
+        Ok(Self { was_opened_empty: position.index == 0, reservation, is_reading: false, pause: None })
     }
 
     fn get_active_pause(&self, context: &Context) -> Option<&Pause> {
@@ -156,7 +156,7 @@ impl Inspection {
     }
 
     pub fn finish_read(&mut self) {
-        self.pause.iter_mut().flat_map(|pause| &mut pause.is_reading).for_each(|flag| *flag = false);
+        self.is_reading = false;
     }
 }
 
@@ -168,12 +168,12 @@ impl Shard {
         attempt_id: u64,
         request: InspectionRequest,
     ) {
-        let Inspection { pause, reserved_generation, .. } = &mut self.inspection;
+        let Inspection { pause, reservation, is_reading, .. } = &mut self.inspection;
         let expires_at = context.now + context.settings.health_timeout() * PAUSE_TIMEOUT_COUNT;
         if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
             && matches!(request, InspectionRequest::Pause { .. })
         {
-            *pause = Some(Pause { attempt_id, expires_at, is_reading: None, limit: None, is_over: false });
+            *pause = Some(Pause { attempt_id, expires_at, limit: None, is_over: false });
         }
         let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
         pause.expires_at = expires_at;
@@ -186,15 +186,15 @@ impl Shard {
                 }
             }
             InspectionRequest::Read { generation, filter } => {
-                if pause.is_reading.unwrap_or(generation <= *reserved_generation) {
+                if *is_reading || generation <= reservation.0 && *reservation != (generation, attempt_id) {
                     return;
                 }
-                (pause.is_reading, *reserved_generation) = (Some(true), generation);
+                (*is_reading, *reservation) = (true, (generation, attempt_id));
+                let contents = encode_value(reservation);
                 let (file_system, log) = (self.directory.0.clone(), self.replica.log_writer.log.clone());
                 self.replica.run_job(context, DiskLane::Background, move || {
-                    let excerpt =
-                        write_atomic_file(&file_system, GENERATION_NAME, &encode_value(&generation))
-                            .and_then(|()| read_excerpt(&log, &filter));
+                    let excerpt = write_atomic_file(&file_system, GENERATION_NAME, &contents)
+                        .and_then(|()| read_excerpt(&log, &filter));
                     let reply = excerpt.map(InspectionReply::Excerpt);
                     JobOutcome::Inspected(from, reply.map(|reply| Message::Inspected { attempt_id, reply }))
                 });
@@ -224,7 +224,7 @@ impl Shard {
             slots: state.slots().required.clone(),
             has_data,
             has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up,
-            reserved_generation: self.inspection.reserved_generation,
+            reserved_generation: self.inspection.reservation.0,
         })
     }
 }

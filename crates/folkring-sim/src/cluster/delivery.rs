@@ -1,8 +1,9 @@
 //! Carries each message through the [`super::Network`] to its recipient, and lets the checks observe it.
 
 use folkring_protocol::{
-    Message, NodeId,
+    Message, NodeId, Role,
     codec::{decode_value, encode_value},
+    shard::inspection::InspectionRequest,
 };
 use rand::RngExt;
 
@@ -32,6 +33,12 @@ impl Cluster {
         {
             let host = self.get_host(envelope.from);
             host.reported_revision = host.reported_revision.max(report.durable_revision);
+        }
+        if let Message::Inspect { request: InspectionRequest::ResumeIn { last_index, .. }, .. } =
+            envelope.message
+            && let Some(Role::Shard(shard_id)) = self.hosts.get(&envelope.to).map(|host| host.role)
+        {
+            self.log.record_shard_end(shard_id, last_index);
         }
         if envelope.to == PROBE_NODE_ID {
             return self.probe_replies.push(envelope.message);

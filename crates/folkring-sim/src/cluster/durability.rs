@@ -50,9 +50,10 @@ impl Cluster {
         }
         let was_always_owned =
             |&slot| self.map_history.iter().all(|map| map.get_slot_owner(slot) == shard_id);
-        let reported = self.log.transactions.iter().take(host.reported_revision.0 as usize);
+        let reported =
+            self.log.transactions.iter().take_while(|logged| logged.revision <= host.reported_revision);
         let lost = reported
-            .skip(status.revision.0 as usize)
+            .skip_while(|logged| logged.revision <= status.revision)
             .find(|transaction| transaction.slots.iter().any(was_always_owned));
         assert!(lost.is_none(), "replica {node_id} lost a transaction that it reported as durable\n{lost:?}");
     }

@@ -1,6 +1,7 @@
 //! Checks of a finished run. The independent checker verifies the five promises; the rest of this module
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
+mod generations;
 mod reads;
 
 use std::collections::BTreeMap;
@@ -62,6 +63,7 @@ impl Simulation {
     }
 
     pub fn verify_history(&mut self) {
+        self.withdraw_rejections_with_dropped_causes();
         let log = &self.cluster.log;
         self.clients.record_attempts(self.cluster.now);
         let mut events = std::mem::take(&mut self.clients.events);
@@ -70,6 +72,7 @@ impl Simulation {
                 .iter()
                 .map(|logged| convert_transaction(0, logged.observed_at, logged.revision, &logged.changes)),
         );
+        events.iter_mut().for_each(|event| generations::renumber_event(log, event));
         let report = check_events(&Header::default(), &events);
         let first_kind = report.violations.first().map(|violation| violation.kind);
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");

@@ -1,10 +1,13 @@
-//! Accepting the surviving disks loses nothing that a running voter holds, also if the voters disagree on
+//! Accepting the surviving disks loses nothing that a running voter or a shard holds, also if the voters disagree on
 //! the membership.
 
-use folkring_protocol::{NodeId, Role, admin::AdminCommand, gateway::ReadRequest};
-use folkring_sim::{CrashKind, MILLISECOND, SECOND};
+use folkring_book::{Effect, Operation, VersionCheck, WriteResult};
+use folkring_protocol::{
+    Message, NodeId, Role, admin::AdminCommand, batch::LogGeneration, gateway::ReadRequest,
+};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 
-use crate::fixture::{Fixture, expect_commit, run_configured_scenario};
+use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
 
 /// Replaces the leader while one follower is down. Once the successor has the status `detail`, commits the loop,
 /// stops the former leader and empties the other follower. Only the successor then runs and has the loop.
@@ -48,4 +51,194 @@ fn outgoing_voters_do_not_outvote_the_complete_log() {
         |config| config.machine_count = 4,
         |fixture| accept_disks_during_replacement(fixture, "the set of voters is changing"),
     );
+}
+
+/// Stops one follower, and returns the other sequencers.
+fn stop_follower(fixture: &mut Fixture) -> Vec<NodeId> {
+    let mut sequencers = fixture.list_sequencers();
+    fixture.cluster.crash_node(sequencers.pop().unwrap(), CrashKind::PowerLoss);
+    sequencers
+}
+
+/// Empties the disks of `lost` and the relays' buffers, so that only the shards have the end of the log.
+fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
+    let mut nodes = fixture.cluster.map.nodes.clone();
+    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_)));
+    fixture.cycle_power(nodes.into_keys());
+    lost.iter().for_each(|&node_id| fixture.cluster.get_damaged_disk(node_id).wipe_disk());
+    fixture.cluster.network.clear_faults();
+    fixture.run_for(2 * SECOND);
+}
+
+fn recover_from_shards(fixture: &mut Fixture) {
+    let map_version = fixture.execute_disk_acceptance().unwrap().unwrap();
+    assert_eq!(LogGeneration::from_map_version(map_version), LogGeneration(1));
+    fixture.wait_until_healthy();
+}
+
+fn block_log(fixture: &mut Fixture, replicas: Vec<NodeId>) {
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        carries_log(&envelope.message) && replicas.contains(&envelope.to)
+    });
+}
+
+#[test]
+fn acknowledged_writes_that_only_the_shards_have_are_kept() {
+    for has_survivor in [true, false] {
+        run_scenario(|fixture| {
+            let lost = if has_survivor { stop_follower(fixture) } else { fixture.list_sequencers() };
+            let original = expect_commit(fixture.execute_proposal(None));
+            fixture.run_workload(200, MILLISECOND);
+            lose_log(fixture, &lost);
+            let last_revision = fixture.cluster.log.get_last_revision();
+            recover_from_shards(fixture);
+            assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+            assert!(fixture.post_offers(1)[0].version > last_revision);
+            fixture.cycle_cluster_power();
+        });
+    }
+}
+
+#[test]
+fn shards_reveal_that_a_majority_of_sequencers_lacks_acknowledged_writes() {
+    run_scenario(|fixture| {
+        let [missing, rolled_back] = stop_follower(fixture)[..] else { unreachable!() };
+        let old_disk = fixture.cluster.hosts[&rolled_back].disk.take_snapshot();
+        let original = expect_commit(fixture.execute_proposal(None));
+        fixture.cycle_power(fixture.list_sequencers());
+        fixture.cluster.crash_node(missing, CrashKind::PowerLoss);
+        fixture.cluster.get_damaged_disk(rolled_back).restore_snapshot(&old_disk);
+        fixture.run_for(2 * SECOND);
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+        fixture.assert_branch_reached("sequencer_log_generations_started");
+    });
+}
+
+#[test]
+fn loop_that_one_shard_lacks_is_completed() {
+    run_scenario(|fixture| {
+        let lost = stop_follower(fixture);
+        block_log(fixture, fixture.get_replicas().into());
+        let request_index = fixture.submit_proposal(None);
+        fixture.run_for(100 * MILLISECOND);
+        let revision = fixture.cluster.log.get_last_revision();
+        lose_log(fixture, &lost);
+        assert_eq!(fixture.clients.get_result(request_index), None);
+        recover_from_shards(fixture);
+        assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn loop_that_spent_a_lost_version_is_refused_and_nothing_changes() {
+    run_scenario(|fixture| {
+        let lost = stop_follower(fixture);
+        block_log(fixture, fixture.get_replicas().into());
+        let operation = fixture.build_fill(1);
+        let fill = fixture.workload.create_request(operation);
+        fixture.submit_write(&fill, None);
+        fixture.run_for(50 * MILLISECOND);
+        let Operation::Propose(proposal) = &mut fixture.proposal.operation else { unreachable!() };
+        proposal.version_check = VersionCheck::SameTerms;
+        fixture.submit_proposal(None);
+        fixture.run_for(50 * MILLISECOND);
+        let disks: Vec<_> = lost.iter().map(|id| fixture.cluster.hosts[id].disk.take_snapshot()).collect();
+        lose_log(fixture, &lost);
+        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(reason.contains(&format!("of offer {}", fixture.offers[0].offer_id)), "{reason}");
+
+        fixture.cycle_power(lost.clone());
+        lost.iter()
+            .zip(&disks)
+            .for_each(|(&id, disk)| fixture.cluster.get_damaged_disk(id).restore_snapshot(disk));
+        fixture.wait_until_healthy();
+        assert_eq!(LogGeneration::from_map_version(fixture.cluster.map.version), LogGeneration(0));
+    });
+}
+
+#[test]
+fn command_is_refused_while_silent_replicas_may_have_the_only_copy() {
+    run_scenario(|fixture| {
+        let (lost, [lagging, emptied, silent]) = (stop_follower(fixture), fixture.get_replicas());
+        block_log(fixture, vec![lagging]);
+        let Effect::Offer(cancelled) = fixture.cancel_first_offer() else { unreachable!() };
+        fixture.cluster.crash_node(silent, CrashKind::PowerLoss);
+        fixture.cycle_power([emptied]);
+        fixture.cluster.get_damaged_disk(emptied).wipe_disk();
+        lose_log(fixture, &lost);
+        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(reason.contains(&format!("replica nodes [{silent}]")), "{reason}");
+        fixture.cluster.restart_node(silent);
+        recover_from_shards(fixture);
+        assert_eq!(fixture.cluster.log.find_offer(cancelled.offer_id), Some(&cancelled));
+        assert!(matches!(fixture.execute_proposal(None), WriteResult::Rejected(_)));
+    });
+}
+
+/// Only a replica that is down has an owner's fill. The proxy still holds its result when the new generation starts.
+#[test]
+fn dropped_write_is_neither_acknowledged_nor_kept_by_a_returning_replica() {
+    run_configured_scenario(
+        |config| config.settings.request_timeout_ms = 60_000,
+        |fixture| {
+            let (lost, [first, second, ahead]) = (stop_follower(fixture), fixture.get_replicas());
+            block_log(fixture, vec![first, second]);
+            let operation = fixture.build_fill(1);
+            let fill = fixture.workload.create_request(operation);
+            fixture.clients.retry_policy.attempt_timeout_us = 60 * SECOND;
+            let request_index = fixture.submit_write(&fill, None);
+            fixture.run_for(100 * MILLISECOND);
+            let revision = fixture.cluster.log.get_last_revision();
+            fixture.cluster.crash_node(ahead, CrashKind::PowerLoss);
+            lose_log(fixture, &lost);
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            assert!(expect_commit(fixture.wait_for_result(request_index)).revision > revision);
+            fixture.assert_branch_reached("proxy_results_of_lost_log_revalidated");
+            fixture.cluster.restart_node(ahead);
+            fixture.wait_until_healthy();
+            assert!(fixture.cluster.log.dropped_revisions().contains(&revision));
+            assert_eq!(fixture.cluster.get_process_counter(ahead, "shard_rebuilds"), 1);
+        },
+    );
+}
+
+#[test]
+fn replicas_apply_no_more_of_the_lost_log_after_the_survey() {
+    run_scenario(|fixture| {
+        let (lost, replicas) = (stop_follower(fixture), fixture.get_replicas());
+        block_log(fixture, replicas.into());
+        let operation = fixture.build_fill(1);
+        let fill = fixture.workload.create_request(operation);
+        fixture.submit_write(&fill, None);
+        fixture.run_for(100 * MILLISECOND);
+        fixture.cycle_power(fixture.list_sequencers());
+        lost.iter().for_each(|&node_id| fixture.cluster.get_damaged_disk(node_id).wipe_disk());
+        fixture.run_for(2 * SECOND);
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        // The relays now deliver the fill, and the election is late.
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Sequencer(_))
+        });
+        fixture.run_for(SECOND);
+    });
+}
+
+#[test]
+fn committed_loop_that_only_the_sequencers_have_is_kept() {
+    for lost_count in [1, 2] {
+        run_scenario(|fixture| {
+            let sequencers = fixture.list_sequencers();
+            block_log(fixture, fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas).collect());
+            fixture.submit_proposal(None);
+            fixture.run_for(100 * MILLISECOND);
+            let revision = fixture.cluster.log.get_last_revision();
+            lose_log(fixture, &sequencers[..lost_count]);
+            assert_eq!(fixture.cluster.find_leader(), None);
+            let map_version = fixture.execute_disk_acceptance().unwrap().unwrap();
+            assert_eq!(LogGeneration::from_map_version(map_version).0, lost_count as u64 - 1);
+            assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
+        });
+    }
 }

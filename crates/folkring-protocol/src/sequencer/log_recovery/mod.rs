@@ -146,6 +146,9 @@ impl LogRecovery {
         Reading { survey, generation, filter, excerpts }: &Reading,
     ) -> Result<Option<u64>, String> {
         for (replica, state) in &survey.states {
+            if self.states[replica].reserved_generation > *generation {
+                return Err("another sequencer has also executed the command; repeat it".to_owned());
+            }
             let is_silent = context.now > self.reply_times[replica] + context.settings.health_timeout() * 2;
             if self.states[replica].position != state.position || is_silent && !excerpts.contains_key(replica)
             {

@@ -1,0 +1,94 @@
+//! Follows the committed log into a new generation.
+//!
+//! A recovery may drop a transaction that no touched shard had. Here it becomes an empty transaction, so the checks fail
+//! if it was acknowledged or if a replica still has a part of it. Any other transaction must be on all of its shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use folkring_book::{OfferId, Revision};
+use folkring_protocol::batch::{CommittedBatch, Control, LogGeneration};
+use folkring_protocol::{ClusterMap, ShardId};
+
+use super::{CommittedLog, LoggedTransaction};
+use crate::Microseconds;
+
+#[derive(Debug, Default)]
+pub(super) struct Generations {
+    current: LogGeneration,
+    /// The revision after which the next generation continues, and its first map.
+    start: Option<(Revision, Arc<ClusterMap>)>,
+    /// What each shard had when the next generation was built.
+    shard_revisions: BTreeMap<ShardId, Revision>,
+    /// The transactions that the next generation has sent to a shard.
+    completed_revisions: BTreeSet<Revision>,
+    /// The last revision of each earlier generation, and the start revision of its successor.
+    gaps: Vec<(u64, u64)>,
+    dropped_revisions: BTreeSet<Revision>,
+    dropped_offer_ids: BTreeSet<OfferId>,
+}
+
+impl Generations {
+    pub fn observe_batch(&mut self, batch: &CommittedBatch) {
+        let generation = LogGeneration::from_index(batch.position.index);
+        if generation > self.current {
+            self.completed_revisions.extend(batch.decode_transactions().map(|logged| logged.revision));
+            if let Some(Control::Map(map)) = &batch.control
+                && map.version == generation.first_map_version()
+            {
+                self.start = Some((batch.position.revision, map.clone()));
+            }
+        }
+    }
+}
+
+impl CommittedLog {
+    pub(crate) fn record_shard_end(&mut self, shard_id: ShardId, index: u64) {
+        self.generations.shard_revisions.insert(shard_id, self.positions[&index].revision);
+    }
+
+    /// Continues in the next generation, if there is one. Every shard must be current.
+    pub(crate) fn follow_generation(&mut self, now: Microseconds) {
+        let Some((start_revision, map)) = self.generations.start.take() else { return };
+        let revisions = self.positions.values().map(|position| position.revision);
+        let last_revision = revisions.filter(|&revision| revision < start_revision).max().unwrap_or_default();
+        for revision in (self.last_revision.0 + 1..=last_revision.0).map(Revision) {
+            self.pending.entry(revision).or_insert(LoggedTransaction { revision, ..Default::default() });
+        }
+        self.apply_pending(now);
+        let generations = &mut self.generations;
+        let previous_start = generations.gaps.last().map_or(0, |gap| gap.1);
+        for logged in self.transactions.iter_mut().filter(|logged| logged.revision.0 > previous_start) {
+            let LoggedTransaction { revision, observed_at, .. } = *logged;
+            let was_stored = |&slot| revision <= generations.shard_revisions[&map.get_slot_owner(slot)];
+            if !logged.slots.iter().any(was_stored) && !generations.completed_revisions.contains(&revision) {
+                generations.dropped_revisions.insert(revision);
+                generations.dropped_offer_ids.extend(logged.changes.iter().map(|change| change.offer_id()));
+                *logged = LoggedTransaction { revision, observed_at, ..Default::default() };
+            }
+        }
+        self.offers.retain(|_, versions| {
+            versions.retain(|offer| !generations.dropped_revisions.contains(&offer.version));
+            !versions.is_empty()
+        });
+        generations.current = LogGeneration::from_map_version(map.version);
+        generations.gaps.push((last_revision.0, start_revision.0));
+        self.last_revision = start_revision;
+        self.apply_pending(now);
+    }
+
+    pub fn dropped_revisions(&self) -> &BTreeSet<Revision> {
+        &self.generations.dropped_revisions
+    }
+
+    /// Whether a dropped transaction had changed the offer.
+    pub(crate) fn has_dropped_version(&self, offer_id: OfferId) -> bool {
+        self.generations.dropped_offer_ids.contains(&offer_id)
+    }
+
+    /// Returns what `revision` would be if no generation had skipped any.
+    pub(crate) fn remove_gaps(&self, revision: u64) -> u64 {
+        let gaps = self.generations.gaps.iter();
+        revision - gaps.map(|&(last, start)| revision.clamp(last, start) - last).sum::<u64>()
+    }
+}

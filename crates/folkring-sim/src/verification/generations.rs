@@ -1,0 +1,55 @@
+//! Prepares the history of a run with several log generations for the checker, which expects one gapless log.
+
+use folkring_book::{Revision, UnknownCause, WriteResult};
+use folkring_checker::event::{Event, FeedEvent, Operation, Outcome};
+
+use crate::{Simulation, committed_log::CommittedLog};
+
+impl Simulation {
+    /// A rejection is not final if its cause was an unacknowledged write that a recovery has dropped.
+    pub(super) fn withdraw_rejections_with_dropped_causes(&mut self) {
+        let attempts = self.clients.requests.iter_mut().flat_map(|state| &mut state.attempts);
+        for (result, _) in attempts.flat_map(|attempt| &mut attempt.result) {
+            if let WriteResult::Rejected(rejection) = result
+                && rejection.offer_id.is_some_and(|offer_id| self.cluster.log.has_dropped_version(offer_id))
+            {
+                *result = WriteResult::Unknown(UnknownCause::Timeout);
+            }
+        }
+    }
+}
+
+/// Removes the skipped revisions from `event`, and the changes of a dropped transaction.
+pub(super) fn renumber_event(log: &CommittedLog, event: &mut Event) {
+    let mut revisions: Vec<&mut u64> = Vec::new();
+    match event {
+        Event::Attempt(attempt) => {
+            if let Outcome::Committed(commit) = &mut attempt.outcome {
+                revisions.push(&mut commit.revision);
+                revisions.extend(commit.offer.iter_mut().map(|offer| &mut offer.version));
+                revisions.extend(commit.fills.iter_mut().map(|fill| &mut fill.version));
+            }
+            match &mut attempt.operation {
+                Operation::Edit(edit) => revisions.extend(&mut edit.expected_version),
+                Operation::Propose { legs, .. } => {
+                    revisions.extend(legs.iter_mut().map(|leg| &mut leg.version))
+                }
+                _ => {}
+            }
+        }
+        Event::Feed(FeedEvent::Subscribe { after_revision, .. }) => revisions.push(after_revision),
+        Event::Feed(FeedEvent::Transaction(transaction)) => {
+            if log.dropped_revisions().contains(&Revision(transaction.revision)) {
+                transaction.offers.clear();
+            }
+            revisions.push(&mut transaction.revision);
+            revisions.extend(transaction.offers.iter_mut().map(|offer| &mut offer.version));
+        }
+        Event::Feed(_) => unreachable!("simulated subscribers record whole transactions"),
+        Event::Read(read) => {
+            revisions.push(&mut read.revision);
+            revisions.extend(read.offers.iter_mut().map(|offer| &mut offer.version));
+        }
+    }
+    revisions.into_iter().for_each(|revision| *revision = log.remove_gaps(*revision));
+}
