@@ -17,6 +17,8 @@ use crate::gateway::Service;
 use crate::gateway::visibility::Visibility;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The first heartbeat after a change comes early, so that a subscriber can soon tell an idle feed from a hung one.
+const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(100);
 const LOOPBACK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(200);
 /// A write to another machine costs several times more CPU than one on loopback.
 const NETWORK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_millis(1);
@@ -28,12 +30,18 @@ struct Publisher<'a> {
     service: &'a Service,
     builder: FrameBuilder,
     last_publish_time: Instant,
+    /// Whether a heartbeat has followed the last change.
+    is_idle: bool,
 }
 
 /// Runs until the node stops.
 pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedReceiver<LogEvent>) {
-    let mut publisher =
-        Publisher { service, builder: FrameBuilder::new(Revision(0)), last_publish_time: Instant::now() };
+    let mut publisher = Publisher {
+        service,
+        builder: FrameBuilder::new(Revision(0)),
+        last_publish_time: Instant::now(),
+        is_idle: true,
+    };
     let mut events = Vec::new();
     while timeout_at(publisher.compute_deadline(), log_events.recv_many(&mut events, 64)).await != Ok(0) {
         for event in events.drain(..) {
@@ -56,7 +64,8 @@ pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedRe
 impl Publisher<'_> {
     fn compute_deadline(&self) -> Instant {
         if !self.builder.has_transactions() {
-            return self.last_publish_time + HEARTBEAT_INTERVAL;
+            return self.last_publish_time
+                + if self.is_idle { HEARTBEAT_INTERVAL } else { FIRST_HEARTBEAT_DELAY };
         }
         let is_local = self.service.core.view.borrow().map.is_local;
         let interval =
@@ -110,7 +119,7 @@ impl Publisher<'_> {
 
     fn append_frame(&mut self, frame: Frame) {
         self.service.fleets.set_feed_revision(frame.last_revision);
-        self.last_publish_time = Instant::now();
+        (self.last_publish_time, self.is_idle) = (Instant::now(), false);
         let retention = self.service.core.view.borrow().settings.revision_retention();
         self.service.feed.ring.send_modify(|ring| ring.push_frame(frame, self.last_publish_time, retention));
     }
@@ -120,8 +129,8 @@ impl Publisher<'_> {
         self.service.feed.ring.send_modify(|ring| {
             ring.heartbeat_count += 1;
             ring.disconnected_heartbeat_count =
-                if is_ready { 0 } else { ring.disconnected_heartbeat_count + 1 };
+                if is_ready { 0 } else { ring.disconnected_heartbeat_count + u32::from(self.is_idle) };
         });
-        self.last_publish_time = Instant::now();
+        (self.last_publish_time, self.is_idle) = (Instant::now(), true);
     }
 }
