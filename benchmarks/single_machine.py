@@ -104,7 +104,7 @@ def format_report(report: Report) -> str:
     if report["overloads"]:
         fields.append(f"peak_proposals/s={max(report['timeline']['proposals'])}")
         fields.append(f"refused={report['reason_counts'].get('OVERLOADED', 0)}")
-    fields += [f"{stage}_mean={format_number(ms)}" for stage, ms in servers.get("stage_mean_ms", {}).items()]
+    fields += [f"{row['stage']}_mean={format_number(row['mean'])}" for row in report.get("stages_ms", [])]
     fields += [f"{role}_cores={use['cores']:.2f}" for role, use in servers.get("roles", {}).items()]
     fields.append(format_timeline(report["timeline"]["cleared_p99_ms"]))
     verdict = "PASS" if report["passed"] else "FAIL " + "; ".join(text[:32] for text in report["failures"])

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use crate::latencies::Latencies;
 use crate::observations::Observation;
 use crate::schedule::WINDOW_US;
+use crate::system::StageTimes;
 
 /// The kinds of request whose latencies are reported separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,9 +62,11 @@ pub(crate) enum Counter {
     UndeterminedProposals,
     FeedRecords,
     FeedReconnects,
-    /// Moves of a client's writes to another gateway, and its messages, from the start of warmup.
-    GatewayDepartures,
-    WriteMessages,
+    /// Moves of a client's writes to another gateway, from the start of warmup.
+    GatewaySwitches,
+    /// The mean rates of the clients' messages on write streams, from the start of warmup.
+    SentMessagesPerS,
+    ReceivedMessagesPerS,
     /// Time that worker threads spent outside their sleep.
     WorkerBusyUs,
 }
@@ -178,6 +181,8 @@ pub(crate) struct Measurements {
     pub in_doubt_ms: f64,
     /// The longest time that a fleet needed to catch up after a stall or a snapshot request.
     pub resync_s: Option<f64>,
+    /// The sampled loops that cleared at their first attempt.
+    pub stage_samples: Vec<StageTimes>,
     /// By the name of the server.
     pub by_gateway: BTreeMap<String, GatewayMeasurements>,
     /// Scheduled times and observations that wait for the real times of the faults. They stay on their generator.
@@ -216,6 +221,7 @@ impl AddAssign for Measurements {
         for (name, gateway) in other.by_gateway {
             *self.by_gateway.entry(name).or_default() += gateway;
         }
+        self.stage_samples.extend(other.stage_samples);
         self.deferred_observations.extend(other.deferred_observations);
         self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);
         if let Some(duration_s) = other.resync_s {

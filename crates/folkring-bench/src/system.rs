@@ -56,6 +56,7 @@ pub trait System: Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClientCounters {
     pub write_message_count: u64,
+    pub result_message_count: u64,
     /// How often writes and feeds moved to another server.
     pub write_move_count: u64,
     pub feed_move_count: u64,
@@ -89,6 +90,9 @@ pub struct Request<'a> {
     pub operation: &'a Operation,
 }
 
+/// The name and the microseconds of each stage of one request, in the order of its path.
+pub type StageTimes = Vec<(String, u64)>;
+
 /// The result of one attempt.
 #[derive(Clone, Debug)]
 pub struct Response {
@@ -102,11 +106,21 @@ pub struct Response {
     pub current_version: u64,
     /// Names the server in the report.
     pub server_name: Option<Arc<str>>,
+    /// Empty unless the system has sampled the request.
+    pub stage_times: StageTimes,
 }
 
 impl Response {
     pub fn new(tag: u64, outcome: Outcome, reason: &'static str) -> Self {
-        Self { tag, outcome, reason, leg_index: None, current_version: 0, server_name: None }
+        Self {
+            tag,
+            outcome,
+            reason,
+            leg_index: None,
+            current_version: 0,
+            server_name: None,
+            stage_times: Vec::new(),
+        }
     }
 }
 

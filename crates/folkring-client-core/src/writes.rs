@@ -37,6 +37,8 @@ pub enum Route {
 pub struct FinishedWrite<W> {
     pub payload: W,
     pub started_us: u64,
+    /// The time of the last transmission.
+    pub sent_us: u64,
 }
 
 struct PendingWrite<W> {
@@ -252,7 +254,11 @@ impl<W> WriteScheduler<W> {
         if !self.has_write_in_flight() {
             self.send_time_us = self.send_time_us.map(|time_us| time_us.min(now_us));
         }
-        Some(FinishedWrite { started_us: write.retry.started_us(), payload: write.payload })
+        Some(FinishedWrite {
+            started_us: write.retry.started_us(),
+            sent_us: write.sent_us,
+            payload: write.payload,
+        })
     }
 
     /// A failure counts only for the transmission in flight. Returns the write if it is not retried, with
@@ -281,7 +287,14 @@ impl<W> WriteScheduler<W> {
             return None;
         }
         let write = self.pending.remove(&sequence)?;
-        Some((FinishedWrite { started_us: write.retry.started_us(), payload: write.payload }, decision))
+        Some((
+            FinishedWrite {
+                started_us: write.retry.started_us(),
+                sent_us: write.sent_us,
+                payload: write.payload,
+            },
+            decision,
+        ))
     }
 
     fn has_write_in_flight(&self) -> bool {

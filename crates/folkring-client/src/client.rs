@@ -20,8 +20,9 @@ pub type ResultHandler = Arc<dyn Fn(v1::TaggedResult, Option<&Arc<str>>) + Send 
 /// Counters since the client connected.
 #[derive(Debug, Default)]
 pub struct ClientStatistics {
-    /// Messages sent on write streams.
+    /// Messages sent and received on write streams.
     pub write_message_count: AtomicU64,
+    pub result_message_count: AtomicU64,
     /// How often the writes moved to another gateway.
     pub write_move_count: AtomicU64,
     /// How often a feed left a gateway that had failed or was slow.

@@ -104,6 +104,17 @@ fn add_tag(tag: u64, result: v1::WriteResult) -> v1::TaggedResult {
     v1::TaggedResult { tag, result: Some(result), ..Default::default() }
 }
 
+/// Prepends the stages that the cluster does not observe.
+fn add_client_stages(stage_times: &mut Vec<v1::StageTime>, queue_us: u64, round_trip_us: u64) {
+    let cluster_us = stage_times.iter().map(|time| u64::from(time.duration_us)).sum();
+    let stages = [("client_queue", queue_us), ("client_network", round_trip_us.saturating_sub(cluster_us))];
+    let create_time = |(stage, duration_us): (&str, u64)| v1::StageTime {
+        stage: stage.to_owned(),
+        duration_us: duration_us.try_into().unwrap_or(u32::MAX),
+    };
+    stage_times.splice(..0, stages.map(create_time));
+}
+
 /// Restores the message that the write stream omits.
 fn describe_rejection(result: &v1::WriteResult) -> String {
     let fields = [
@@ -175,6 +186,7 @@ impl Writer {
         match event {
             StreamEvent::Opened => self.scheduler.handle_open(gateway.index),
             StreamEvent::Results(batch) => {
+                self.pool.statistics.result_message_count.fetch_add(1, Relaxed);
                 if let Some(v1::TickFeedback { tick_us, send_deadline_us }) = batch.tick_feedback {
                     self.scheduler.pacer.handle_feedback(tick_us.into(), send_deadline_us);
                 }
@@ -193,17 +205,21 @@ impl Writer {
     }
 
     fn handle_result(&mut self, gateway: &Gateway, tagged: v1::TaggedResult, now_us: u64) {
-        let (tag, mut result, stage_times) =
+        let (tag, mut result, mut stage_times) =
             (tagged.tag, tagged.result.unwrap_or_default(), tagged.stage_times);
         let is_commit = result.outcome() == Outcome::Committed;
         let (finished, decision) = match classify_failure(&result) {
             Some(failure) => self.scheduler.handle_failure(tag, failure, now_us).unzip(),
             None => (self.scheduler.handle_verdict(gateway.index, tag, is_commit, now_us), None),
         };
-        let Some(FinishedWrite { payload: Submission { mut operation, reply, .. }, started_us }) = finished
+        let Some(FinishedWrite { payload: Submission { mut operation, reply, .. }, started_us, sent_us }) =
+            finished
         else {
             return;
         };
+        if !stage_times.is_empty() {
+            add_client_stages(&mut stage_times, sent_us - started_us, now_us - sent_us);
+        }
         if is_commit {
             self.pool.acknowledged_revision.fetch_max(result.revision, Relaxed);
         }

@@ -106,6 +106,11 @@ pub(crate) fn decode_result(tagged: v1::TaggedResult) -> Response {
         leg_index,
         current_version: result.current_version.unwrap_or(0),
         server_name: None,
+        stage_times: tagged
+            .stage_times
+            .into_iter()
+            .map(|time| (time.stage, time.duration_us.into()))
+            .collect(),
     }
 }
 

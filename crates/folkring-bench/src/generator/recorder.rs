@@ -114,6 +114,7 @@ impl Observer for Recorder<'_> {
                 (&response.outcome, request.purpose, request.attempt_count)
         {
             server.cleared.record_latency(Some(now_us - request.scheduled_us));
+            self.record_stage_times(request, response, now_us);
         }
         match (&response.outcome, request.purpose) {
             (Outcome::Committed(commit), _) => self.record_commit(request, commit, now_us),
@@ -135,6 +136,15 @@ impl Recorder<'_> {
         let server = self.records.by_server.entry(Arc::clone(name)).or_default();
         server.attempt_count += 1;
         Some(server)
+    }
+
+    fn record_stage_times(&mut self, request: &PendingRequest, response: &Response, now_us: u64) {
+        if !response.stage_times.is_empty() && self.schedule.measured_us.contains(&request.scheduled_us) {
+            let system_us = response.stage_times.iter().map(|(_, duration_us)| duration_us).sum();
+            let generator =
+                ("generator".to_owned(), (now_us - request.scheduled_us).saturating_sub(system_us));
+            self.records.measurements.stage_samples.push([&[generator], &response.stage_times[..]].concat());
+        }
     }
 
     fn record_commit(&mut self, request: &PendingRequest, commit: &Commit, now_us: u64) {

@@ -4,6 +4,7 @@ mod criteria;
 mod html;
 mod rates;
 mod recovery;
+mod stages;
 mod text;
 mod usage;
 
@@ -14,6 +15,7 @@ pub use rates::Rates;
 pub(crate) use recovery::find_disturbance_start_s;
 pub use recovery::{ClearingGap, FaultResult, OverloadResult};
 use serde::Serialize;
+pub use stages::StageSummary;
 pub(crate) use usage::UsageMonitor;
 pub use usage::{RoleUsage, ServerUsage};
 
@@ -141,9 +143,13 @@ pub struct GeneratorSummary {
     pub worker_count: usize,
     pub feed_count: usize,
     pub feed_reconnect_count: u64,
+    /// Of all clients' write streams, from the start of warmup.
+    pub sent_messages_per_s: u64,
+    pub received_messages_per_s: u64,
+    pub gateway_switch_count: u64,
     /// Elapsed time of the worker threads outside their sleep. It excludes the threads that do network I/O.
     pub worker_us_per_request: f64,
-    /// Proposals that count as missed because another generator holds the submit time that could excuse them.
+    /// Proposals that count as missed because no generator knows the submit time that could excuse them.
     pub undetermined_proposal_count: u64,
 }
 
@@ -212,6 +218,7 @@ pub struct Report {
     pub criteria: Vec<Criterion>,
     /// By kind of request, without the phases that the ordinary criteria exclude.
     pub latency_ms: BTreeMap<&'static str, LatencySummary>,
+    pub stages_ms: Vec<StageSummary>,
     /// Every loop that cleared after warmup, as in `timeline`.
     pub all_phases_cleared_latency_ms: Option<LatencySummary>,
     pub spreads: Vec<Spread>,
@@ -255,6 +262,7 @@ impl Report {
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
             all_phases_cleared_latency_ms: LatencySummary::new(&all_cleared),
+            stages_ms: stages::summarize_stages(&measurements.stage_samples),
             spreads: run_data
                 .spreads
                 .into_iter()
@@ -276,6 +284,9 @@ impl Report {
                 worker_count: context.worker_count,
                 feed_count: run_data.feed_count,
                 feed_reconnect_count: measurements[Counter::FeedReconnects],
+                sent_messages_per_s: measurements[Counter::SentMessagesPerS],
+                received_messages_per_s: measurements[Counter::ReceivedMessagesPerS],
+                gateway_switch_count: measurements[Counter::GatewaySwitches],
                 worker_us_per_request: measurements[Counter::WorkerBusyUs] as f64
                     / (rates.get_requests_per_s() * workload.duration_s).max(1.0),
                 undetermined_proposal_count: measurements[Counter::UndeterminedProposals],

@@ -65,8 +65,11 @@ impl Report {
     pub(super) fn list_tables(&self) -> Vec<Table> {
         let gaps =
             self.clearing_gaps.iter().map(|gap| [format!("{:.3}", gap.start_s), gap.duration_ms.to_string()]);
-        let stages = self.servers.iter().flat_map(|servers| &servers.stage_mean_ms);
-        let stages = stages.map(|(name, &mean_ms)| [name.clone(), format_number(mean_ms)]);
+        let stages = self.stages_ms.iter().map(|stage| {
+            let [p50, p99, mean, tail_mean] =
+                [stage.p50, stage.p99, stage.mean, stage.tail_mean].map(|time_ms| format!("{time_ms:.2}"));
+            [stage.stage.clone(), stage.count.to_string(), p50, p99, mean, tail_mean]
+        });
         let spreads = self.spreads.iter().map(|Spread { group, quantity, values }| {
             let worst =
                 values.iter().take(3).map(|(name, value)| format!("{} ({name})", format_number(*value)));
@@ -82,7 +85,10 @@ impl Report {
             build_latency_table(latency_title, self.latency_ms.clone()),
             build_latency_table("latency in all phases (ms)", all_phases.map(|summary| ("cleared", summary))),
             Table::new(["spread", "median", "worst"], spreads),
-            Table::new(["server stage", "mean (ms)"], stages),
+            Table::new(
+                ["stage of cleared (ms)", "count", "p50", "p99", "mean", "mean of slowest 2%"],
+                stages,
+            ),
             self.build_fault_table(),
             self.build_overload_table(),
             Table::new(["clearing gap at (s)", "length (ms)"], gaps),
@@ -168,6 +174,14 @@ impl Report {
             generator.feed_count,
             generator.feed_reconnect_count
         ));
+        if generator.sent_messages_per_s > 0 {
+            lines.push(format!(
+                "write streams: {} messages/s sent, {} received, {} gateway switches",
+                generator.sent_messages_per_s,
+                generator.received_messages_per_s,
+                generator.gateway_switch_count
+            ));
+        }
         lines.push(format!(
             "book: {} offers found, {} loaded in {:.1} s; {} at the end, downloaded in {:.1} s",
             book.existing_offer_count,

@@ -45,8 +45,6 @@ pub struct ServerUsage {
     pub max_machine_memory_mib: f64,
     /// Peak total memory in the last third of the measured time over that in the middle third.
     pub memory_growth_ratio: Option<f64>,
-    /// The mean duration of each stage of the write path, from the counters `stage_NAME_{us_sum,count}`.
-    pub stage_mean_ms: BTreeMap<String, f64>,
     /// The share of stale proposals that a gateway rejected without asking a shard.
     pub stale_filtered_share: Option<f64>,
     pub roles: BTreeMap<String, RoleUsage>,
@@ -166,14 +164,9 @@ impl UsageMonitor {
         let [_, middle_bytes, last_bytes] = self.peak_total_bytes_by_third;
         let sum_counter =
             |name: &str| roles.values().filter_map(|role| role.counters.get(name)).sum::<u64>() as f64;
-        let stage_means = roles.values().flat_map(|role| role.counters.keys()).filter_map(|name| {
-            let stage = name.strip_prefix("stage_")?.strip_suffix("_count")?;
-            Some((stage.to_owned(), sum_counter(&format!("stage_{stage}_us_sum")) / sum_counter(name) / 1e3))
-        });
         let filtered_count = sum_counter("gateway_stale_filtered");
         let stale_count = filtered_count + sum_counter("gateway_stale_unfiltered");
         Some(ServerUsage {
-            stage_mean_ms: stage_means.collect(),
             stale_filtered_share: (stale_count > 0.0).then(|| filtered_count / stale_count),
             machine_count: self.machine_cpu_s.len(),
             is_single_host: self.is_single_host,

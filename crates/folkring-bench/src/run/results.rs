@@ -95,7 +95,7 @@ pub(super) fn merge_results(
 
 fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
     type Getter = fn(&GeneratorResult) -> Option<f64>;
-    let quantities: [(&str, Getter); 11] = [
+    let quantities: [(&str, Getter); 12] = [
         ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
         ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
         ("feed_lag_p99_ms", |result| result.measurements[Series::FeedLag].get_quantile_ms(0.99)),
@@ -104,8 +104,9 @@ fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
         ("stolen_percent", |result| Some(result.load?.stolen_percent)),
         ("memory_mib", |result| Some(result.load?.peak_memory_mib)),
         ("timeouts", |result| omit_zero(*result.measurements.reason_counts.get("TIMEOUT")?)),
-        ("write_messages", |result| omit_zero(result.measurements[Counter::WriteMessages])),
-        ("gateway_departures", |result| omit_zero(result.measurements[Counter::GatewayDepartures])),
+        ("sent_messages_per_s", |result| omit_zero(result.measurements[Counter::SentMessagesPerS])),
+        ("received_messages_per_s", |result| omit_zero(result.measurements[Counter::ReceivedMessagesPerS])),
+        ("gateway_switches", |result| omit_zero(result.measurements[Counter::GatewaySwitches])),
         ("feed_reconnects", |result| omit_zero(result.measurements[Counter::FeedReconnects])),
     ];
     let create_spread = |(quantity, get_value): (&'static str, Getter)| {

@@ -130,7 +130,7 @@ impl<'a> Stages<'a> {
         let counters = self.feeds.system.read_client_counters();
         self.run_workload(&schedule, servers, run_data)?;
         let mut result = GeneratorResult { load: cpu_times.and_then(measure_load), ..Default::default() };
-        self.count_client_events(counters, &mut result);
+        self.count_client_events(counters, &schedule, &mut result);
 
         let acknowledged_revision =
             self.generators.agree_on_maximum(self.context.progress.get_acknowledged_revision())?;
@@ -152,10 +152,14 @@ impl<'a> Stages<'a> {
         Ok((schedule, result))
     }
 
-    fn count_client_events(&self, start: ClientCounters, result: &mut GeneratorResult) {
+    fn count_client_events(&self, start: ClientCounters, schedule: &Schedule, result: &mut GeneratorResult) {
         let end = self.feeds.system.read_client_counters();
-        result.measurements[Counter::WriteMessages] = end.write_message_count - start.write_message_count;
-        result.measurements[Counter::GatewayDepartures] = end.write_move_count - start.write_move_count;
+        let to_rate = |count: u64| count * 1_000_000 / (schedule.measured_us.end - schedule.start_us);
+        result.measurements[Counter::SentMessagesPerS] =
+            to_rate(end.write_message_count - start.write_message_count);
+        result.measurements[Counter::ReceivedMessagesPerS] =
+            to_rate(end.result_message_count - start.result_message_count);
+        result.measurements[Counter::GatewaySwitches] = end.write_move_count - start.write_move_count;
         result.measurements[Counter::FeedReconnects] = end.feed_move_count - start.feed_move_count;
     }
 

@@ -91,8 +91,10 @@ fn run_with_outage(overrides: &[&str], outage_s: Range<f64>, fault_times: Option
 
 #[test]
 fn outage_longer_than_its_deadline_fails_the_run() {
-    let report =
-        run_with_outage(&["name=<script>", "duration_s=5", PAUSE, "pass.cleared_p99_ms=50"], 1.0..3.0, None);
+    // With retries, the last window of the outage would clear afterwards, with an efficiency near the threshold.
+    let overrides =
+        ["name=<script>", "duration_s=5", PAUSE, "pass.cleared_p99_ms=50", "retries.max_attempts=1"];
+    let report = run_with_outage(&overrides, 1.0..3.0, None);
     assert_eq!(report.faults[0].recovery_ms, Some(2000.0), "{report}");
     assert!(matches!(report.clearing_gaps[..], [gap] if (2000..2100).contains(&gap.duration_ms)), "{report}");
     assert!(report.failures.contains(&"max_recovery_ms of pause at 1 s".to_owned()), "{report}");

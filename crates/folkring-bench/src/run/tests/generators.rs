@@ -1,19 +1,29 @@
 //! Several generators merge their measurements, and together verify the whole run.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use folkring_checker::event::{Operation, Outcome, Terms, Want};
+use parking_lot::Mutex;
 
 use super::system::{Action, DefectiveSystem, create_system};
 use super::{assert_verified, create_options, create_workload};
 use crate::system::Sender;
-use crate::{ReferenceSystem, Report, RunOptions, run_benchmark};
+use crate::{ReferenceSystem, Report, RunOptions, Workload, run_benchmark};
 
 /// `get_system` receives the generator's index. The first report is the merged one.
 fn run_generators(
+    options: RunOptions,
+    get_system: impl Fn(usize) -> Arc<DefectiveSystem>,
+) -> [Result<Report>; 3] {
+    run_workload(&create_workload(&[]), options, get_system)
+}
+
+fn run_workload(
+    workload: &Workload,
     options: RunOptions,
     get_system: impl Fn(usize) -> Arc<DefectiveSystem>,
 ) -> [Result<Report>; 3] {
@@ -22,7 +32,8 @@ fn run_generators(
     let threads = [0, 1, 2].map(|generator_index| {
         let (options, system) =
             (RunOptions { generator_index, ..options.clone() }, get_system(generator_index));
-        std::thread::spawn(move || run_benchmark(&create_workload(&[]), &options, system, None))
+        let workload = workload.clone();
+        std::thread::spawn(move || run_benchmark(&workload, &options, system, None))
     });
     threads.map(|thread| thread.join().unwrap())
 }
@@ -35,6 +46,62 @@ fn three_generators_produce_one_merged_report() {
     assert_eq!(merged.book.loaded_offer_count, 20_000);
     assert!((420..580).contains(&merged.latency_ms["post"].count), "{merged}");
     assert!(second.latency_ms["post"].count < merged.latency_ms["post"].count / 2);
+}
+
+#[test]
+fn every_fleet_sends_from_one_generator_and_herds_span_generators() {
+    let (reference, requests) = (ReferenceSystem::default(), Arc::new(Mutex::new(BTreeMap::new())));
+    let workload = create_workload(&[
+        "herding.group_size=[[8, 1]]",
+        "herding.identical_share=1",
+        "proposals.invalid_share=0",
+        "retries.duplicate_share=0",
+    ]);
+    let options = RunOptions { worker_count: Some(2), ..create_options() };
+    let [merged, ..] = run_workload(&workload, options, |generator_index| {
+        let requests = Arc::clone(&requests);
+        DefectiveSystem::new(&reference, move |_, request| {
+            requests.lock().insert(request.id, (generator_index, request.sender, request.operation.clone()));
+            Action::Execute
+        })
+    });
+    assert_verified(&merged.unwrap());
+    let (mut traders, mut fleets, mut herds) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    for (generator_index, sender, operation) in requests.lock().values() {
+        match (*sender, operation) {
+            (Sender::Fleet(fleet_index), Operation::Propose { legs, .. }) => {
+                assert_eq!(fleet_index as usize % 3, *generator_index);
+                fleets.insert(fleet_index);
+                let offer_ids = BTreeSet::from_iter(legs.iter().map(|leg| leg.offer_id));
+                herds.entry(offer_ids).or_default().push(fleet_index);
+            }
+            (Sender::Trader(trader_index), _) => _ = traders.insert(trader_index),
+            other => panic!("a fleet sent {other:?}"),
+        }
+    }
+    assert!(
+        traders.len() >= 32 && fleets.len() > 250,
+        "{} traders and {} fleets",
+        traders.len(),
+        fleets.len()
+    );
+    herds.retain(|_, fleets| fleets.len() == 8);
+    assert!(herds.len() > 50, "{} complete herds", herds.len());
+    for fleets in herds.values() {
+        assert_eq!(BTreeSet::from_iter(fleets).len(), 8, "{fleets:?}");
+        assert_eq!(BTreeSet::from_iter(fleets.iter().map(|index| index % 3)).len(), 3, "{fleets:?}");
+    }
+}
+
+/// With a limit of 1 us every verdict is late, so only the submit time of the winner can excuse a loser.
+#[test]
+fn generators_decide_proposals_that_lost_to_each_other() {
+    let system = create_system(|_, _| Action::Execute);
+    let workload = create_workload(&["pass.cleared_p99_ms=0.001", "herding.spread_ms=1"]);
+    let [merged, ..] = run_workload(&workload, create_options(), |_| system.clone()).map(Result::unwrap);
+    assert_verified(&merged);
+    assert_eq!(merged.generator.undetermined_proposal_count, 0, "{merged}");
 }
 
 #[test]
