@@ -1,6 +1,6 @@
 //! A Rust future that Python can either block on or await, so each operation is bound once.
 
-use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;

@@ -56,7 +56,7 @@ pub struct CommittedBatch {
     pub previous: Position,
     /// One index after `previous`, except in a slice that also covers entries without data for its slots.
     pub position: Position,
-    /// Monotonic, and supported by the clocks of a majority of sequencers.
+    /// Supported by the clocks of a majority of sequencers. It decreases only with a [`crate::map::TimeRewind`].
     pub log_time: UnixMillis,
     /// Takes effect after the transactions. Every slice carries it.
     pub control: Option<Control>,
@@ -67,7 +67,7 @@ pub struct CommittedBatch {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Control {
     Map(Arc<ClusterMap>),
-    /// UUIDv7 ids older than this time may be forgotten, and are never executed.
+    /// UUIDv7 ids older than this time may be deleted, and are not executed.
     IdHorizon(UnixMillis),
     /// Every replica reports its state hash at this position.
     CompareHashes,

@@ -105,7 +105,9 @@ impl AppliedState {
             hash: xxh3_64_with_seed(&entry.transactions, header_hash),
         };
         self.term = entry.term;
-        self.log_time = self.log_time.max(header.log_time);
+        if header.log_time > 0 {
+            self.log_time = header.log_time;
+        }
         if let Some(membership) = header.membership {
             (self.membership, self.membership_index) = (membership, entry.index);
         }

@@ -76,6 +76,7 @@ pub(super) fn build_cluster_status(
     status.is_refusing_writes =
         consensus.log().is_disk_full(context) || leader.durability.refusals().iter().any(Option::is_some);
     status.problems.extend(consensus.describe_impaired_voters());
+    status.problems.extend(consensus.describe_clock_disagreements(context));
     for (shard_id, refusal) in leader.durability.refusals().iter().enumerate() {
         status.problems.extend(refusal.as_ref().map(|refusal| match refusal {
             Refusal::DiskFull => format!("shard {shard_id} has a full disk and accepts only cancels"),

@@ -71,6 +71,9 @@ impl Retention {
         let pinned_revision =
             oldest_pin.map(|(&revision, _)| revision).into_iter().chain(checkpoint_revision).min();
         self.has_backlog = collect_garbage(settings, state, clock_ms, pinned_revision);
+        // This was the leader's clock time when it logged the id horizon. The log time can be far ahead of it.
+        let clock_time = state.metadata.horizons.id_time.saturating_add(settings.id_retention_ms);
+        state.metadata.deleted_ids.limit_unrecorded_times(clock_time);
         state.metadata.slots.prune_first_revisions(state.offers.oldest_revision());
         if self.has_backlog {
             context.request_poll(now);

@@ -124,6 +124,10 @@ impl EventLoop {
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.node
             .set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
+        let boot_time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        self.node.context.boot_clock = folkring_protocol::Instant(
+            boot_time.tv_sec as u64 * 1_000_000 + boot_time.tv_nsec as u64 / 1_000,
+        );
         now
     }
 

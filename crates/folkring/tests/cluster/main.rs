@@ -5,6 +5,7 @@
 mod api;
 mod backup;
 mod bench;
+mod clocks;
 mod command_line;
 mod disks;
 mod elasticity;

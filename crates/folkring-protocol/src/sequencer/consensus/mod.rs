@@ -6,6 +6,7 @@
 
 mod acceptance;
 mod catch_up;
+mod clock;
 mod durable_mark;
 mod forwarding;
 mod peers;
@@ -24,6 +25,8 @@ use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 
 use self::catch_up::CatchUpTimers;
+pub(super) use self::clock::CLOCK_TOLERANCE_MS;
+use self::clock::{BoundedClock, JumpDetector};
 pub use self::durable_mark::DurableMark;
 use self::durable_mark::MarkQueue;
 use self::forwarding::ChainSwitch;
@@ -59,6 +62,8 @@ pub(super) struct Consensus {
     recovery: Recovery,
     durable_marks: MarkQueue,
     timers: Timers,
+    clock: BoundedClock,
+    jump_detector: JumpDetector,
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
     held_messages: VecDeque<HeldMessage>,
@@ -87,6 +92,8 @@ impl Consensus {
             recovery: Recovery::default(),
             durable_marks: MarkQueue::default(),
             timers: Timers::default(),
+            clock: BoundedClock::default(),
+            jump_detector: JumpDetector::default(),
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
             held_messages: VecDeque::new(),
@@ -313,6 +320,7 @@ impl Consensus {
     }
 
     fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {
+        let bounded_clock = self.clock.read_ms(context);
         SequencerMessage {
             epoch: self.applied().position.revision.epoch(),
             sender: Sender {
@@ -320,7 +328,8 @@ impl Consensus {
                 incarnation: context.incarnation,
                 is_recovering: self.is_recovering(),
                 log_end: self.get_log_end(),
-                wall_clock: context.wall_clock,
+                bounded_clock,
+                wall_clock_lead_ms: context.wall_clock - bounded_clock,
                 cluster_clock_us: context.cluster_clock.read_us(context.now),
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),

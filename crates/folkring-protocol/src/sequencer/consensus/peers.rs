@@ -1,6 +1,5 @@
 //! What this sequencer knows of the others: their processes, liveness and clocks.
 
-use folkring_book::UnixMillis;
 use raft::Progress;
 
 use super::catch_up::PacedAppends;
@@ -11,13 +10,13 @@ use crate::Context;
 use crate::sequencer::membership::{LiveSequencer, RaftId};
 use crate::time::RemoteClock;
 
-/// The estimate of a peer's wall clock is discarded after a silence of this length.
+/// The estimate of a peer's clock is discarded after a silence of this length.
 const CLOCK_EXPIRY_TICKS: usize = 4 * ELECTION_TICKS;
 
 pub(super) struct Peer {
     /// From the peer's last message.
     pub sender: Sender,
-    wall_clock: RemoteClock,
+    pub bounded_clock: RemoteClock,
     /// Liveness counts ticks rather than time, so that a pause of this process makes no peer look dead.
     heard_tick: usize,
     /// The peer's flag in its last response to this leader.
@@ -36,21 +35,21 @@ impl Consensus {
         if self.raft.leader_id == sender.raft_id.0 {
             context.cluster_clock.record_sample(context.now, sender.cluster_clock_us);
         }
-        let wall_clock_us = sender.wall_clock.saturating_mul(1_000);
+        let bounded_clock_us = sender.bounded_clock.saturating_mul(1_000);
         let known = self.peers.get_mut(&sender.raft_id.node_id());
         if let Some(peer) = known.filter(|peer| peer.sender.incarnation == sender.incarnation) {
             // Followers hear each other only in elections, and either clock may have drifted or been set since the last.
             if heard_tick > peer.heard_tick + CLOCK_EXPIRY_TICKS {
-                peer.wall_clock = RemoteClock::default();
+                peer.bounded_clock = RemoteClock::default();
             }
             (peer.sender, peer.heard_tick) = (sender, heard_tick);
-            return peer.wall_clock.record_sample(context.now, wall_clock_us);
+            return peer.bounded_clock.record_sample(context.now, bounded_clock_us);
         }
-        let mut wall_clock = RemoteClock::default();
-        wall_clock.record_sample(context.now, wall_clock_us);
+        let mut bounded_clock = RemoteClock::default();
+        bounded_clock.record_sample(context.now, bounded_clock_us);
         let peer = Peer {
             sender,
-            wall_clock,
+            bounded_clock,
             heard_tick,
             is_response_recovering: true,
             response_tick: heard_tick,
@@ -89,14 +88,5 @@ impl Consensus {
             LiveSequencer { raft_id, is_caught_up: !peer.is_response_recovering && has_membership }
         });
         peers.chain([LiveSequencer { raft_id: self.raft_id(), is_caught_up: true }]).collect()
-    }
-
-    /// The latest time that the clocks of a majority of voters have reached. One fast clock cannot raise it.
-    pub fn compute_majority_time(&self, context: &Context) -> UnixMillis {
-        self.membership.compute_majority_value(|raft_id| match self.get_live_peer(raft_id) {
-            Some(peer) => peer.wall_clock.read_us(context.now) / 1_000,
-            None if raft_id == self.raft_id() => context.wall_clock,
-            None => 0,
-        })
     }
 }

@@ -38,6 +38,7 @@ pub(super) struct Timers {
 
 impl Consensus {
     pub fn poll(&mut self, context: &mut Context) {
+        self.update_clocks(context);
         let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
         if self.timers.pacer.poll_periodic(context, tick_interval) {
             self.timers.tick_count += 1;

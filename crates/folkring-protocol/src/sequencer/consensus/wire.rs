@@ -69,7 +69,9 @@ pub(super) struct Sender {
     pub is_recovering: bool,
     /// The term and index of the last entry, if the sender is a voter in its own membership.
     pub log_end: Option<(u64, u64)>,
-    pub wall_clock: UnixMillis,
+    pub bounded_clock: UnixMillis,
+    /// How far the wall clock is ahead of `bounded_clock`.
+    pub wall_clock_lead_ms: u64,
     /// Followers adopt the leader's, so that the ticks continue after an election.
     pub cluster_clock_us: u64,
 }

@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkring_book::UnixMillis;
-
 use super::Leader;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
@@ -18,8 +16,6 @@ use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId, Pacer};
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
 /// Bounds the rate of handovers when leading is itself what makes a machine contended.
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(30);
-/// A horizon advances in steps of this fraction of its retention.
-const HORIZON_STEP_COUNT: u64 = 64;
 
 /// The result of a controller run that observed the log at `term` and `index`.
 pub(in crate::sequencer) struct Plan {
@@ -30,9 +26,6 @@ pub(in crate::sequencer) struct Plan {
 
 #[derive(Default)]
 pub(super) struct Maintenance {
-    /// The last proposed horizons.
-    pub id_horizon: UnixMillis,
-    pub fill_horizon: UnixMillis,
     commands: VecDeque<(NodeId, u64, AdminCommand)>,
     /// The entry with the last map or membership. The next one is derived only after it has committed, so each
     /// change is a compare-and-set on its predecessor.
@@ -70,6 +63,8 @@ impl Leader {
         self.maintenance.replies.drain(..).for_each(|(to, reply)| context.send_message(to, reply));
         let header = if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
+        } else if is_check_due && let Some(map) = self.rewind_log_time(context, consensus) {
+            Some(build_map_header(map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
             self.leave_contended_machine(context, consensus);
@@ -101,16 +96,8 @@ impl Leader {
         if self.maintenance.resume_index_pacer.try_acquire(context, settings.health_interval()) {
             header.resume_indexes = Some(Arc::new(self.durability.compute_resume_indexes(state)));
         }
-        let id_horizon = state.id_horizon.max(self.maintenance.id_horizon);
-        let fill_horizon = state.fill_horizon.max(self.maintenance.fill_horizon);
-        if let Some(horizon) = advance_horizon(id_horizon, self.log_time, settings.id_retention_ms) {
-            self.maintenance.id_horizon = horizon;
-            header.control = Some(Control::IdHorizon(horizon));
-        } else if settings.fill_retention_ms > 0
-            && let Some(horizon) = advance_horizon(fill_horizon, self.log_time, settings.fill_retention_ms)
-        {
-            self.maintenance.fill_horizon = horizon;
-            header.control = Some(Control::FillHorizon(horizon));
+        if let Some(control) = self.horizons.take_due_control(context, consensus) {
+            header.control = Some(control);
         } else if self.maintenance.hash_pacer.try_acquire(context, settings.hash_comparison_interval()) {
             header.control = Some(Control::CompareHashes);
         }
@@ -177,12 +164,6 @@ impl Leader {
             self.maintenance.change_index = self.propose_entry(context, consensus, build_map_header(map));
         }
     }
-}
-
-/// Returns the successor of `horizon`, if one is due at `log_time`.
-fn advance_horizon(horizon: UnixMillis, log_time: UnixMillis, retention_ms: u64) -> Option<UnixMillis> {
-    let next_horizon = log_time.saturating_sub(retention_ms) / 1_000 * 1_000;
-    (next_horizon > horizon + retention_ms / HORIZON_STEP_COUNT).then_some(next_horizon)
 }
 
 fn build_map_header(mut map: ClusterMap) -> EntryHeader {

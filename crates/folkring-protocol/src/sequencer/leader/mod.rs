@@ -1,12 +1,14 @@
 //! The work of a leader that has committed an entry of its term, and so knows the whole committed log.
 
 pub(super) mod durability;
+mod log_time;
 mod maintenance;
 mod verdicts;
 
 use folkring_book::{Refusal, Revision, UnixMillis};
 
 use self::durability::DurabilityTracker;
+use self::log_time::Horizons;
 use self::maintenance::Maintenance;
 pub(super) use self::maintenance::Plan;
 use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
@@ -19,7 +21,7 @@ use crate::certification::{CandidateReader, Verdict, VerdictWriter};
 use crate::map::LogSource;
 use crate::pacing::TickBarrier;
 use crate::validation::BatchName;
-use crate::{Context, Message, NodeId, Role};
+use crate::{Context, Instant, Message, NodeId, Role};
 
 /// An entry of this size is proposed without waiting for the other proxies.
 const TARGET_ENTRY_BYTES: usize = 512 << 10;
@@ -37,6 +39,9 @@ pub(super) struct Leader {
     /// The transactions of the next entry, and the time at which they were certified.
     transactions: TransactionWriter,
     log_time: UnixMillis,
+    /// Since when the clocks of a majority have been behind `log_time`.
+    clocks_behind_since: Option<Instant>,
+    horizons: Horizons,
     entry_barrier: TickBarrier,
 }
 
@@ -53,16 +58,20 @@ impl Leader {
                 context.send_message(node_id, Message::Leader { term, leader: context.node_id });
             }
         }
+        let mut certifier = Certifier::new(context.settings.window_entries, state.position.revision);
+        certifier.time_rewinds = state.map.extension.time_rewinds.clone();
         Self {
             term,
             health: HealthTable::default(),
             durability: DurabilityTracker::default(),
-            certifier: Certifier::new(context.settings.window_entries, state.position.revision),
+            certifier,
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
             transactions: TransactionWriter::default(),
             log_time: state.log_time,
+            clocks_behind_since: None,
+            horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
         }
     }
@@ -129,8 +138,8 @@ impl Leader {
         });
         let conditions = Conditions {
             log_time: self.log_time,
-            id_horizon: state.id_horizon.max(self.maintenance.id_horizon),
-            fill_horizon: state.fill_horizon.max(self.maintenance.fill_horizon),
+            id_horizon: self.horizons.id.time,
+            fill_horizon: self.horizons.fill.time,
             slot_owners: &state.map.slot_owners,
             shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
         };

@@ -1,0 +1,134 @@
+//! Keeps a jump of the log time from doing lasting harm.
+//!
+//! The log time jumps when a majority of sequencers start with clocks that are ahead. The id and fill horizons delete
+//! data, so they advance only by the leader's running time until the new time has been steady for a long period. When
+//! the clocks are corrected, the id horizon is lowered at once, and the log time is rewound after [`REWIND_DELAY`].
+
+use std::time::Duration;
+
+use folkring_book::UnixMillis;
+
+use super::Leader;
+use crate::batch::Control;
+use crate::map::TimeRewind;
+use crate::sequencer::consensus::{CLOCK_TOLERANCE_MS, Consensus};
+use crate::sequencer::entry::{AppliedState, EntryHeader};
+use crate::{ClusterMap, Context, Instant};
+
+/// A horizon advances in steps of this fraction of its retention.
+const HORIZON_STEP_COUNT: u64 = 64;
+/// A horizon follows a log time that has been steady for its retention, or for this long if that is shorter.
+const MAX_STEADY_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
+/// While the clocks are behind the log time for less than this, the log time only stands still.
+const REWIND_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) struct Horizon {
+    /// The last proposed value.
+    pub time: UnixMillis,
+    /// The value when this term started, and the time of that start.
+    initial: (UnixMillis, Instant),
+}
+
+impl Horizon {
+    fn new(context: &Context, time: UnixMillis) -> Self {
+        Self { time, initial: (time, context.now) }
+    }
+
+    /// Returns the new value, if a step is due.
+    fn advance_time(
+        &mut self,
+        context: &Context,
+        consensus: &Consensus,
+        retention_ms: u64,
+    ) -> Option<UnixMillis> {
+        let steady_duration = Duration::from_millis(retention_ms).min(MAX_STEADY_DURATION);
+        let limit = match consensus.get_steady_log_time(context, steady_duration) {
+            Some(log_time) => log_time.saturating_sub(retention_ms),
+            None if self.initial.0 == 0 => UnixMillis::MAX,
+            None => self.initial.0 + context.now.duration_since(self.initial.1).as_millis() as u64,
+        };
+        let current_time = consensus.applied().log_time.min(consensus.compute_majority_time(context));
+        let next_time = round_down_to_second(current_time.saturating_sub(retention_ms).min(limit));
+        if next_time <= self.time + retention_ms / HORIZON_STEP_COUNT {
+            return None;
+        }
+        self.time = next_time;
+        if self.initial.0 == 0 {
+            self.initial = (next_time, context.now);
+        }
+        Some(next_time)
+    }
+}
+
+fn round_down_to_second(time: UnixMillis) -> UnixMillis {
+    time / 1_000 * 1_000
+}
+
+pub(super) struct Horizons {
+    pub id: Horizon,
+    pub fill: Horizon,
+}
+
+impl Horizons {
+    pub fn new(context: &Context, state: &AppliedState) -> Self {
+        Self { id: Horizon::new(context, state.id_horizon), fill: Horizon::new(context, state.fill_horizon) }
+    }
+
+    /// Changes at most one horizon. The caller must propose the returned control.
+    pub fn take_due_control(&mut self, context: &mut Context, consensus: &Consensus) -> Option<Control> {
+        let (id_retention_ms, fill_retention_ms) =
+            (context.settings.id_retention_ms, context.settings.fill_retention_ms);
+        let clock_time = consensus.compute_time_upper_bound(context);
+        // This is safe even if the clocks are wrong, because a replica knows which ids it has deleted.
+        if self.id.time > clock_time.saturating_sub(id_retention_ms / 2) {
+            context.count_event("sequencer_id_horizon_decreases");
+            self.id.time = round_down_to_second(clock_time.saturating_sub(id_retention_ms));
+            return Some(Control::IdHorizon(self.id.time));
+        }
+        if let Some(horizon) = self.id.advance_time(context, consensus, id_retention_ms) {
+            return Some(Control::IdHorizon(horizon));
+        }
+        if fill_retention_ms == 0 {
+            return None;
+        }
+        self.fill.advance_time(context, consensus, fill_retention_ms).map(Control::FillHorizon)
+    }
+}
+
+impl Leader {
+    /// Sets the log time back to the clocks if that is due. The caller must propose the returned map at once.
+    pub(super) fn rewind_log_time(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+    ) -> Option<ClusterMap> {
+        let clock_time = consensus.compute_time_upper_bound(context);
+        // The fill horizon never decreases, so a fill with an earlier time would be deleted too soon.
+        let min_time = match self.horizons.fill.time {
+            0 => 0,
+            horizon => horizon.saturating_add(context.settings.fill_retention_ms),
+        };
+        if !(min_time..self.log_time.saturating_sub(CLOCK_TOLERANCE_MS)).contains(&clock_time) {
+            self.clocks_behind_since = None;
+            return None;
+        }
+        if context.now < *self.clocks_behind_since.get_or_insert(context.now) + REWIND_DELAY {
+            return None;
+        }
+        // The transactions that are already certified keep their time.
+        if consensus.can_propose() {
+            self.propose_entry(context, consensus, EntryHeader::default());
+        }
+        if !consensus.can_propose() {
+            return None;
+        }
+        tracing::warn!(log_time = self.log_time, clock_time, "setting the log time back to the clocks");
+        context.count_event("sequencer_log_time_rewinds");
+        let mut map = ClusterMap::clone(&consensus.applied().map);
+        let rewind = TimeRewind { revision: self.certifier.revision(), log_time: self.log_time };
+        map.extension.time_rewinds.add_rewind(rewind);
+        self.certifier.time_rewinds = map.extension.time_rewinds.clone();
+        (self.log_time, self.clocks_behind_since) = (clock_time, None);
+        Some(map)
+    }
+}
