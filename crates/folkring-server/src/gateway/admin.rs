@@ -9,7 +9,7 @@ use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
 use super::reads::read_core;
 use crate::addresses::list_endpoints;
-use crate::token::{MAX_SUBJECT_BYTES, get_unix_time_ms};
+use crate::token::{MAX_SUBJECT_BYTES, decode_expiry};
 
 const TOKEN_ID_LENGTH: usize = 32;
 const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
@@ -41,6 +41,10 @@ impl Service {
                 request.command_json
             ))
         })?;
+        // That command has an effect only while there is no leader to confirm the caller.
+        if command != AdminCommand::AcceptSurvivingDisks {
+            self.confirm_caller(caller).await?;
+        }
         self.execute_command(command).await
     }
 
@@ -50,19 +54,19 @@ impl Service {
         request: v1::RevokeTokenRequest,
     ) -> ApiResult<v1::AdminResult> {
         caller.check_admin_access()?;
+        self.confirm_caller(caller).await?;
         let v1::RevokeTokenRequest { token_id, subject, expires_at } = request;
         let command = match (token_id.len(), subject.len()) {
             (TOKEN_ID_LENGTH, 0) if token_id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+                let stated_expiry = expires_at.and_then(|time| time.to_unix_ms()).filter(|time| *time > 0);
                 AdminCommand::RevokeToken {
                     token_id: token_id.to_ascii_lowercase(),
-                    expires_at: expires_at
-                        .and_then(|time| time.to_unix_ms())
-                        .filter(|time| *time > 0)
-                        .unwrap_or(u64::MAX),
+                    expires_at: decode_expiry(&token_id).or(stated_expiry).unwrap_or(u64::MAX),
                 }
             }
             (0, 1..=MAX_SUBJECT_BYTES) => {
-                AdminCommand::RevokeSubject { subject: subject.into(), issued_before: get_unix_time_ms() + 1 }
+                let max_revocation_version = self.core.view.borrow().map.get_revocation_version();
+                AdminCommand::RevokeIssuedTokens { subject: subject.into(), max_revocation_version }
             }
             _ => {
                 return Err(ApiError::invalid_argument(format!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkring_server::token::{Role, create_token, generate_key_pair};
+use folkring_server::token::{Role, create_token, generate_key_pair, sign_claims};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -155,7 +155,6 @@ fn revokes_tokens_on_other_gateways_and_ends_their_feeds() {
         assert_eq!(events.last().unwrap()["reason"], "UNAUTHENTICATED");
         solver.get("/v1/snapshot").expect_error(401, "UNAUTHENTICATED", "revoked");
 
-        std::thread::sleep(Duration::from_millis(2));
         let new_token =
             CLUSTER.create_token(Role::Solver, identity["subject"].as_str().unwrap(), None).unwrap();
         solver.with_token(&new_token).get("/v1/identity").expect_success();
@@ -165,4 +164,34 @@ fn revokes_tokens_on_other_gateways_and_ends_their_feeds() {
         "INVALID_ARGUMENT",
         "abc",
     );
+}
+
+#[test]
+fn revokes_a_subject_whose_issuer_had_a_fast_clock() {
+    let secret_key = std::fs::read_to_string(CLUSTER.directory().path().join("secrets/token.key")).unwrap();
+    let issued_at_ms = jiff::Timestamp::now().as_millisecond() + 3_600_000;
+    // The claims of a token without a revocation version.
+    let claims = json!({
+        "token_id": "0".repeat(32), "subject": "fast-clock", "role": "admin", "member_id": null,
+        "issued_at_ms": issued_at_ms, "expires_at_ms": issued_at_ms + 1,
+    });
+    let api = Api::for_admin().with_token(&sign_claims(&secret_key, &claims).unwrap());
+    api.post("/v1/tokens/revoke", json!({ "subject": "fast-clock" })).expect_success();
+    api.get("/v1/members/1/offers").expect_error(401, "UNAUTHENTICATED", "revoked");
+}
+
+#[test]
+fn drops_the_revocation_of_an_expired_token_that_was_named_only_by_its_id() {
+    let token_ids = [Duration::ZERO, TIMEOUT * 100].map(|lifetime| {
+        CLUSTER.directory().create_token(Role::Solver, "expiring", None, lifetime).unwrap().token_id
+    });
+    for token_id in &token_ids {
+        // An id holds its expiry rounded up to a second.
+        std::thread::sleep(Duration::from_millis(1_100));
+        Api::for_admin().post("/v1/tokens/revoke", json!({ "token_id": token_id })).expect_success();
+    }
+    wait_until(|| {
+        let map = CLUSTER.directory().read_map().unwrap();
+        token_ids.each_ref().map(|token_id| map.revocations.tokens.contains_key(token_id)) == [false, true]
+    });
 }
