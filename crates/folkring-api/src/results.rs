@@ -42,7 +42,7 @@ pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
         WriteResult::Refused(Refusal::Overloaded | Refusal::IdQuotaExhausted) => {
             (Outcome::Refused, Reason::Overloaded)
         }
-        WriteResult::Refused(Refusal::Unavailable | Refusal::DiskFull) => {
+        WriteResult::Refused(Refusal::Unavailable | Refusal::ArchiveUnavailable | Refusal::DiskFull) => {
             (Outcome::Refused, Reason::Unavailable)
         }
         WriteResult::Unknown(UnknownCause::Timeout) => (Outcome::Unknown, Reason::Timeout),

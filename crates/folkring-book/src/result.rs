@@ -44,6 +44,10 @@ pub enum Refusal {
     Unavailable,
     #[error("a shard's disk is full and accepts only cancels; retry with the same id later")]
     DiskFull,
+    #[error(
+        "the request refers to archived history, and the archive is unavailable; retry with the same id later"
+    )]
+    ArchiveUnavailable,
     #[error("the quota of permanent request ids is exhausted; use a UUIDv7 id")]
     IdQuotaExhausted,
 }

@@ -17,6 +17,9 @@ pub enum DiskLane {
     Log,
     Read,
     Background,
+    /// These two can wait for the network for seconds.
+    ArchiveRead,
+    ArchiveWrite,
 }
 
 /// The value that a [`DiskJob`] returned. Each role downcasts it to its own completion type.

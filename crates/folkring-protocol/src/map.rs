@@ -263,6 +263,17 @@ impl SlotSet {
         self.0[slot.index() / 64] &= !(1 << (slot.index() % 64));
     }
 
+    pub fn intersects(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(own_bits, other_bits)| own_bits & other_bits != 0)
+    }
+
+    /// Adds the slots that are in both `left` and `right`.
+    pub fn insert_common(&mut self, left: &Self, right: &Self) {
+        for (bits, (left_bits, right_bits)) in self.0.iter_mut().zip(left.0.iter().zip(&right.0)) {
+            *bits |= left_bits & right_bits;
+        }
+    }
+
     pub fn is_subset(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).all(|(own_bits, other_bits)| own_bits & !other_bits == 0)
     }

@@ -99,4 +99,6 @@ pub enum ShardReply {
     },
     /// The replica is catching up, is overloaded or does not own a slot. Another replica may answer.
     Unavailable,
+    /// The query needs archived history, which the replica could not read for this reason.
+    ArchiveUnavailable(String),
 }

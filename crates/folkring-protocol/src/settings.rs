@@ -147,8 +147,11 @@ define_settings! {
     shard_step_count: usize = 2_048;
     /// With less free disk space than this, a shard accepts only cancels.
     disk_reserve_bytes: u64 = 512 << 20;
-    /// Ids that are not UUIDv7 are never forgotten, and each costs 2 bytes of memory.
-    permanent_ids_per_shard: u64 = 100_000_000;
+    /// A replica's memory for the Bloom filters of ids that are not UUIDv7, at 2 bytes each. With more such ids, a new one
+    /// costs disk reads.
+    id_filter_bytes: usize = 64 << 20;
+    /// With an archive, the history that each machine keeps on its own disk.
+    local_history_bytes: u64 = 4 << 30;
     /// Fills, receipts and closed offers older than this may be deleted. 0 keeps them forever.
     fill_retention_ms: u64 = 0;
     /// The longest time for which a backup or a copy keeps its revision readable.

@@ -59,8 +59,8 @@ pub enum Answer {
     /// The replica does not own the slot at this revision.
     SlotNotOwned,
     IdAbsent,
-    /// Absent, not a UUIDv7, and the quota of permanent ids is used up.
-    IdAbsentOverQuota,
+    /// The answer depends on archived history, and the replica could not read it.
+    ArchiveUnavailable,
     /// Absent, and a UUIDv7 older than the id horizon.
     IdExpired,
     IdFound(Box<StoredResult>),

@@ -20,6 +20,9 @@ use crate::files::{open_private_file, read_json, read_text, write_file, write_js
 use crate::tls::MachineCredentials;
 use crate::transport::frame::{FrameWriter, decode_frames};
 
+/// The `cluster.json` of an earlier release may name these. They are ignored.
+const REMOVED_SETTINGS: &[&str] = &["permanent_ids_per_shard"];
+
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
@@ -33,6 +36,9 @@ pub struct ClusterConfig {
     /// Nodes keep unsynced writes in their own memory, so that SIGKILL emulates a power loss. It is off by
     /// default because it copies every write; turn it on for fault tests. See `journal/local-faults.md`.
     pub fault_injection: bool,
+    /// The directory or `s3://BUCKET/PREFIX` to which shards move their history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
 }
 
 impl ClusterConfig {
@@ -60,7 +66,9 @@ impl ClusterConfig {
             Settings::for_network(map.machines.len())
         };
         let mut settings = serde_json::to_value(defaults)?;
-        for (name, value) in &self.settings {
+        for (name, value) in
+            self.settings.iter().filter(|(name, _)| !REMOVED_SETTINGS.contains(&name.as_str()))
+        {
             settings[name] = value.clone();
         }
         serde_json::from_value(settings).context("invalid settings in cluster.json")
@@ -71,7 +79,7 @@ impl ClusterConfig {
 fn is_zero_allowed(setting_name: &str) -> bool {
     const OPTIONAL_SETTINGS: [&str; 5] = [
         "disk_reserve_bytes",
-        "permanent_ids_per_shard",
+        "id_filter_bytes",
         "sequencer_reserved_bytes",
         "stale_filter_entries",
         "verdict_hold_timeout_ms",

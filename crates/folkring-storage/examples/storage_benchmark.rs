@@ -8,8 +8,8 @@ use std::{
 };
 
 use folkring_storage::{
-    FileSystem, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, Indexing, Log, LogOptions, Lookup,
-    RealFileSystem, Result,
+    FileSystem, HistoryEntry, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, Indexing, Log,
+    LogOptions, RealFileSystem, Result, RunFamily,
 };
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,21 +27,35 @@ fn measure_cpu<T>(total: &mut Duration, function: impl FnOnce() -> T) -> T {
 }
 
 /// Even numbers are request ids, 10 per millisecond; odd numbers are a member's fills.
-fn create_key(number: u64) -> (HistoryKey, Indexing) {
-    let hash = xxh3_64(&number.to_le_bytes());
-    let key = HistoryKey::new((number % 2) as u8, (hash % 512) as u16, hash, number);
-    (key, if key.table == 0 { Indexing::Filtered { time_ms: number / 20 } } else { Indexing::Scan })
+fn create_entry(number: u64) -> HistoryEntry<'static> {
+    let (hash, is_id) = (xxh3_64(&number.to_le_bytes()), number.is_multiple_of(2));
+    HistoryEntry {
+        key: HistoryKey::new((number % 2) as u8, (hash % 512) as u16, hash, number),
+        indexing: if is_id { Indexing::Filtered } else { Indexing::Scan },
+        revision: number,
+        time_ms: number / 20,
+        key_time_s: is_id.then_some(number / 20_000),
+        ..HistoryEntry::default()
+    }
+}
+
+fn insert_entry(store: &mut HistoryStore, entry: HistoryEntry<'_>) {
+    let fields: [u64; 10] = std::array::from_fn(|index| (entry.key.high >> (5 * index)) % 4096);
+    store.insert(&HistoryEntry { fields: &fields, ..entry });
 }
 
 fn measure_history(file_system: &Arc<dyn FileSystem>, options: HistoryOptions) -> Result<()> {
     let mut store = HistoryStore::open(file_system, &HistoryManifest::default(), options)?;
     let [mut insert, mut flush, mut compaction, mut lookup, mut read] = [Duration::ZERO; 5];
     for first_number in (0..ENTRY_COUNT).step_by(1000) {
-        let keys = (first_number..first_number + 1000).map(create_key);
-        measure_cpu(&mut insert, || keys.for_each(|(key, indexing)| store.insert(key, indexing, &[7; 48])));
+        let entries = (first_number..first_number + 1000).map(create_entry);
+        measure_cpu(&mut insert, || entries.for_each(|entry| insert_entry(&mut store, entry)));
         let now_ms = (first_number + 1000) / 20;
-        let next_job =
-            if store.needs_flush() { store.begin_flush(now_ms) } else { store.begin_compaction(now_ms, 0) };
+        let next_job = if store.needs_flush() {
+            store.begin_flush(now_ms)
+        } else {
+            store.begin_compaction(RunFamily::Data, 0, u64::MAX)
+        };
         if let Some(mut job) = next_job {
             measure_cpu(if job.is_flush() { &mut flush } else { &mut compaction }, || {
                 job.run_all_steps(|_| true)?;
@@ -52,16 +66,21 @@ fn measure_history(file_system: &Arc<dyn FileSystem>, options: HistoryOptions) -
         }
     }
     measure_cpu(&mut lookup, || {
-        for (key, indexing) in (0..LOOKUP_COUNT).map(|index| create_key(ENTRY_COUNT + 2 * index)) {
-            assert!(matches!(store.look_up_key(key, indexing), Lookup::Absent));
+        for HistoryEntry { key, key_time_s, .. } in
+            (0..LOOKUP_COUNT).map(|index| create_entry(ENTRY_COUNT + 2 * index))
+        {
+            assert!(
+                store.find_recent_entry(key).is_none() && store.select_candidates(key, key_time_s).is_none()
+            );
         }
     });
     measure_cpu(&mut read, || {
-        for (key, indexing) in (0..READ_COUNT).map(|index| create_key(500 * index)) {
-            let Lookup::NeedsRead(view) = store.look_up_key(key, indexing) else {
-                panic!("{key:?} is not on disk")
-            };
-            assert_eq!(view.read_value(key).ok().flatten(), Some(vec![7; 48]));
+        for HistoryEntry { key, key_time_s, .. } in (0..READ_COUNT).map(|index| create_entry(500 * index)) {
+            assert!(
+                store
+                    .select_candidates(key, key_time_s)
+                    .is_some_and(|view| matches!(view.read_entry(key), Ok(Some(_))))
+            );
         }
     });
     let rows =
@@ -72,8 +91,11 @@ fn measure_history(file_system: &Arc<dyn FileSystem>, options: HistoryOptions) -
     {
         println!("{name}: {} ns of CPU per entry", total.as_nanos() as u64 / count);
     }
-    let (disk_bytes, index_bytes) = (store.get_disk_bytes(), store.get_index_bytes());
-    println!("{} runs, {disk_bytes} bytes on disk, {index_bytes} bytes of indexes", store.get_run_count());
+    println!(
+        "{} runs, {} bytes on disk",
+        store.get_manifest().run_count(),
+        store.get_disk_bytes(RunFamily::Data)
+    );
     Ok(())
 }
 

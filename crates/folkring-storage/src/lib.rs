@@ -10,6 +10,7 @@ mod error;
 mod file_system;
 mod history;
 mod log;
+mod object_file;
 mod record;
 
 pub use checkpoint::{CheckpointReader, CheckpointWriter, read_atomic_file, write_atomic_file};
@@ -20,6 +21,7 @@ pub use file_system::{
 };
 pub use history::{
     HistoryEntry, HistoryJob, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, HistoryView,
-    Indexing, Lookup,
+    Indexing, MergeCursor, OwnedEntry, RunExtent, RunFamily, RunFile, RunWriter, TimeRanges, Version1Entry,
 };
 pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};
+pub use object_file::{MemoryObjectStore, ObjectFile, ObjectStore, write_verified_object};

@@ -83,6 +83,11 @@ impl RecordFile {
         Ok(Self { name: name.to_owned(), file, salt })
     }
 
+    /// For a file that [`RecordWriter`] creates. It does not read the header.
+    pub fn with_salt_of_name(file: Arc<dyn File>, name: &str) -> Self {
+        Self { name: name.to_owned(), file, salt: xxh3_64(name.as_bytes()) }
+    }
+
     fn compute_seed(&self, offset: u64, length_and_flag: u32) -> u64 {
         let fields = u128::from(offset) << 64 | u128::from(length_and_flag);
         // The low bit keeps zero-filled space from being a valid header.
@@ -209,9 +214,12 @@ pub struct RecordWriter {
 
 impl RecordWriter {
     pub fn create(file_system: &dyn FileSystem, name: &str, magic: Magic) -> Result<Self> {
-        let salt = xxh3_64(name.as_bytes());
-        let file = Arc::new(RecordFile { name: name.to_owned(), file: file_system.create_file(name)?, salt });
-        Ok(Self { file, written_length: 0, buffer: encode_file_header(magic, salt), is_poisoned: false })
+        Ok(Self::for_empty_file(file_system.create_file(name)?, name, magic))
+    }
+
+    pub fn for_empty_file(file: Arc<dyn File>, name: &str, magic: Magic) -> Self {
+        let file = Arc::new(RecordFile::with_salt_of_name(file, name));
+        Self { buffer: encode_file_header(magic, file.salt), file, written_length: 0, is_poisoned: false }
     }
 
     /// Continues a file whose header is already synced.

@@ -5,7 +5,7 @@
 //! computes it again. Every comparison that decides a result still uses the full width.
 
 use folkring_book::{
-    Edit, Leg, Offer, OfferTerms, Operation, Proposal, RequestKey, Slot, StateEdit, VersionCheck,
+    Edit, Effect, Leg, Offer, OfferTerms, Operation, Proposal, RequestKey, Slot, StateEdit, VersionCheck,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,42 @@ impl LoggedRequest {
         }
     }
 
+    /// The `body_hash` that [`Self::omit_implied_hashes`] omitted from the request that had `effect`.
+    pub fn compute_implied_body_hash(effect: &Effect) -> u64 {
+        let operation = match effect.clone() {
+            Effect::Offer(offer) if offer.offer_id.post_revision() == offer.version => {
+                Operation::Post(OfferTerms {
+                    member_id: offer.member_id,
+                    give_good: offer.give_good,
+                    quantity: offer.quantity,
+                    wants: offer.wants,
+                    lot_size: offer.lot_size,
+                    minimum_fill: offer.minimum_fill,
+                    expires_at: offer.expires_at,
+                    client_reference: offer.client_reference,
+                })
+            }
+            Effect::Offer(Offer { member_id, offer_id, wants, .. }) => {
+                Operation::Edit { member_id, offer_id, edit: Edit { wants: Some(wants), ..Edit::default() } }
+            }
+            Effect::Receipt(receipt) => {
+                let legs = receipt.fills.iter().map(|fill| Leg {
+                    offer_id: fill.offer_id,
+                    version: fill.version,
+                    quantity: fill.give_quantity,
+                    want_index: 0,
+                });
+                Operation::Propose(Proposal {
+                    legs: legs.collect(),
+                    version_check: VersionCheck::Exact,
+                    dry_run: false,
+                })
+            }
+            Effect::CancelledAll => panic!("a cancel-all has no implied body_hash"),
+        };
+        operation.compute_body_hash(&mut Vec::new())
+    }
+
     /// Appends everything but the slot, and returns the flags that [`Self::take_from`] needs.
     #[inline(always)]
     pub(crate) fn append_to(&self, buffer: &mut Vec<u8>, base_time_s: u64) -> u8 {
@@ -132,43 +168,10 @@ impl Transaction<'_> {
 
     /// Returns `None` if there is no request. Only a retry needs it.
     pub fn compute_body_hash(&self) -> Option<u64> {
-        self.request?.body_hash.or_else(|| Some(self.build_operation().compute_body_hash(&mut Vec::new())))
-    }
-
-    /// The operation of a request without a `body_hash`.
-    fn build_operation(&self) -> Operation {
-        match (&self.detail, &self.changes[..]) {
-            (Detail::Terms(terms), [change]) if change.offer_id.post_revision() == self.revision => {
-                let offer = terms.build_offer(self.revision, change);
-                Operation::Post(OfferTerms {
-                    member_id: offer.member_id,
-                    give_good: offer.give_good,
-                    quantity: offer.quantity,
-                    wants: offer.wants,
-                    lot_size: offer.lot_size,
-                    minimum_fill: offer.minimum_fill,
-                    expires_at: offer.expires_at,
-                    client_reference: offer.client_reference,
-                })
-            }
-            (Detail::Terms(terms), [change]) => {
-                let Offer { member_id, offer_id, wants, .. } = terms.build_offer(self.revision, change);
-                Operation::Edit { member_id, offer_id, edit: Edit { wants: Some(wants), ..Edit::default() } }
-            }
-            (Detail::Loop { .. }, changes) => {
-                let legs = changes.iter().map(|change| Leg {
-                    offer_id: change.offer_id,
-                    version: change.previous_version,
-                    quantity: change.fill_quantity,
-                    want_index: 0,
-                });
-                Operation::Propose(Proposal {
-                    legs: legs.collect(),
-                    version_check: VersionCheck::Exact,
-                    dry_run: false,
-                })
-            }
-            (detail, _) => panic!("revision {} has no body_hash and the detail {detail:?}", self.revision),
-        }
+        let build_effect = || match &self.detail {
+            Detail::Terms(terms) => Some(Effect::Offer(terms.build_offer(self.revision, &self.changes[0]))),
+            _ => self.build_receipt(0).map(Effect::Receipt),
+        };
+        self.request?.body_hash.or_else(|| Some(LoggedRequest::compute_implied_body_hash(&build_effect()?)))
     }
 }

@@ -93,6 +93,9 @@ impl Reads {
                 Err(ReadError::FutureRevision { revision, commit_revision })
             }
             (Response::ResultNotFound, _) => Ok(ReadResponse::Proposal(None)),
+            (Response::Write(WriteResult::Refused(folkring_book::Refusal::ArchiveUnavailable)), _) => Err(
+                ReadError::ArchiveUnavailable("the result of the proposal could not be loaded".to_owned()),
+            ),
             (Response::Write(WriteResult::Refused(_)), _) => Err(ReadError::Unavailable),
             (Response::Write(result), ReadRequest::Proposal { .. }) => {
                 Ok(ReadResponse::Proposal(Some(Box::new(result))))
@@ -143,6 +146,9 @@ impl Reads {
             |oldest_revision| Some(Err(ReadError::RevisionExpired { revision, oldest_revision }));
         let fallback = match message {
             Message::QueryReply { reply: ShardReply::Unavailable, .. } => None,
+            Message::QueryReply { reply: ShardReply::ArchiveUnavailable(reason), .. } => {
+                Some(Err(ReadError::ArchiveUnavailable(reason)))
+            }
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
                 build_expired(oldest_revision)
             }

@@ -107,6 +107,8 @@ pub enum ReadError {
     Unavailable,
     #[error("{0}")]
     InvalidCommand(String),
+    #[error("the read needs archived history, and the archive is unavailable: {0}")]
+    ArchiveUnavailable(String),
 }
 
 #[derive(Clone, Copy, Debug, Default)]

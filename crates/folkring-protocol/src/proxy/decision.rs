@@ -47,6 +47,10 @@ pub(super) fn decide_next_step(request: &RequestState, commit_revision: Revision
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
         return Decision::ReadRevision;
     }
+    if request.observations.iter().any(|observation| matches!(observation.answer, Answer::ArchiveUnavailable))
+    {
+        return Decision::Refuse(Refusal::ArchiveUnavailable);
+    }
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::Loading)) {
         return Decision::WaitForLoad;
     }
@@ -118,9 +122,6 @@ impl WriteDecider<'_> {
                 })))
             }
             Answer::IdExpired => respond_with(WriteResult::Unknown(UnknownCause::IdExpired)),
-            Answer::IdAbsentOverQuota if !self.write.request.operation.is_cancel() => {
-                Decision::Refuse(Refusal::IdQuotaExhausted)
-            }
             _ => return Ok(()),
         };
         Err(decision.into())

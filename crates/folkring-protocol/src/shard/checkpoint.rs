@@ -13,16 +13,18 @@ use folkring_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::history::DeletedIdTimes;
+use super::history::deleted_ids::DeletedIdTimes;
+use super::history::ledger::Ledger;
 use super::state::{ShardState, StateMetadata};
 use crate::codec::{encode_value, take_value};
 
 const CHECKPOINT_NAME: &str = "checkpoint";
-/// The first byte of each record: any number of offer records, the deleted ids, and one summary.
+/// The first byte of each record: any number of offer records, the deleted ids, the ledger, and one summary.
 const OFFERS_RECORD: u8 = 0;
 const SUMMARY_RECORD: u8 = 1;
-/// Absent in storage format 2.
+/// These two are absent in storage format 2.
 const DELETED_IDS_RECORD: u8 = 2;
+const LEDGER_RECORD: u8 = 3;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -34,6 +36,11 @@ pub struct CheckpointSummary {
     pub manifest: HistoryManifest,
     /// At or before the first log record that the checkpoint does not contain.
     pub log_position: LogPosition,
+    #[serde(skip)]
+    pub ledger: Ledger,
+    /// The checkpoint has no ledger, and `manifest` lists runs of release 0.1.0.
+    #[serde(skip)]
+    pub needs_history_upgrade: bool,
 }
 
 /// Decodes `StoredOffer`s, and keeps their terms encoded.
@@ -53,7 +60,7 @@ fn decode_offers(mut data: &[u8]) -> impl Iterator<Item = OfferRecord> {
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
-    let mut deleted_ids = None;
+    let (mut deleted_ids, mut ledger) = (None, None);
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
             Some((&OFFERS_RECORD, data)) => {
@@ -66,6 +73,11 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the deleted ids do not decode")
                 })?)
             }
+            Some((&LEDGER_RECORD, data)) => {
+                ledger = Some(postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the ledger does not decode")
+                })?)
+            }
             Some((&SUMMARY_RECORD, data)) => {
                 let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
@@ -73,6 +85,8 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                 let id_horizon = summary.metadata.horizons.id_time;
                 summary.metadata.deleted_ids =
                     deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
+                summary.needs_history_upgrade = ledger.is_none();
+                summary.ledger = ledger.unwrap_or_default();
                 return Ok(Some((summary, offers)));
             }
             _ => break,
@@ -97,6 +111,8 @@ impl CheckpointScan {
             oldest_revision: state.offers.oldest_revision(),
             manifest: state.history.get_manifest(),
             log_position,
+            ledger: state.ledger.clone(),
+            needs_history_upgrade: false,
         };
         Self { summary, next_id: Some(OfferId(0)) }
     }
@@ -161,6 +177,7 @@ impl CheckpointFile {
     /// Returns the file's length.
     pub fn commit(mut self, summary: &CheckpointSummary) -> Result<u64> {
         self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
+        self.write_record(&encode_value(&(LEDGER_RECORD, &summary.ledger)))?;
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()
     }

@@ -4,6 +4,7 @@ use folkring_book::{Revision, SLOT_COUNT, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::ShardMessage;
+use super::history::ledger::Ledger;
 use super::query::get_slot_start;
 use super::replica::Replica;
 use super::state::StateMetadata;
@@ -21,6 +22,8 @@ const MIN_PACED_PAGE_BYTES: usize = 16 << 10;
 pub struct CopySource {
     pub(super) metadata: StateMetadata,
     pub(super) oldest_revision: Revision,
+    /// The copied entries are not hashed. A scrub later compares them with these hashes.
+    pub(super) ledger: Ledger,
 }
 
 /// Asks candidates in turn, one per tick, until one describes its state. A reply is judged by its

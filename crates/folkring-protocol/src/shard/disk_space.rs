@@ -16,6 +16,8 @@ pub const SLOW_TICK_COUNT: u32 = 10;
 /// Multiples of the reserve. Below the first, the space is checked at every tick and no merge starts.
 const LOW_SPACE_MULTIPLE: u64 = 4;
 const MERGE_LIMIT_MULTIPLE: u64 = 2;
+/// The replicas on one disk can all merge at once.
+const MERGES_PER_FREE_SPACE: u64 = 16;
 /// One file is removed in this many ticks, or in every tick while more than the maximum are obsolete.
 const REMOVAL_TICK_COUNT: usize = 5;
 const MAX_OBSOLETE_FILE_COUNT: usize = 48;
@@ -24,6 +26,7 @@ const MAX_OBSOLETE_FILE_COUNT: usize = 48;
 pub struct DiskSpace {
     pub is_full: bool,
     pub is_low: bool,
+    free_bytes: u64,
     pub obsolete_names: Vec<String>,
     ticks_since_removal: usize,
     is_checking: bool,
@@ -53,9 +56,15 @@ impl DiskSpace {
         self.obsolete_names.pop()
     }
 
+    /// The size of the largest merge that may start.
+    pub fn compute_merge_limit(&self) -> u64 {
+        if self.is_low { 0 } else { self.free_bytes / MERGES_PER_FREE_SPACE }
+    }
+
     pub fn complete_check(&mut self, settings: &Settings, free_bytes: Result<u64>) -> Result<()> {
         self.is_checking = false;
         let free_bytes = free_bytes?;
+        self.free_bytes = free_bytes;
         self.is_full = free_bytes < settings.disk_reserve_bytes;
         self.is_low = free_bytes / LOW_SPACE_MULTIPLE < settings.disk_reserve_bytes;
         Ok(())

@@ -3,12 +3,12 @@
 use folkring_storage::{HistoryJob, Result};
 
 use super::disk_space::SpaceLimit;
-use super::history::RetentionPolicy;
+use super::history::retention::RetentionPolicy;
 use super::pacing::StepPacer;
 use super::sweep::ReferenceScan;
 
-/// Each step of a sweep seeks in every run, so its steps are this many times as long as others.
-const SWEEP_STEP_MULTIPLE: usize = 16;
+/// A sweep reads the whole history several times per retention period, so its steps have this many times the entries.
+const SWEEP_STEP_MULTIPLE: usize = 8;
 
 #[derive(Debug)]
 pub enum HistoryTask {

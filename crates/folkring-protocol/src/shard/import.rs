@@ -8,6 +8,7 @@
 use folkring_book::store::InvariantError;
 
 use super::copy::{CopySource, CopyStatus, SlotCopy, SourceSearch};
+use super::history::ledger::Ledger;
 use super::integrity::list_peers;
 use super::replica::Replica;
 use crate::batch::{CommittedBatch, Position, slice_batch};
@@ -30,6 +31,8 @@ struct Round {
     buffered: Vec<CommittedBatch>,
     last_search_attempt: usize,
     copy: Option<SlotCopy>,
+    /// Of the source, at the revision of the copy.
+    ledger: Ledger,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +68,7 @@ impl SlotImporter {
         let is_current = position.index >= round.start.index && position.revision >= round.start.revision;
         if is_current && slots != SlotSet::default() {
             round.copy.insert(SlotCopy::new(from, slots, position.revision)).pause_factor = COPY_PAUSE_FACTOR;
+            round.ledger = source.ledger.clone();
         }
     }
 
@@ -91,6 +95,7 @@ impl SlotImporter {
             buffered: Vec::new(),
             last_search_attempt: self.search.attempt_count + SEARCH_ATTEMPT_COUNT,
             copy: None,
+            ledger: Ledger::default(),
         }
     }
 
@@ -111,6 +116,7 @@ impl SlotImporter {
         };
         match copy.poll(context, replica) {
             CopyStatus::Complete if replica.state.revision() >= copy.revision => {
+                replica.state.ledger.adopt_hashes(&round.ledger, &copy.slots);
                 for batch in &round.buffered {
                     replica.state.apply_transactions(batch, Some(&copy.slots), copy.revision)?;
                 }

@@ -57,6 +57,13 @@ impl Integrity {
         !self.is_quarantined() && self.disputed_index.is_none()
     }
 
+    /// Whether all other replicas had this one's hash at a comparison after `index`.
+    pub fn is_confirmed_after(&self, index: u64) -> bool {
+        self.comparisons.range(index + 1..).any(|(_, Comparison { own_hash, peer_hashes })| {
+            peer_hashes.values().filter(|&&hash| Some(hash) == *own_hash).count() >= REPLICA_COUNT - 1
+        })
+    }
+
     pub fn describe_problem(&self) -> Option<String> {
         match (&self.quarantine_reason, self.disputed_index) {
             (Some(reason), _) => Some(format!("quarantined until it has copied a healthy replica: {reason}")),

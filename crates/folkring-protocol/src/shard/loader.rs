@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 
-use folkring_book::{Effect, Want};
-use folkring_storage::{HistoryKey, HistoryView, Result};
+use folkring_book::store::StoredOffer;
+use folkring_book::{Effect, UnixMillis, Want};
+use folkring_storage::HistoryKey;
 use rustc_hash::FxHashMap;
 
-use super::history::{Table, decode_result, parse_key, read_closed_offer};
+use super::history::keys::{Table, parse_closed_offer_key, parse_key};
+use super::history::reader::{HistoryReader, IdCandidates, ReadResult};
 use crate::Instant;
 use crate::validation::StoredResult;
 
@@ -18,21 +20,21 @@ const MAX_LOADING_ID_COUNT: usize = 8192;
 const MAX_LOADING_OFFER_COUNT: usize = 1024;
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum LoadedValue {
     Absent,
     Result(Box<StoredResult>),
-    /// The result of a cancel whose id has expired, and whose offer was deleted first.
-    ExpiredResult,
-    /// The encoded value.
-    ClosedOffer(Vec<u8>),
+    /// With the log time at which it closed.
+    ClosedOffer(Box<StoredOffer>, UnixMillis),
+    /// Only the next check receives it. A later one loads the value again.
+    ArchiveUnavailable,
 }
 
 impl LoadedValue {
     fn estimate_bytes(&self) -> usize {
         let want_count = match self {
-            Self::Absent | Self::ExpiredResult => 0,
-            Self::ClosedOffer(value) => return 512 + value.len(),
+            Self::Absent | Self::ArchiveUnavailable => 0,
+            Self::ClosedOffer(offer, _) => offer.wants.len(),
             Self::Result(stored) => match &stored.result {
                 Ok(Effect::Offer(offer)) => offer.wants.len(),
                 _ => 0,
@@ -44,7 +46,7 @@ impl LoadedValue {
 
 /// Distinguishes a load from an earlier one of the same key, whose snapshot is older.
 #[derive(Clone, Copy, Debug)]
-pub struct LoadId {
+struct LoadId {
     key: HistoryKey,
     sequence: u64,
 }
@@ -52,24 +54,22 @@ pub struct LoadId {
 #[derive(Debug)]
 pub struct Load {
     id: LoadId,
-    candidate_runs: HistoryView,
+    /// Unused for an offer.
+    candidates: IdCandidates,
 }
 
 impl Load {
     /// Does I/O.
-    pub fn read_value(self, history: &HistoryView) -> Result<(LoadId, LoadedValue)> {
-        let Some(value) = self.candidate_runs.read_value(self.id.key)? else {
-            return Ok((self.id, LoadedValue::Absent));
+    pub fn read_value(&self, history: &HistoryReader) -> ReadResult<LoadedValue> {
+        let value = if parse_key(self.id.key).1 == Table::ClosedOffers {
+            let offer = history.read_closed_offers(&[parse_closed_offer_key(self.id.key)])?.pop_first();
+            offer.map(|(_, (offer, closed_at))| LoadedValue::ClosedOffer(Box::new(offer), closed_at))
+        } else {
+            history
+                .read_result(self.id.key, &self.candidates)?
+                .map(|result| LoadedValue::Result(Box::new(result)))
         };
-        if parse_key(self.id.key).1 == Table::ClosedOffers {
-            return Ok((self.id, LoadedValue::ClosedOffer(value)));
-        }
-        let mut read_error = None;
-        let result = decode_result(&value, |offer_id| {
-            read_closed_offer(history, offer_id, 0).map_err(|error| read_error = Some(error)).ok()?
-        });
-        let value = result.map_or(LoadedValue::ExpiredResult, |result| LoadedValue::Result(Box::new(result)));
-        read_error.map_or(Ok((self.id, value)), Err)
+        Ok(value.unwrap_or(LoadedValue::Absent))
     }
 }
 
@@ -94,19 +94,23 @@ pub struct HistoryLoader {
 
 impl HistoryLoader {
     /// Returns `None` until the value is loaded. At the limit of loads, it does not start another.
-    pub fn request_value(&mut self, key: HistoryKey, candidate_runs: HistoryView) -> Option<&LoadedValue> {
+    pub fn request_value(&mut self, key: HistoryKey, candidates: IdCandidates) -> Option<LoadedValue> {
         let limit =
             if parse_key(key).1 == Table::Results { MAX_LOADING_ID_COUNT } else { MAX_LOADING_OFFER_COUNT };
         if self.loading_count < limit && !self.entries.contains_key(&key) {
             self.loading_count += 1;
             self.last_sequence += 1;
             self.entries.insert(key, Entry { sequence: self.last_sequence, value: None });
-            self.unsubmitted.push(Load { id: LoadId { key, sequence: self.last_sequence }, candidate_runs });
+            self.unsubmitted.push(Load { id: LoadId { key, sequence: self.last_sequence }, candidates });
         }
-        self.entries.get(&key)?.value.as_ref()
+        let value = self.entries.get(&key)?.value.clone();
+        if matches!(value, Some(LoadedValue::ArchiveUnavailable)) {
+            self.entries.remove(&key);
+        }
+        value
     }
 
-    /// Call it when a request id commits. No other loaded value can become wrong.
+    /// Call it when a request id commits, and for each entry that is imported.
     #[inline]
     pub fn invalidate_key(&mut self, key: HistoryKey) {
         if !self.entries.is_empty() {
@@ -114,14 +118,25 @@ impl HistoryLoader {
         }
     }
 
+    /// Call it when history arrives whose keys are unknown.
+    pub fn invalidate_all(&mut self) {
+        self.entries.clear();
+    }
+
     fn get_entry(&mut self, id: LoadId) -> Option<&mut Entry> {
         self.entries.get_mut(&id.key).filter(|entry| entry.sequence == id.sequence)
     }
 
-    pub fn complete_load(&mut self, id: LoadId, value: LoadedValue, now: Instant) {
+    /// Call it once for each load. One that continues in the archive no longer counts as waiting for the disk.
+    pub fn finish_local_read(&mut self, now: Instant) {
         self.loading_count -= 1;
         self.waiting_since = (self.loading_count > 0).then_some(now);
+    }
+
+    /// Without a `value`, the next check begins another load.
+    pub fn store_value(&mut self, &Load { id, .. }: &Load, value: Option<LoadedValue>) {
         let Some(entry) = self.get_entry(id) else { return };
+        let Some(value) = value else { return self.invalidate_key(id.key) };
         let byte_count = entry.value.insert(value).estimate_bytes();
         self.cached_bytes += byte_count;
         self.completed.push_back((id, byte_count));
@@ -145,13 +160,14 @@ mod tests {
         let (mut loader, key) =
             (HistoryLoader::default(), Table::Results.build_key(folkring_book::Slot(1), 2, 3));
         let is_loaded =
-            |loader: &mut HistoryLoader| loader.request_value(key, HistoryView::default()).is_some();
+            |loader: &mut HistoryLoader| loader.request_value(key, IdCandidates::default()).is_some();
         assert!(!is_loaded(&mut loader));
         loader.invalidate_key(key);
         assert!(!is_loaded(&mut loader));
-        loader.complete_load(loader.unsubmitted[0].id, LoadedValue::Absent, Instant(0));
+        let loads = std::mem::take(&mut loader.unsubmitted);
+        loader.store_value(&loads[0], Some(LoadedValue::Absent));
         assert!(!is_loaded(&mut loader));
-        loader.complete_load(loader.unsubmitted[1].id, LoadedValue::Absent, Instant(0));
+        loader.store_value(&loads[1], Some(LoadedValue::Absent));
         assert!(is_loaded(&mut loader));
         loader.invalidate_key(key);
         assert!(!is_loaded(&mut loader));

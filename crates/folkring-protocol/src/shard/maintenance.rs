@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_storage::{FileSystem, HistoryManifest, HistoryStore, Log, LogPosition, Result};
+use folkring_storage::{FileSystem, HistoryManifest, HistoryOptions, Log, LogPosition, Result, RunFamily};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::disk_space::{DiskSpace, SLOW_TICK_COUNT, SpaceLimit};
-use super::history::RetentionPolicy;
+use super::history::retention::RetentionPolicy;
+use super::history::upgrade::PROGRESS_NAME;
 use super::history_task::{HistoryTask, PacedTask};
 use super::pacing::{StepPacer, stagger_threshold};
 use super::replica::{Generation, JobOutcome};
@@ -20,6 +21,10 @@ use super::sweep::Sweep;
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
+/// Percentages of `local_history_limit`: for the current runs, and for the output of one merge. The rest is for the
+/// obsolete runs that the last checkpoint still lists.
+const CURRENT_RUNS_PERCENT: u64 = 60;
+const MERGE_PERCENT: u64 = 10;
 
 pub enum MaintenanceOutcome {
     /// Whether the task is complete.
@@ -57,10 +62,20 @@ pub struct Maintenance {
     checkpoint_bytes: u64,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
     pub needs_immediate_checkpoint: bool,
+    /// Every start repeats a part of the history's upgrade until there is a new checkpoint.
+    is_upgrading: bool,
     is_maintaining_log: bool,
     pub disk_space: DiskSpace,
+    /// With an archive, the size that the replica's history files must not exceed.
+    pub local_history_limit: Option<u64>,
+    /// The runs are above their part of that limit, and none is archived.
+    pub needs_eviction: bool,
     retry_at: Instant,
     next_tick_at: Instant,
+}
+
+fn count_history_bytes(state: &ShardState) -> u64 {
+    RunFamily::ALL.into_iter().map(|family| state.history.get_disk_bytes(family)).sum()
 }
 
 impl Maintenance {
@@ -71,6 +86,9 @@ impl Maintenance {
         durable: &CheckpointSummary,
     ) -> Self {
         Self {
+            local_history_limit: None,
+            needs_eviction: false,
+            is_upgrading: durable.needs_history_upgrade,
             generation,
             file_system,
             log,
@@ -154,12 +172,29 @@ impl Maintenance {
             }
         }
         if is_tick && self.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.has_manifest) {
-            self.begin_compaction(context, state);
+            self.evict_archived_runs(context, state);
+            RunFamily::ALL.into_iter().for_each(|family| self.begin_compaction(context, state, family));
+        }
+    }
+
+    fn evict_archived_runs(&mut self, context: &mut Context, state: &mut ShardState) {
+        let Some(limit) = self.local_history_limit else { return };
+        self.needs_eviction = false;
+        while count_history_bytes(state) > limit / 100 * CURRENT_RUNS_PERCENT {
+            let archived_revision = state.ledger.coverage.find_common_revision(&state.slots().required);
+            let Some(run) = state.history.evict_oldest_run(archived_revision.0) else {
+                self.needs_eviction = true;
+                return;
+            };
+            context.count_event("shard_history_evictions");
+            state.ledger.coverage.record_eviction(Revision(run.revisions().end - 1), run.key_times_s());
+            self.disk_space.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
         }
     }
 
     fn is_checkpoint_due(&self, context: &Context, state: &ShardState) -> bool {
         if self.needs_immediate_checkpoint
+            || self.is_upgrading
             || state.slots().has_unsaved_slots() && state.slots().has_required_slots()
         {
             return true;
@@ -175,6 +210,9 @@ impl Maintenance {
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
             || can_free_space
+            || self
+                .local_history_limit
+                .is_some_and(|limit| state.history.get_obsolete_bytes() > limit / 100 * 2 * MERGE_PERCENT)
     }
 
     /// Returns whether there was anything to flush.
@@ -186,11 +224,13 @@ impl Maintenance {
         true
     }
 
-    fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState) {
-        if state.history.is_compacting() {
+    fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState, family: RunFamily) {
+        if state.history.is_compacting(family) {
             return;
         }
-        if let Some(scan) = self.sweep.begin_scan(state) {
+        if family == RunFamily::Data
+            && let Some(scan) = self.sweep.begin_scan(state)
+        {
             self.begin_task(context, state, HistoryTask::Sweep(*scan));
         }
         let metadata = &state.metadata;
@@ -199,10 +239,19 @@ impl Maintenance {
             0 => metadata.horizons.id_time,
             _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
         };
-        let begin_job =
-            if self.disk_space.is_low { HistoryStore::begin_rewrite } else { HistoryStore::begin_compaction };
-        let Some(job) = begin_job(&mut state.history, metadata.log_time, rewrite_horizon) else {
-            self.sweep.deletable_offers = None;
+        let local_limit = self.local_history_limit.filter(|_| family == RunFamily::Data);
+        let maximum_bytes = self
+            .disk_space
+            .compute_merge_limit()
+            .min(local_limit.map_or(u64::MAX, |limit| limit / 100 * MERGE_PERCENT));
+        // Each replica merges its own number of runs, so that they soon do it at different times.
+        let run_count =
+            HistoryOptions::with_memtable_bytes(context.settings.shard_memtable_bytes).merge_run_count;
+        let share = stagger_threshold(context, 64, 64);
+        state.history.options.merge_run_count = run_count * share as usize / 96;
+        let Some(job) = state.history.begin_compaction(family, rewrite_horizon, maximum_bytes / 128 * share)
+        else {
+            self.sweep.deletable_offers.take_if(|_| family == RunFamily::Data);
             return;
         };
         let policy = RetentionPolicy {
@@ -377,6 +426,7 @@ impl Maintenance {
         };
         let is_flush = job.is_flush();
         context.count_event(if is_flush { "shard_history_flushes" } else { "shard_history_compactions" });
+        context.add_to_counter("shard_history_written_bytes", job.count_written_bytes());
         state.history.finish_job(*job);
         state.metadata.deleted_ids.merge(policy.deleted_ids);
         let horizons = &mut state.metadata.horizons;
@@ -402,6 +452,9 @@ impl Maintenance {
         state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
         self.durable_log_position = summary.log_position;
         self.log.truncate_before(summary.log_position);
+        self.disk_space
+            .obsolete_names
+            .extend(std::mem::take(&mut self.is_upgrading).then(|| PROGRESS_NAME.to_owned()));
         self.disk_space.obsolete_names.extend(state.history.take_obsolete_files(&summary.manifest));
     }
 }

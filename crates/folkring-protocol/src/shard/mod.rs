@@ -5,6 +5,7 @@
 //! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
 
 mod apply;
+mod archive;
 mod backlog;
 pub mod backup;
 mod checkpoint;
@@ -14,6 +15,7 @@ mod disk_space;
 mod expiry;
 mod export;
 mod history;
+mod history_jobs;
 mod history_task;
 mod import;
 pub mod inspection;
@@ -42,6 +44,7 @@ use self::backlog::Backlog;
 use self::copy::{CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
+use self::history_jobs::HistoryJobs;
 use self::import::SlotImporter;
 use self::inspection::Inspection;
 use self::integrity::Integrity;
@@ -68,6 +71,7 @@ pub enum ShardMessage {
     /// Asks the recipient to pin its current revision and to reply with `CopySource`.
     BeginCopy,
     CopySource(Box<CopySource>),
+    Archive(archive::ArchiveMessage),
 }
 
 pub struct Shard {
@@ -79,6 +83,7 @@ pub struct Shard {
     expiry_notifier: ExpiryNotifier,
     integrity: Integrity,
     importer: SlotImporter,
+    history_jobs: HistoryJobs,
     inspection: Inspection,
     /// The replica has applied the end of the log at least once since it was opened or rebuilt.
     has_caught_up: bool,
@@ -114,6 +119,7 @@ impl Shard {
             expiry_notifier: ExpiryNotifier::default(),
             integrity: Integrity::new(quarantine_reason),
             importer: SlotImporter::default(),
+            history_jobs: HistoryJobs::default(),
             has_caught_up: false,
             is_log_truncated: false,
             peer_search: SourceSearch::default(),
@@ -245,11 +251,7 @@ impl Shard {
         outcome: JobOutcome,
     ) -> folkring_storage::Result<()> {
         match outcome {
-            JobOutcome::Loaded(values) if is_active => {
-                values?
-                    .into_iter()
-                    .for_each(|(id, value)| self.replica.state.loader.complete_load(id, value, context.now));
-            }
+            JobOutcome::History(outcome) => self.handle_history_outcome(context, is_active, outcome)?,
             JobOutcome::QueryRead(sender, reply) => {
                 self.reader.reading_count -= 1;
                 context.send_message(sender, reply?);
@@ -337,6 +339,7 @@ impl RoleMachine for Shard {
         self.subscriber.poll(context);
         self.reader.answer_queries(context, &mut self.replica, is_trusted, is_current);
         self.integrity.poll(context, self.replica.state.shard_id);
+        self.poll_history_jobs(context);
         if !self.integrity.is_quarantined() {
             self.replica.run_background_work(context);
         }
@@ -355,8 +358,7 @@ impl RoleMachine for Shard {
     fn publish_counters(&self, context: &mut Context) {
         let state = &self.replica.state;
         context.set_gauge("shard_open_offers", state.offers.open_count() as u64);
-        context.set_gauge("shard_permanent_ids", state.permanent_id_count);
-        context.set_gauge("shard_history_bytes", state.history.get_disk_bytes());
+        self.publish_history_counters(context);
         context.set_gauge("shard_log_bytes", self.replica.log_writer.log.get_disk_bytes());
     }
 

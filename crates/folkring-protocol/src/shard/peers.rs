@@ -32,10 +32,18 @@ impl Shard {
                 let source = CopySource {
                     metadata: state.metadata.clone(),
                     oldest_revision: state.offers.oldest_revision(),
+                    ledger: state.ledger.clone_hashes(),
                 };
                 context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
             }
             ShardMessage::BeginCopy => {}
+            ShardMessage::Archive(message) => {
+                if let Some(archiver) =
+                    self.history_jobs.archiver.as_mut().filter(|_| self.integrity.is_trusted())
+                {
+                    archiver.handle_message(context, state, from, message);
+                }
+            }
             ShardMessage::CopySource(source) if !self.needs_rebuild() => {
                 self.importer.handle_source(from, &source);
             }
@@ -105,6 +113,7 @@ impl Shard {
                 context.count_event("shard_rebuilds");
                 self.replica = *rebuild.replica.expect("an active generation exists");
                 (self.integrity, self.importer) = Default::default();
+                self.history_jobs.restart_passes();
                 (self.is_log_truncated, self.has_inactive_generations) = (false, true);
                 self.has_caught_up = false;
                 self.subscriber.mark_behind();

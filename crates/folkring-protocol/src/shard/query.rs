@@ -1,28 +1,25 @@
 //! Executes one query at a retained revision.
 
-use std::ops::ControlFlow;
-
 use folkring_book::columns::Encoder;
 use folkring_book::store::{OfferRecord, StoredOffer};
-use folkring_book::{MemberId, OfferId, Revision, Slot};
-use folkring_storage::{HistoryView, Indexing, Lookup, Result};
+use folkring_book::{OfferId, Revision, Slot};
+use folkring_storage::HistoryEntry;
 
-use super::history::{
-    build_closed_offer_key, build_fill_key, build_receipt_range, decode_closed_offer, decode_fill,
-    decode_receipt, parse_key, parse_receipt_key, read_closed_offer,
-};
+use super::history::decoding::decode_closed_offer;
+use super::history::keys::build_closed_offer_key;
+use super::history::listing::{read_all_fills, read_member_fills, read_receipts};
+use super::history::reader::{HistoryReader, ReadResult};
 use super::state::ShardState;
 use crate::DiskLane;
 use crate::Settings;
-use crate::map::SlotSet;
 use crate::query::{ColumnChunk, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
 
-/// Each slot of a fills scan costs a seek in every run. One query makes about this many.
-const MAX_FILL_SCAN_SEEK_COUNT: usize = 1024;
+/// It is called again, with the archive, if it needs that.
+pub type ReadReply = Box<dyn Fn(&HistoryReader) -> ReadResult<ShardReply> + Send>;
 
 pub enum QueryPlan {
     Reply(ShardReply),
-    Read(DiskLane, Box<dyn FnOnce() -> Result<ShardReply> + Send>),
+    Read(DiskLane, HistoryReader, ReadReply),
 }
 
 pub fn get_slot_start(slot: Slot) -> ScanCursor {
@@ -76,28 +73,25 @@ impl ShardState {
     pub fn plan_read(
         &self,
         lane: DiskLane,
-        read_reply: impl FnOnce(&HistoryView) -> Result<ShardReply> + Send + 'static,
+        read_reply: impl Fn(&HistoryReader) -> ReadResult<ShardReply> + Send + 'static,
     ) -> QueryPlan {
-        let history = self.history.create_view();
-        QueryPlan::Read(lane, Box::new(move || read_reply(&history)))
+        QueryPlan::Read(lane, self.create_history_reader(), Box::new(read_reply))
     }
 
     fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
         let horizon = self.metadata.horizons.fill_time;
+        // Hiding by time makes the answer independent of when this replica compacts.
+        let decode_offer =
+            move |entry: HistoryEntry<'_>| (entry.time_ms >= horizon).then(|| decode_closed_offer(entry));
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
         let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
         for (index, offer_id) in offer_ids.into_iter().enumerate() {
             let offer = self.offers.get_offer_at(offer_id, revision).map(|record| record.to_stored_offer());
             // An offer that is not in the store was closed before every readable revision.
             offers.push(offer.or_else(|| {
-                match self.history.look_up_key(build_closed_offer_key(offer_id), Indexing::Point) {
-                    Lookup::Found(value) => decode_closed_offer(value, horizon),
-                    Lookup::Absent => None,
-                    Lookup::NeedsRead(candidate_runs) => {
-                        reads.push((index, offer_id, candidate_runs));
-                        None
-                    }
-                }
+                let entry = self.history.find_recent_entry(build_closed_offer_key(offer_id));
+                reads.extend(entry.is_none().then_some((index, offer_id)));
+                entry.and_then(decode_offer)
             }));
         }
         let build_reply = |offers: Vec<Option<StoredOffer>>| {
@@ -106,13 +100,19 @@ impl ShardState {
         if reads.is_empty() {
             return QueryPlan::Reply(build_reply(offers));
         }
-        let read_reply = move || {
-            for (index, offer_id, candidate_runs) in reads {
-                offers[index] = read_closed_offer(&candidate_runs, offer_id, horizon)?;
+        self.plan_read(DiskLane::Read, move |history| {
+            let (mut offers, closed_offers) = (
+                offers.clone(),
+                history.read_closed_offers(&Vec::from_iter(reads.iter().map(|read| read.1)))?,
+            );
+            for (index, offer_id) in &reads {
+                offers[*index] = closed_offers
+                    .get(offer_id)
+                    .filter(|closed| closed.1 >= horizon)
+                    .map(|closed| closed.0.clone());
             }
             Ok(build_reply(offers))
-        };
-        QueryPlan::Read(DiskLane::Read, Box::new(read_reply))
+        })
     }
 
     fn plan_scan(&self, revision: Revision, scan: Scan, step_count: usize) -> QueryPlan {
@@ -142,11 +142,11 @@ impl ShardState {
                 })
             }
             ScanTable::Fills => {
-                self.plan_read(DiskLane::Background, move |history| read_fills(history, revision, scan))
+                self.plan_read(DiskLane::Background, move |history| read_all_fills(history, revision, scan))
             }
-            ScanTable::MemberFills(_) => {
-                self.plan_read(DiskLane::Read, move |history| read_fills(history, revision, scan))
-            }
+            ScanTable::MemberFills(member_id) => self.plan_read(DiskLane::Read, move |history| {
+                read_member_fills(history, revision, scan, member_id)
+            }),
             ScanTable::Backup => self.plan_export(revision, scan),
         }
     }
@@ -181,60 +181,4 @@ impl ShardState {
         }
         get_slot_start(scan.end_slot)
     }
-}
-
-/// The cursor's key is a member id and a revision.
-fn read_fills(history: &HistoryView, revision: Revision, scan: Scan) -> Result<ShardReply> {
-    let (first_member, last_member) = match scan.table {
-        ScanTable::MemberFills(member_id) => (member_id, member_id),
-        _ => (MemberId(0), MemberId(u64::MAX)),
-    };
-    let slot_count = MAX_FILL_SCAN_SEEK_COUNT.div_ceil(history.get_run_count() + 1);
-    let end_slot = scan.end_slot.min(Slot(scan.cursor.slot.0 + slot_count as u16));
-    let build_range = |slot: Slot| {
-        let cursor_key = if slot == scan.cursor.slot { scan.cursor.key } else { (0, 0) };
-        let (member_id, first_revision) = cursor_key.max((first_member.0, 0));
-        build_fill_key(slot, MemberId(member_id), Revision(first_revision))
-            ..=build_fill_key(slot, last_member, revision)
-    };
-    let ranges: Vec<_> = (scan.cursor.slot.0..end_slot.0).map(Slot).map(build_range).collect();
-    let (mut fills, mut visited_count) = (Vec::new(), 0);
-    let next_cursor = history.scan_ranges(&ranges, |entry| {
-        if visited_count == scan.limit {
-            let (slot, _) = parse_key(entry.key);
-            return ControlFlow::Break(ScanCursor { slot, key: (entry.key.high, entry.key.low) });
-        }
-        visited_count += 1;
-        fills.extend(Some(decode_fill(entry.value)).filter(|fill| fill.revision <= revision));
-        ControlFlow::Continue(())
-    })?;
-    let next_cursor = next_cursor.unwrap_or(get_slot_start(end_slot));
-    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor })
-}
-
-fn read_receipts(
-    history: &HistoryView,
-    slots: &SlotSet,
-    after_revision: Revision,
-    revision: Revision,
-    limit: usize,
-) -> Result<ShardReply> {
-    let mut receipts = Vec::new();
-    if after_revision >= revision {
-        return Ok(ShardReply::Receipts { receipts, last_revision: revision });
-    }
-    let mut visited_count = 0;
-    let last_revision =
-        history.scan_range(build_receipt_range(after_revision.next()..=revision), |entry| {
-            let (receipt_revision, slot) = parse_receipt_key(entry.key);
-            if visited_count == limit {
-                return ControlFlow::Break(Revision(receipt_revision.0 - 1));
-            }
-            visited_count += 1;
-            if slots.contains(slot) {
-                receipts.push(decode_receipt(entry.value));
-            }
-            ControlFlow::Continue(())
-        })?;
-    Ok(ShardReply::Receipts { receipts, last_revision: last_revision.unwrap_or(revision) })
 }

@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use folkring_book::Revision;
 
+use super::archive::reads::ArchiveRead;
+use super::history::reader::ReadFailure;
+use super::history_jobs::HistoryOutcome;
 use super::query::QueryPlan;
 use super::replica::{JobOutcome, Replica};
 use crate::query::{Scan, ScanTable, ShardQuery, ShardReply};
@@ -87,13 +90,15 @@ impl Reader {
             cost += estimate_cost(&query);
             match replica.state.plan_query(revision, query, &context.settings) {
                 QueryPlan::Reply(reply) => context.send_message(sender, Message::QueryReply { tag, reply }),
-                QueryPlan::Read(lane, read_reply) => {
+                QueryPlan::Read(lane, history, read_reply) => {
                     self.reading_count += 1;
-                    replica.run_job(context, lane, move || {
-                        JobOutcome::QueryRead(
-                            sender,
-                            read_reply().map(|reply| Message::QueryReply { tag, reply }),
-                        )
+                    replica.run_job(context, lane, move || match read_reply(&history) {
+                        Ok(reply) => JobOutcome::QueryRead(sender, Ok(Message::QueryReply { tag, reply })),
+                        Err(ReadFailure::Storage(error)) => JobOutcome::QueryRead(sender, Err(error)),
+                        Err(_) => {
+                            let read = ArchiveRead::Query { sender, tag, read_reply };
+                            JobOutcome::History(HistoryOutcome::QueryNeedsArchive(read, history))
+                        }
                     });
                 }
             }

@@ -39,10 +39,9 @@ impl Rebuild {
         (peer, source): (NodeId, CopySource),
     ) -> Self {
         context.count_event("shard_rebuilds_started");
-        let CopySource { mut metadata, oldest_revision } = source;
+        let CopySource { mut metadata, oldest_revision, ledger } = source;
         let copy = SlotCopy::new(peer, std::mem::take(&mut metadata.slots.held), metadata.position.revision);
-        metadata.permanent_id_counts.clear();
-        let summary = CheckpointSummary { metadata, oldest_revision, ..CheckpointSummary::default() };
+        let summary = CheckpointSummary { metadata, oldest_revision, ledger, ..CheckpointSummary::default() };
         let (settings, file_system) = (context.settings.clone(), directory.open_generation(generation));
         generation.run_job(context, DiskLane::Background, move || {
             let replica =

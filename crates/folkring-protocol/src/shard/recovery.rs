@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use folkring_book::store::OfferStore;
-use folkring_storage::{FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result, StorageError};
+use folkring_storage::{
+    FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result, RunFamily, StorageError,
+};
 
 use super::checkpoint::{CheckpointSummary, read_checkpoint};
 use super::directory::Directory;
+use super::history::pass::recompute_hashes;
+use super::history::upgrade::convert_runs;
 use super::integrity::read_quarantine_reason;
 use super::log_writer::LogWriter;
 use super::maintenance::Maintenance;
@@ -57,11 +61,10 @@ pub fn open_history(
     file_system: &Arc<dyn FileSystem>,
     summary: &CheckpointSummary,
 ) -> Result<HistoryStore> {
-    HistoryStore::open(
-        file_system,
-        &summary.manifest,
-        HistoryOptions::with_memtable_bytes(settings.shard_memtable_bytes),
-    )
+    let mut options = HistoryOptions::with_memtable_bytes(settings.shard_memtable_bytes);
+    options.filter_bytes[RunFamily::Index as usize] = settings.id_filter_bytes;
+    let open_store = if summary.needs_history_upgrade { convert_runs } else { HistoryStore::open };
+    open_store(file_system, &summary.manifest, options)
 }
 
 /// Continues from a checkpoint's contents, and replays the log after it.
@@ -97,7 +100,10 @@ pub fn open_replica(
     let history = open_history(settings, &file_system, &summary)?;
     let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
     offers.expire_before(summary.oldest_revision);
-    let mut state = ShardState::new(shard_id, summary.metadata, offers, history);
+    let mut state = ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger);
+    if summary.needs_history_upgrade {
+        recompute_hashes(&mut state)?;
+    }
     let mut retention = Retention::default();
     retention.collect_during_replay(settings, &mut state);
     let mut can_flush = true;
@@ -121,8 +127,5 @@ pub fn open_replica(
 
 /// Flushes on the calling thread.
 pub fn flush_history(state: &mut ShardState) -> Result<()> {
-    let Some(mut job) = state.history.begin_flush(state.get_flush_time()) else { return Ok(()) };
-    let result = job.run_all_steps(|_| true);
-    state.history.finish_job(job);
-    result
+    state.history.flush_memtables(state.get_flush_time())
 }

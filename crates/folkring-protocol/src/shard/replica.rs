@@ -2,7 +2,7 @@
 
 use folkring_storage::Result;
 
-use super::loader::{LoadId, LoadedValue};
+use super::history_jobs::HistoryOutcome;
 use super::log_writer::LogWriter;
 use super::maintenance::{Maintenance, MaintenanceOutcome};
 use super::retention::Retention;
@@ -23,7 +23,7 @@ pub struct Completion {
 
 pub enum JobOutcome {
     Synced(Result<()>),
-    Loaded(Result<Vec<(LoadId, LoadedValue)>>),
+    History(HistoryOutcome),
     QueryRead(NodeId, Result<Message>),
     Inspected(NodeId, Result<Message>),
     Maintenance(MaintenanceOutcome),

@@ -1,17 +1,20 @@
 //! Builds the shards of a new cluster from a backup and the log after it, without running a node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use folkring_book::store::{InvariantError, OfferRecord, OfferStore};
 use folkring_book::{Revision, Slot, UnixMillis};
-use folkring_storage::{FileSystem, LogPosition, StorageError};
+use folkring_storage::{FileSystem, LogPosition, ObjectStore, StorageError};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use super::archive::catalog::Archive;
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::directory::Directory;
-use super::export::SlotRecord;
-use super::history::Table;
+use super::export::{SlotRecord, is_permanent_result};
+use super::history::keys::Table;
+use super::history::pass::recompute_hashes;
 use super::recovery::{flush_history, open_history};
 use super::replica::Generation;
 use super::state::ShardState;
@@ -26,25 +29,34 @@ pub enum RestoreError {
     Invariant(#[from] InvariantError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(
+        "the backup refers to archived history; give the location of the cluster's history archive with --archive"
+    )]
+    ArchiveMissing,
+    #[error("the backup refers to history that cannot be read at the --archive location: {0}")]
+    ArchiveUnreadable(std::io::Error),
 }
 
 /// Describes the state of any set of slots, whatever shards hold them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateDigest {
     pub offer_count: u64,
-    /// The sum of the hashes that replicas compare.
+    /// The sum of the open offers' hashes and the number of unarchived results whose ids have no time.
     pub state_hash: u64,
 }
 
 impl StateDigest {
     /// Adds one chunk of a `ScanTable::Backup` scan.
     pub fn add_chunk(&mut self, chunk: &[u8]) {
-        for record in decode_values(chunk) {
+        for record in decode_values::<SlotRecord>(chunk) {
             self.merge(match record {
                 SlotRecord::OpenOffer(offer) => {
                     Self { offer_count: 1, state_hash: OfferRecord::new(offer).compute_hash() }
                 }
-                SlotRecord::History { table: Table::Results, id_time: None, .. } => {
+                SlotRecord::Format2History { table: Table::Results, id_time: None, .. } => {
+                    Self { offer_count: 0, state_hash: 1 }
+                }
+                SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()) => {
                     Self { offer_count: 0, state_hash: 1 }
                 }
                 _ => continue,
@@ -60,7 +72,7 @@ impl StateDigest {
 
 /// The log time at which a replica exported `chunk`. Only the last chunks of a slot state it.
 pub fn find_export_time(chunk: &[u8]) -> Option<UnixMillis> {
-    decode_values(chunk).find_map(|record| match record {
+    decode_values::<SlotRecord>(chunk).find_map(|record| match record {
         SlotRecord::Horizons { log_time, .. } => Some(log_time),
         _ => None,
     })
@@ -74,6 +86,7 @@ pub struct ClusterRestore {
     shards: Vec<(ShardState, Arc<dyn FileSystem>)>,
     /// For each shard, the slots that the log changes. Empty if it changes all.
     log_slots: Vec<SlotSet>,
+    archive: Option<Archive>,
 }
 
 impl ClusterRestore {
@@ -93,15 +106,18 @@ impl ClusterRestore {
             let history = open_history(settings, &file_system, &summary)?;
             let mut offers = OfferStore::default();
             offers.expire_before(summary.metadata.position.revision);
-            shards.push((ShardState::new(shard_id, summary.metadata, offers, history), file_system));
+            shards.push((
+                ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger),
+                file_system,
+            ));
         }
-        Ok(Self { map, step_count: settings.shard_step_count, shards, log_slots: Vec::new() })
+        Ok(Self { map, step_count: settings.shard_step_count, shards, log_slots: Vec::new(), archive: None })
     }
 
     pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), RestoreError> {
-        let (state, _) = &mut self.shards[self.map.get_slot_owner(slot).index()];
+        let (state, file_system) = &mut self.shards[self.map.get_slot_owner(slot).index()];
         state.import_chunk(slot, chunk)?;
-        flush_full_memtable(state)
+        flush_full_memtable(state, &**file_system)
     }
 
     /// Limits later calls of [`Self::apply_batch`] to `slots`, so that those can catch up with slots that were
@@ -129,11 +145,11 @@ impl ClusterRestore {
                 }
             }
         }
-        for (index, ((state, _), (slice, _))) in self.shards.iter_mut().zip(slices).enumerate() {
+        for (index, ((state, file_system), (slice, _))) in self.shards.iter_mut().zip(slices).enumerate() {
             let slice = CommittedBatch { transactions: slice.into_bytes(), control: None, ..*batch };
             state.apply_transactions(&slice, self.log_slots.get(index), after_revision)?;
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
-            flush_full_memtable(state)?;
+            flush_full_memtable(state, &**file_system)?;
         }
         Ok(())
     }
@@ -143,17 +159,37 @@ impl ClusterRestore {
         for (state, _) in &self.shards {
             digest.merge(StateDigest {
                 offer_count: state.offers.open_count() as u64,
-                state_hash: state.compute_hash(),
+                state_hash: state
+                    .offers
+                    .compute_hash(state.slots().owned.iter())
+                    .wrapping_add(state.added_permanent_id_count),
             });
         }
         digest
     }
 
+    /// Makes [`Self::write_checkpoints`] accept a backup that refers to history in `store`.
+    pub fn set_archive(&mut self, store: Arc<dyn ObjectStore>) {
+        self.archive = Some(Archive::new(store));
+    }
+
+    /// A cluster that cannot read its archive would lack old fills and results.
+    fn check_archive(&self) -> Result<(), RestoreError> {
+        let slots = self.shards.iter().flat_map(|(state, _)| state.ledger.coverage.slots.values());
+        for catalog_id in BTreeSet::from_iter(slots.map(|archived| archived.catalog_id)) {
+            let archive = self.archive.as_ref().ok_or(RestoreError::ArchiveMissing)?;
+            archive.read_catalog(catalog_id).map_err(RestoreError::ArchiveUnreadable)?;
+        }
+        Ok(())
+    }
+
     /// `revision` is the last one that was restored.
     pub fn write_checkpoints(self, revision: Revision) -> Result<(), RestoreError> {
+        self.check_archive()?;
         for (mut state, file_system) in self.shards {
             state.metadata.horizons.record_epoch_change(revision, self.map.epoch);
             flush_history(&mut state)?;
+            recompute_hashes(&mut state)?;
             let mut scan = CheckpointScan::new(&state, LogPosition::default());
             let mut file = CheckpointFile::new(&file_system);
             while !scan.is_complete() {
@@ -165,9 +201,12 @@ impl ClusterRestore {
     }
 }
 
-fn flush_full_memtable(state: &mut ShardState) -> Result<(), RestoreError> {
+fn flush_full_memtable(state: &mut ShardState, file_system: &dyn FileSystem) -> Result<(), RestoreError> {
     if state.history.needs_flush() {
-        flush_history(state)?;
+        state.history.flush_and_merge(state.get_flush_time())?;
+        for name in state.history.take_obsolete_files(&Default::default()) {
+            file_system.remove_file(&name).map_err(StorageError::from)?;
+        }
     }
     Ok(())
 }

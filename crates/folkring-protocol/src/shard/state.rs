@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 
 use folkring_book::store::OfferStore;
 use folkring_book::{Revision, Slot, UnixMillis};
-use folkring_storage::{HistoryKey, HistoryStore, Indexing};
+use folkring_storage::HistoryStore;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::history::{DeletedIdTimes, EntryStamp, build_receipt_key, parse_key, select_result_indexing};
+use super::history::deleted_ids::DeletedIdTimes;
+use super::history::ledger::Ledger;
+use super::history::reader::HistoryReader;
 use super::loader::HistoryLoader;
 use super::slots::SlotOwnership;
 use crate::ShardId;
 use crate::batch::Position;
-use crate::codec::decode_value;
 
 /// No revision has this bit.
 const EPOCH_START_FLAG: u64 = 1 << 63;
@@ -75,6 +76,7 @@ pub struct StateMetadata {
     /// A checkpoint stores it in a record of its own.
     #[serde(skip)]
     pub(super) deleted_ids: DeletedIdTimes,
+    /// Only release 0.1.0 used it.
     pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
 }
 
@@ -85,7 +87,9 @@ pub struct ShardState {
     pub offers: OfferStore,
     pub history: HistoryStore,
     pub loader: HistoryLoader,
-    pub permanent_id_count: u64,
+    pub ledger: Ledger,
+    /// The results without an id time that were applied or imported since the state was opened.
+    pub added_permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
     pub has_dropped_slots: bool,
     /// The newest log time of a replica from which slots were copied.
@@ -98,17 +102,17 @@ impl ShardState {
         mut metadata: StateMetadata,
         offers: OfferStore,
         history: HistoryStore,
+        ledger: Ledger,
     ) -> Self {
         metadata.slots.reset_at(metadata.position.revision);
-        // A checkpoint can include the counts of partly copied slots. Their next copy counts every id again.
-        metadata.permanent_id_counts.retain(|&slot, _| metadata.slots.held.contains(slot));
-        let permanent_id_count = metadata.permanent_id_counts.values().sum();
+        metadata.permanent_id_counts.clear();
         Self {
             shard_id,
             metadata,
             offers,
             history,
-            permanent_id_count,
+            ledger,
+            added_permanent_id_count: 0,
             loader: HistoryLoader::default(),
             has_dropped_slots: false,
             imported_log_time: 0,
@@ -123,7 +127,7 @@ impl ShardState {
         self.metadata.position.revision
     }
 
-    /// Separates ordinary ids from those with a future time, whose filters must stay in memory.
+    /// No entry in the memtables is newer, unless the log time was set back.
     pub fn get_flush_time(&self) -> UnixMillis {
         self.metadata.log_time.max(self.imported_log_time)
     }
@@ -132,29 +136,18 @@ impl ShardState {
         &self.metadata.slots
     }
 
-    /// Covers the owned slots' open offers and their numbers of permanent ids.
+    /// Covers the owned slots' open and closed offers, fills, receipts, and results of ids without a time.
     pub fn compute_hash(&self) -> u64 {
         let owned = &self.slots().owned;
-        let id_count = owned.iter().filter_map(|slot| self.metadata.permanent_id_counts.get(&slot)).sum();
-        self.offers.compute_hash(owned.iter()).wrapping_add(id_count)
+        let history_hash = self.ledger.hashes.compute_hash(owned, self.metadata.horizons.fill_time);
+        self.offers.compute_hash(owned.iter()).wrapping_add(history_hash)
     }
 
-    pub fn insert_result(
-        &mut self,
-        key: HistoryKey,
-        id_time: Option<UnixMillis>,
-        is_loop: bool,
-        value: &[u8],
-    ) {
-        self.history.insert(key, select_result_indexing(id_time), value);
-        self.loader.invalidate_key(key);
-        if id_time.is_none() {
-            *self.metadata.permanent_id_counts.entry(parse_key(key).0).or_default() += 1;
-            self.permanent_id_count += 1;
-        }
-        if is_loop {
-            let revision = decode_value::<EntryStamp>(value).revision;
-            self.history.insert(build_receipt_key(revision, parse_key(key).0), Indexing::Scan, value);
+    pub fn create_history_reader(&self) -> HistoryReader {
+        HistoryReader {
+            local: self.history.create_view(),
+            coverage: self.ledger.coverage.clone(),
+            archive: None,
         }
     }
 
@@ -162,7 +155,7 @@ impl ShardState {
     /// if the slot returns.
     pub fn clear_slot(&mut self, slot: Slot) {
         self.offers.clear_slot(slot);
-        self.permanent_id_count -= self.metadata.permanent_id_counts.remove(&slot).unwrap_or(0);
+        self.ledger.hashes.0[slot.index()] = Default::default();
     }
 }
 

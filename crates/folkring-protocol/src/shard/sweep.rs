@@ -5,13 +5,14 @@
 //! No reference to those can commit after the scan, because the certifier accepts no cancel of an offer that closed
 //! before the logged fill horizon.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use folkring_book::{OfferId, SLOT_COUNT, Slot, UnixMillis};
-use folkring_storage::{HistoryKey, HistoryView, Result};
+use folkring_book::{OfferId, UnixMillis};
+use folkring_storage::{HistoryView, MergeCursor, Result, RunFamily};
 
-use super::history::{DeletedIdTimes, Table, find_cancelled_offer, find_expired_id_time, parse_key};
+use super::history::decoding::find_cancelled_offer;
+use super::history::deleted_ids::DeletedIdTimes;
+use super::history::retention::find_expired_id_time;
 use super::state::ShardState;
 use crate::map::SlotSet;
 
@@ -36,8 +37,9 @@ impl DeletableOffers {
 
 #[derive(Debug)]
 pub struct ReferenceScan {
-    history: HistoryView,
-    next_key: HistoryKey,
+    /// The order of the entries does not matter, so each of these has only the memtables or one run.
+    unread_parts: Vec<HistoryView>,
+    cursor: Option<Box<MergeCursor>>,
     id_horizon: UnixMillis,
     offers: DeletableOffers,
     /// The expired cancels, whose results become unreadable when their offers are deleted.
@@ -46,28 +48,24 @@ pub struct ReferenceScan {
 
 impl ReferenceScan {
     /// Reads up to `entry_count` entries from the disk, and returns whether the scan is complete.
-    pub fn run_step(&mut self, mut entry_count: usize) -> Result<bool> {
-        let last_key = Table::Results.build_key(Slot(SLOT_COUNT as u16 - 1), u64::MAX, u64::MAX);
-        let next_key = self.history.scan_range(self.next_key..=last_key, |entry| {
-            if entry_count == 0 {
-                return ControlFlow::Break(entry.key);
-            }
-            entry_count -= 1;
-            if parse_key(entry.key).1 == Table::Results
-                && let Some(offer_id) = find_cancelled_offer(entry.value, self.offers.horizon)
-            {
-                match find_expired_id_time(entry.indexing, self.id_horizon) {
+    pub fn run_step(&mut self, entry_count: usize) -> Result<bool> {
+        for _ in 0..entry_count {
+            let Some(entry) = self.cursor.as_mut().map_or(Ok(None), |cursor| cursor.read_entry())? else {
+                let Some(part) = self.unread_parts.pop() else {
+                    self.offers.referenced_offer_ids.sort_unstable();
+                    return Ok(true);
+                };
+                self.cursor = Some(Box::new(part.create_cursor(RunFamily::Data.get_keys())));
+                continue;
+            };
+            if let Some(offer_id) = find_cancelled_offer(entry, self.offers.horizon) {
+                match find_expired_id_time(&entry, self.id_horizon) {
                     Some(id_time) => self.deleted_ids.insert(id_time),
                     None => self.offers.referenced_offer_ids.push(offer_id),
                 }
             }
-            ControlFlow::Continue(())
-        })?;
-        match next_key {
-            Some(key) => self.next_key = key,
-            None => self.offers.referenced_offer_ids.sort_unstable(),
         }
-        Ok(next_key.is_none())
+        Ok(false)
     }
 }
 
@@ -93,10 +91,11 @@ impl Sweep {
         is_due.then(|| {
             let slots = state.slots().held.clone();
             let offers = DeletableOffers { horizon, slots, referenced_offer_ids: Vec::new() };
-            let next_key = Table::Results.build_key(Slot(0), 0, 0);
+            let view = state.history.create_view();
+            let runs = view.list_data_runs().map(|run| HistoryView::from_runs([run.clone()]));
             Box::new(ReferenceScan {
-                history: state.history.create_view(),
-                next_key,
+                unread_parts: runs.chain([view.replace_runs([])]).collect(),
+                cursor: None,
                 id_horizon,
                 offers,
                 deleted_ids: DeletedIdTimes::default(),

@@ -1,23 +1,21 @@
 //! Answers a proxy's checks from memory, all at the applied revision.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use folkring_book::store::{OfferRecord, StoredOffer};
-use folkring_book::{OfferId, RequestKey, Slot, UnixMillis};
-use folkring_storage::{Indexing, Lookup};
+use folkring_book::{OfferId, RequestKey, Revision, Slot, UnixMillis};
 use smallvec::SmallVec;
 
-use super::history::{
-    EntryStamp, build_closed_offer_key, build_result_key, decode_closed_offer, decode_result, get_id_time,
-    select_result_indexing,
-};
+use super::history::decoding::decode_closed_offer;
+use super::history::keys::{build_closed_offer_key, build_id_index_key, build_result_key};
+use super::history::reader::{IdCandidates, resolve_result};
+use super::history_jobs::HistoryOutcome;
 use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
-use crate::codec::{append_value, decode_value, decode_values};
+use crate::codec::{append_value, decode_values};
 use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply, append_offer_answer};
-use crate::{Context, DiskLane, Instant, Message, NodeId, Settings};
+use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 const LOADS_PER_JOB: usize = 8;
 const MAX_PENDING_COUNT: usize = 4096;
@@ -62,8 +60,7 @@ impl Validator {
                 continue;
             }
             let PendingPart { sender, round, part, .. } = pending;
-            let answers = (is_serving && is_applied)
-                .then(|| state.answer_checks(&context.settings, &part.checks).into());
+            let answers = (is_serving && is_applied).then(|| state.answer_checks(&part.checks).into());
             if answers.is_none() {
                 context.count_event("shard_validations_refused");
             }
@@ -81,11 +78,11 @@ fn submit_loads(context: &mut Context, replica: &mut Replica) {
     while unsubmitted.len() > 0 {
         let loads: Vec<_> = unsubmitted.by_ref().take(LOADS_PER_JOB).collect();
         context.add_to_counter("shard_validation_disk_reads", loads.len() as u64);
-        let history =
-            shared_history.get_or_insert_with(|| Arc::new(replica.state.history.create_view())).clone();
+        let history = shared_history.get_or_insert_with(|| replica.state.create_history_reader()).clone();
         replica.state.loader.waiting_since.get_or_insert(context.now);
         replica.run_job(context, DiskLane::Read, move || {
-            JobOutcome::Loaded(loads.into_iter().map(|load| load.read_value(&history)).collect())
+            let values: Vec<_> = loads.iter().map(|load| load.read_value(&history)).collect();
+            JobOutcome::History(HistoryOutcome::Loaded(loads.into_iter().zip(values).collect(), history))
         });
     }
 }
@@ -99,7 +96,7 @@ fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis)
 }
 
 impl ShardState {
-    fn answer_checks(&mut self, settings: &Settings, checks: &[u8]) -> Vec<u8> {
+    fn answer_checks(&mut self, checks: &[u8]) -> Vec<u8> {
         let mut answers = Vec::with_capacity(3 * checks.len());
         let mut checks = decode_values::<Check>(checks);
         loop {
@@ -115,7 +112,7 @@ impl ShardState {
             for &check in &group {
                 match self.find_record(check) {
                     Some(record) => append_offer_answer(&mut answers, check, record),
-                    None => append_value(&mut answers, &self.answer_check(settings, check)),
+                    None => append_value(&mut answers, &self.answer_check(check)),
                 }
             }
         }
@@ -135,12 +132,12 @@ impl ShardState {
         self.slots().owned.contains(slot) && self.slots().held.contains(slot)
     }
 
-    fn answer_check(&mut self, settings: &Settings, check: Check) -> Answer {
+    fn answer_check(&mut self, check: Check) -> Answer {
         if !self.is_serving_slot(check.slot()) {
             return Answer::SlotNotOwned;
         }
         match check {
-            Check::Id(key) => self.answer_id_check(settings, key),
+            Check::Id(key) => self.answer_id_check(key),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => self.answer_offer_check(check, offer_id),
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
@@ -155,48 +152,60 @@ impl ShardState {
             return Answer::OfferMissing;
         }
         let key = build_closed_offer_key(offer_id);
-        let value = match self.history.look_up_key(key, Indexing::Point) {
-            Lookup::Found(value) => value,
-            Lookup::Absent => return Answer::OfferMissing,
-            Lookup::NeedsRead(candidate_runs) => match self.loader.request_value(key, candidate_runs) {
-                Some(LoadedValue::ClosedOffer(value)) => value,
+        let (offer, closed_at) = match self.history.find_recent_entry(key) {
+            Some(entry) => (decode_closed_offer(entry), entry.time_ms),
+            None if !self.has_flushed_history(offer_id.post_revision()) => return Answer::OfferMissing,
+            None => match self.loader.request_value(key, IdCandidates::default()) {
+                Some(LoadedValue::ClosedOffer(offer, closed_at)) => (*offer, closed_at),
+                Some(LoadedValue::ArchiveUnavailable) => return Answer::ArchiveUnavailable,
                 Some(_) => return Answer::OfferMissing,
                 None => return Answer::Loading,
             },
         };
-        let Some(offer) = decode_closed_offer(value, horizon) else { return Answer::OfferMissing };
-        let closed_at = if horizon == 0 { 0 } else { decode_value::<EntryStamp>(value).log_time };
-        build_offer_answer(check, &OfferRecord::new(offer), closed_at)
+        if closed_at < horizon {
+            return Answer::OfferMissing;
+        }
+        build_offer_answer(check, &OfferRecord::new(offer), if horizon == 0 { 0 } else { closed_at })
     }
 
-    fn answer_id_check(&mut self, settings: &Settings, key: RequestKey) -> Answer {
-        let (id_time, key) = (get_id_time(&key), build_result_key(&key));
-        let answer_if_absent = match id_time {
+    /// Whether any history from `revision` on has left the memtables.
+    fn has_flushed_history(&self, revision: Revision) -> bool {
+        revision <= self.ledger.coverage.evicted_revision
+            || self.history.list_data_runs().rev().any(|run| revision.0 < run.revisions().end)
+    }
+
+    fn answer_id_check(&mut self, key: RequestKey) -> Answer {
+        let (id_time_s, key) = (key.time_s, build_result_key(&key));
+        let answer_if_absent = match id_time_s.map(|time_s| time_s.saturating_mul(1000)) {
             Some(id_time)
                 if id_time < self.metadata.horizons.id_time
                     || self.metadata.deleted_ids.contains(id_time) =>
             {
                 Answer::IdExpired
             }
-            None if self.permanent_id_count >= settings.permanent_ids_per_shard => Answer::IdAbsentOverQuota,
             _ => Answer::IdAbsent,
         };
-        let find_closed_offer = |offer_id| {
-            self.offers
-                .get_offer(offer_id)
-                .filter(|record| !record.is_open())
-                .map(OfferRecord::to_stored_offer)
-        };
-        let candidate_runs = match self.history.look_up_key(key, select_result_indexing(id_time)) {
-            Lookup::Absent => return answer_if_absent,
-            Lookup::NeedsRead(candidate_runs) => candidate_runs,
-            Lookup::Found(value) => match decode_result(value, find_closed_offer) {
-                Some(result) => return Answer::IdFound(Box::new(result)),
-                None => self.history.create_view(),
-            },
-        };
-        match self.loader.request_value(key, candidate_runs) {
-            Some(LoadedValue::Result(result)) => Answer::IdFound(result.clone()),
+        let mut candidates = IdCandidates { id_time_s, ..IdCandidates::default() };
+        if let Some(entry) = self.history.find_recent_entry(key) {
+            let find_entry =
+                |key, _| self.history.find_recent_entry(key).map(|entry| Some(entry.into())).ok_or(());
+            if let Ok(Some(result)) = resolve_result(entry, find_entry) {
+                return Answer::IdFound(Box::new(result));
+            }
+            candidates.results = Some(self.history.create_view());
+        } else {
+            candidates.results = id_time_s.and_then(|_| self.history.select_candidates(key, id_time_s));
+            candidates.index =
+                self.history.select_candidates(build_id_index_key(key, Revision(0)), id_time_s);
+            let may_be_evicted =
+                id_time_s.is_some_and(|time_s| self.ledger.coverage.evicted_id_times_s.contains(time_s));
+            if candidates.results.is_none() && candidates.index.is_none() && !may_be_evicted {
+                return answer_if_absent;
+            }
+        }
+        match self.loader.request_value(key, candidates) {
+            Some(LoadedValue::Result(result)) => Answer::IdFound(result),
+            Some(LoadedValue::ArchiveUnavailable) => Answer::ArchiveUnavailable,
             Some(_) => answer_if_absent,
             None => Answer::Loading,
         }

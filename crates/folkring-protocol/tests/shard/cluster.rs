@@ -8,7 +8,7 @@ use folkring_protocol::map::MachineAddress;
 use folkring_protocol::stream::{DurableReport, FetchReply, FetchRequest, Publisher};
 use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 use folkring_protocol::*;
-use folkring_storage::MemoryFileSystem;
+use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
 
 use crate::generator::Generator;
 
@@ -29,6 +29,8 @@ pub struct Cluster {
     /// Batches up to this index cannot be fetched.
     pub truncated_index: u64,
     pub disks: BTreeMap<NodeId, Arc<MemoryFileSystem>>,
+    /// For the replicas that start from now on.
+    pub archive: Option<Arc<MemoryObjectStore>>,
     pub processes: BTreeMap<NodeId, Process>,
     pub stalled_lane: Option<DiskLane>,
     pub reports: BTreeMap<NodeId, DurableReport>,
@@ -69,6 +71,7 @@ impl Cluster {
             log: Vec::new(),
             truncated_index: 0,
             disks: replicas.map(|replica| (replica, Arc::new(MemoryFileSystem::new(seed)))).collect(),
+            archive: None,
             processes: BTreeMap::new(),
             stalled_lane: None,
             reports: BTreeMap::new(),
@@ -111,9 +114,12 @@ impl Cluster {
         let (map, settings) = (self.map.clone(), self.settings.clone());
         let (file_system, seed) =
             (self.disks[&node_id].clone(), self.now_ms << 32 | u64::from(node_id.0) << 20);
-        let node =
+        let mut node =
             Node::open(NodeConfig { node_id, map, settings, file_system, seed, is_first_start: false })
                 .unwrap();
+        if let Some(archive) = &self.archive {
+            node.as_role::<shard::Shard>().unwrap().0.set_archive(archive.clone());
+        }
         self.processes.insert(node_id, Process { node, started_at_ms: self.now_ms, jobs: Vec::new() });
     }
 

@@ -25,6 +25,7 @@ pub struct Generator {
     pub member_count: u64,
     pub post_share: f64,
     pub permanent_id_share: f64,
+    pub id_time_offset_s: u64,
     pub reference_length: usize,
     pub expires_at: Option<UnixMillis>,
     pub open_offers: Vec<StoredOffer>,
@@ -47,6 +48,7 @@ impl Generator {
             member_count: 40,
             post_share: 0.4,
             permanent_id_share: 0.3,
+            id_time_offset_s: 0,
             reference_length: 12,
             expires_at: None,
             open_offers: Vec::new(),
@@ -82,7 +84,8 @@ impl Generator {
     }
 
     pub fn generate_key(&mut self, slot: Slot) -> RequestKey {
-        let time_s = (!self.random.random_bool(self.permanent_id_share)).then_some(self.log_time / 1000);
+        let time_s = (!self.random.random_bool(self.permanent_id_share))
+            .then_some(self.log_time / 1000 + self.id_time_offset_s);
         RequestKey { high: self.random.random(), low: self.random.random(), slot, time_s }
     }
 
@@ -205,7 +208,9 @@ impl Generator {
             .iter()
             .map(|(_, offer)| &offer.identity)
             .map(|identity| LoopLeg { member_id: identity.member_id, give_good: identity.give_good });
-        let proposal_id = RequestId::from(format!("{:016}", self.position.revision.0).as_str());
+        let prefix =
+            if self.position.revision.0.is_multiple_of(4) { "text" } else { "01a3185c-5000-7123-8456-" };
+        let proposal_id = RequestId::from(format!("{prefix}{:012x}", self.position.revision.0).as_str());
         let body = LoopBody { proposal_id, solver: "fleet-100".into(), legs: legs.collect() };
         let detail = Detail::Loop { body: &encode_value(&body) };
         let spends = changes.iter().map(Change::to_spend);

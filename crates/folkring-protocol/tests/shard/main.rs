@@ -1,8 +1,10 @@
 //! Shard replicas against a scripted log, compared with a model that keeps everything.
 
+mod archive;
 mod cluster;
 mod generator;
 mod movement;
 mod recovery;
 mod retention;
+mod scrub;
 mod verification;

@@ -12,12 +12,12 @@ use folkring_storage::FileSystem;
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 
-fn begin_move(cluster: &mut Cluster, destination: ShardId) {
+pub fn begin_move(cluster: &mut Cluster, destination: ShardId) {
     cluster.commit_map(|map| map.slot_moves.extend((300..1_000).map(|slot| (Slot(slot), destination))));
 }
 
 /// Keeps writing until the running replicas have installed the slots, and then switches their owner.
-fn finish_move(cluster: &mut Cluster) {
+pub fn finish_move(cluster: &mut Cluster) {
     for step_index in 0.. {
         let has_installed = |replica| {
             cluster
@@ -74,7 +74,7 @@ fn move_survives_cancellation_and_crashes_of_both_sides() {
 }
 
 #[test]
-fn restart_from_a_checkpoint_during_a_copy_counts_each_permanent_id_once() {
+fn restart_from_a_checkpoint_during_a_copy_hashes_each_entry_once() {
     let mut cluster = Cluster::with_history(5, create_settings());
     let (sources, replica) = (cluster.map.shards[0].replicas, cluster.map.shards[1].replicas[0]);
     let get_counter = |cluster: &Cluster, name: &str| {
@@ -82,12 +82,11 @@ fn restart_from_a_checkpoint_during_a_copy_counts_each_permanent_id_once() {
     };
     cluster.commit_transactions(2_000);
     cluster.run_for(2 * RETENTION_MS);
-    let id_count = get_counter(&cluster, "shard_permanent_ids");
-    cluster.generator.permanent_id_share = 0.0;
     // Non-consecutive slots need a page each, so the sources fail between the pages of one copy.
     let slot_moves = (300..1_000).step_by(2).map(|slot| (Slot(slot), ShardId(1)));
     cluster.commit_map(|map| map.slot_moves.extend(slot_moves));
-    cluster.wait_until(|cluster| get_counter(cluster, "shard_permanent_ids") > id_count);
+    // A page of an empty slot has less than 20 bytes, and one copy has at most 32 pages.
+    cluster.wait_until(|cluster| get_counter(cluster, "shard_copied_bytes") > 32 * 20);
     sources.into_iter().for_each(|source| cluster.cut_power(source));
 
     let checkpoint_count = get_counter(&cluster, "shard_checkpoints");
@@ -140,7 +139,7 @@ fn new_shard_starts_after_the_first_log_entry_was_truncated() {
     cluster.assert_all_current();
 }
 
-fn export_chunks(cluster: &mut Cluster, revision: Revision) -> (Vec<(Slot, bytes::Bytes)>, StateDigest) {
+pub fn export_chunks(cluster: &mut Cluster, revision: Revision) -> (Vec<(Slot, bytes::Bytes)>, StateDigest) {
     let (mut chunks, mut digest) = (Vec::new(), StateDigest::default());
     for page in cluster.scan_table(0, revision, ScanTable::Backup) {
         let ScanItems::Backup(page) = page else { panic!("expected backup chunks") };

@@ -163,16 +163,21 @@ fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() 
 }
 
 #[test]
-fn permanent_id_quota_survives_a_restart() {
-    let mut cluster = Cluster::with_history(5, Settings { permanent_ids_per_shard: 10, ..create_settings() });
-    cluster.run_for(3 * RETENTION_MS);
-    cluster.restart_all();
-    let checks = [0.0, 1.0].map(|share| {
-        cluster.generator.permanent_id_share = share;
-        Check::Id(cluster.generator.generate_key(Slot(0)))
-    });
-    let answers = cluster.validate_checks(cluster.find_replica(Slot(0), 0), &checks);
-    assert_eq!(answers, Some(vec![Answer::IdAbsent, Answer::IdAbsentOverQuota]));
+fn text_and_future_dated_ids_far_beyond_their_memory_limit_are_all_remembered() {
+    for (permanent_id_share, id_time_offset_s) in [(1.0, 0), (0.0, 1 << 30)] {
+        let settings = Settings { id_filter_bytes: 256, ..create_settings() };
+        let mut cluster = Cluster::new(5, create_map(1), settings);
+        (cluster.generator.permanent_id_share, cluster.generator.id_time_offset_s) =
+            (permanent_id_share, id_time_offset_s);
+        cluster.start_log();
+        for _ in 0..15 {
+            cluster.commit_transactions(100);
+            assert!(cluster.count_events("shard_id_filter_bytes") <= 3 * 256);
+        }
+        assert!(cluster.count_events("shard_id_index_bytes") > 0);
+        cluster.restart_all();
+        cluster.assert_all_current();
+    }
 }
 
 #[test]

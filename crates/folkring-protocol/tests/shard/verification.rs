@@ -37,12 +37,19 @@ impl Cluster {
         Some(decode_values(replies[0].answers.as_ref()?).collect())
     }
 
-    /// Repeats the checks until none waits for the disk.
+    /// Repeats each check while it waits for the disk.
     pub fn validate_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
-        let mut replies = (0..10).map(|_| self.send_checks(replica, checks));
-        replies
-            .find(|answers| answers.as_ref().is_none_or(|answers| !answers.contains(&Answer::Loading)))
-            .unwrap()
+        let mut answers = self.send_checks(replica, checks)?;
+        let loading_indexes =
+            Vec::from_iter((0..answers.len()).filter(|&index| answers[index] == Answer::Loading));
+        for indexes in loading_indexes.chunks(32) {
+            let checks = Vec::from_iter(indexes.iter().map(|&index| checks[index]));
+            let mut replies = (0..30).map(|_| self.send_checks(replica, &checks));
+            let loaded = replies
+                .find(|answers| answers.as_ref().is_none_or(|answers| !answers.contains(&Answer::Loading)));
+            indexes.iter().zip(loaded.unwrap()?).for_each(|(&index, answer)| answers[index] = answer);
+        }
+        Some(answers)
     }
 
     pub fn query_replica(&mut self, replica: NodeId, revision: Revision, query: ShardQuery) -> ShardReply {
@@ -97,6 +104,14 @@ impl Cluster {
         let mut expected = model.fills.clone();
         expected.retain(|entry| entry.revision <= revision && is_selected(entry.fill.member_id));
         expected.sort_by_key(|entry| (entry.fill.member_id.slot(), entry.fill.member_id));
+        if self.archive.is_some() {
+            // The fills of one member stay in order.
+            for slot_fills in
+                fills.chunk_by_mut(|left, right| left.fill.offer_id.slot() == right.fill.offer_id.slot())
+            {
+                slot_fills.sort_by_key(|entry| entry.fill.member_id);
+            }
+        }
         assert_eq!(fills, expected);
     }
 
@@ -105,7 +120,11 @@ impl Cluster {
         let offer_ids = model.versions.keys().copied().filter(|offer_id| is_owned(offer_id.slot())).collect();
         let expected = model.list_offers_at(revision).filter(|offer| is_owned(offer.offer_id.slot()));
         let expected = ShardReply::Offers(expected.map(StoredOffer::into_offer).collect());
-        assert_eq!(self.query_replica(replica, revision, ShardQuery::Offers(offer_ids)), expected);
+        // A search of the archive takes several attempts.
+        let query = ShardQuery::Offers(offer_ids);
+        let mut replies = (0..if self.archive.is_some() { 100 } else { 1 })
+            .map(|_| self.query_replica(replica, revision, query.clone()));
+        assert_eq!(replies.find(|reply| *reply != ShardReply::Unavailable), Some(expected));
 
         let (mut effects, mut after_revision) = (Vec::new(), Revision(0));
         while after_revision < revision {
@@ -218,7 +237,7 @@ fn arbitrary_cursor_advances_the_scan() {
 #[test]
 fn stalled_disk_read_delays_only_its_own_check() {
     let mut cluster = Cluster::with_history(3, create_settings());
-    let offer_id = cluster.generator.open_offers[0].offer_id;
+    let offer_id = cluster.generator.open_offers.iter().map(|offer| offer.offer_id).min().unwrap();
     let checks = [Check::Offer(folkring_book::OfferId(offer_id.0 ^ 1)), Check::Offer(offer_id)];
     let replica = cluster.find_replica(offer_id.slot(), 0);
     cluster.stalled_lane = Some(folkring_protocol::DiskLane::Read);

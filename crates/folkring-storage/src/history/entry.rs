@@ -1,8 +1,5 @@
-//! History entries and their encoding in a block.
+//! History entries: rows of integers with an optional byte string, and their layout in memory.
 
-use std::ops::Range;
-
-use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,138 +15,164 @@ pub struct HistoryKey {
 impl HistoryKey {
     pub const MIN: Self = Self::new(0, 0, 0, 0);
     pub const MAX: Self = Self::new(u8::MAX, u16::MAX, u64::MAX, u64::MAX);
+    /// The table that has runs of its own. They are merged without a size limit, so a lookup reads few of them.
+    pub const INDEX_TABLE: u8 = u8::MAX;
 
     pub const fn new(table: u8, slot: u16, high: u64, low: u64) -> Self {
         Self { table, slot, high, low }
     }
 
+    pub(super) fn is_in_index(self) -> bool {
+        self.table == Self::INDEX_TABLE
+    }
+
+    pub(super) fn get_prefix(self) -> u32 {
+        u32::from(self.table) << 16 | u32::from(self.slot)
+    }
+
+    /// Omits `low`, so that a filter can exclude all keys that differ only in it.
     pub(super) fn compute_hash(self) -> u64 {
-        let id = u128::from(self.high) << 64 | u128::from(self.low);
-        xxh3_64_with_seed(&id.to_le_bytes(), u64::from(self.table) << 16 | u64::from(self.slot))
+        xxh3_64_with_seed(&self.high.to_le_bytes(), self.get_prefix().into())
     }
 }
 
-/// How an entry can be found. A lookup must pass the value with which its key was inserted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// How an entry can be found, besides by a scan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Indexing {
-    /// Only by a scan or [`super::HistoryView::read_value`]. This is the cheapest insert.
+    /// This is the cheapest insert.
     #[default]
     Scan,
-    /// Also by a lookup, which needs a disk read unless the entry is in a memtable.
+    /// By [`super::HistoryStore::find_recent_entry`] while it is in a memtable.
     Point,
-    /// Also by a lookup, which proves most absent keys absent without a disk read. `time_ms` must be
-    /// a function of the key, such as the timestamp of a UUIDv7.
-    Filtered { time_ms: u64 },
+    /// Also by [`super::HistoryStore::select_candidates`], which excludes most runs without a disk read.
+    Filtered,
 }
 
-const TIME_BYTES: usize = 6;
-const MAXIMUM_TIME_MS: u64 = (1 << (8 * TIME_BYTES)) - 1;
-
-impl Indexing {
-    /// For a key without a timestamp. It costs 2 bytes of memory for as long as it is retained.
-    pub const FILTERED_WITHOUT_TIME: Self = Self::Filtered { time_ms: MAXIMUM_TIME_MS };
-
-    pub(super) fn get_time(self) -> Option<u64> {
-        match self {
-            Self::Filtered { time_ms } => Some(time_ms.min(MAXIMUM_TIME_MS)),
-            Self::Scan | Self::Point => None,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Entries with equal `kind` and field count are stored as columns, so a field should mean the same in all of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct HistoryEntry<'a> {
     pub key: HistoryKey,
     pub indexing: Indexing,
-    pub value: &'a [u8],
+    /// Less than `u64::MAX - 1`. A read of some revisions skips the runs that have none of them.
+    pub revision: u64,
+    pub time_ms: u64,
+    /// A timestamp below 2^62 that is a function of the key, such as that of a UUIDv7.
+    pub key_time_s: Option<u64>,
+    pub kind: u8,
+    /// At most 255.
+    pub fields: &'a [u64],
+    pub text: &'a [u8],
 }
 
-/// An entry whose value is a range of a separate buffer.
+/// A [`HistoryEntry`] that owns its data. Both have the same serialized form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnedEntry {
+    key: HistoryKey,
+    indexing: Indexing,
+    revision: u64,
+    time_ms: u64,
+    key_time_s: Option<u64>,
+    kind: u8,
+    fields: Vec<u64>,
+    text: Vec<u8>,
+}
+
+impl From<HistoryEntry<'_>> for OwnedEntry {
+    fn from(entry: HistoryEntry<'_>) -> Self {
+        let HistoryEntry { key, indexing, revision, time_ms, key_time_s, kind, fields, text } = entry;
+        Self { key, indexing, revision, time_ms, key_time_s, kind, fields: fields.into(), text: text.into() }
+    }
+}
+
+impl OwnedEntry {
+    pub fn as_entry(&self) -> HistoryEntry<'_> {
+        let Self { key, indexing, revision, time_ms, key_time_s, kind, ref fields, ref text } = *self;
+        HistoryEntry { key, indexing, revision, time_ms, key_time_s, kind, fields, text }
+    }
+}
+
+/// The words of a row before its fields: the key's prefix with the shape, `high`, `low`, the revision, the time,
+/// the key's time plus 1, and the start and length of the text.
+pub(super) const HEADER_WORD_COUNT: usize = 7;
+
+/// What the entries that share columns have in common: the indexing, the kind and the field count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Shape(pub u32);
+
+impl Shape {
+    pub fn from_entry(entry: &HistoryEntry<'_>) -> Self {
+        let field_count = u8::try_from(entry.fields.len()).expect("an entry has at most 255 fields");
+        Self(u32::from_le_bytes([field_count, entry.kind, entry.indexing as u8, 0]))
+    }
+
+    pub fn get_word_count(self) -> usize {
+        HEADER_WORD_COUNT + usize::from(self.0 as u8)
+    }
+}
+
+#[inline]
+pub(super) fn build_header(
+    shape: Shape,
+    entry: &HistoryEntry<'_>,
+    text_range: std::ops::Range<usize>,
+) -> [u64; HEADER_WORD_COUNT] {
+    [
+        u64::from(entry.key.get_prefix()) << 32 | u64::from(shape.0),
+        entry.key.high,
+        entry.key.low,
+        entry.revision,
+        entry.time_ms,
+        entry.key_time_s.map_or(0, |time_s| time_s.wrapping_add(1)),
+        (text_range.start as u64) << 32 | text_range.len() as u64,
+    ]
+}
+
+/// A chunk of a memtable, or a decoded block.
 #[derive(Clone, Debug, Default)]
-pub(super) struct EntryHeader {
-    pub key: HistoryKey,
-    pub indexing: Indexing,
-    pub value_range: Range<u32>,
+pub(super) struct Rows {
+    pub words: Vec<u64>,
+    /// The index of each row's first word.
+    pub starts: Vec<u32>,
+    pub text: Vec<u8>,
 }
 
-const HAS_PREFIX: u8 = 1;
-const HAS_LONG_VALUE: u8 = 2;
-const IS_POINT: u8 = 4;
-const IS_FILTERED: u8 = 8;
-
-impl EntryHeader {
-    pub fn to_entry<'a>(&self, buffer: &'a [u8]) -> HistoryEntry<'a> {
-        let value = &buffer[self.value_range.start as usize..self.value_range.end as usize];
-        HistoryEntry { key: self.key, indexing: self.indexing, value }
+impl Rows {
+    #[inline]
+    pub fn push_entry(&mut self, entry: &HistoryEntry<'_>) {
+        let text_range = self.text.len()..self.text.len() + entry.text.len();
+        assert!(text_range.end <= u32::MAX as usize, "the text of one chunk is below 4 GiB");
+        self.starts.push(self.words.len() as u32);
+        self.words.extend_from_slice(&build_header(Shape::from_entry(entry), entry, text_range));
+        self.words.extend_from_slice(entry.fields);
+        if !entry.text.is_empty() {
+            self.text.extend_from_slice(entry.text);
+        }
     }
 
-    pub fn is_last_in(&self, block: &[u8]) -> bool {
-        self.value_range.end as usize == block.len()
+    #[inline]
+    fn split_row(&self, index: usize) -> (&[u64; HEADER_WORD_COUNT], &[u64]) {
+        self.words[self.starts[index] as usize..].split_first_chunk().expect("a row has a header")
     }
 
-    /// Decodes the entry of `block` that follows this one; the default header precedes the first.
-    /// Returns `None` for invalid data.
-    pub fn decode_next(&self, block: &[u8]) -> Option<Self> {
-        let mut data = block.get(self.value_range.end as usize..)?;
-        let flags = data.try_get_u8().ok()?;
-        let mut key = self.key;
-        if flags & HAS_PREFIX != 0 {
-            (key.table, key.slot) = (data.try_get_u8().ok()?, data.try_get_u16_le().ok()?);
-        }
-        (key.high, key.low) = (data.try_get_u64_le().ok()?, data.try_get_u64_le().ok()?);
-        let indexing = match flags & !(HAS_PREFIX | HAS_LONG_VALUE) {
-            0 => Indexing::Scan,
-            IS_POINT => Indexing::Point,
-            IS_FILTERED => Indexing::Filtered { time_ms: data.try_get_uint_le(TIME_BYTES).ok()? },
-            _ => return None,
-        };
-        let length = if flags & HAS_LONG_VALUE != 0 {
-            data.try_get_u32_le().ok()?
-        } else {
-            data.try_get_u8().ok()?.into()
-        };
-        let start = u32::try_from(block.len() - data.len()).ok()?;
-        let value_range = start..start.checked_add(length)?;
-        (length as usize <= data.len()).then_some(Self { key, indexing, value_range })
-    }
-}
-
-#[derive(Debug, Default)]
-pub(super) struct BlockEncoder {
-    pub data: Vec<u8>,
-    previous_prefix: (u8, u16),
-}
-
-impl BlockEncoder {
-    pub fn encode_entry(&mut self, HistoryEntry { key, indexing, value }: HistoryEntry<'_>) {
-        let mut header = [0; 24 + TIME_BYTES];
-        let (flags, mut fields) = header.split_first_mut().expect("the header is not empty");
-        if std::mem::replace(&mut self.previous_prefix, (key.table, key.slot)) != (key.table, key.slot) {
-            *flags |= HAS_PREFIX;
-            fields.put_u8(key.table);
-            fields.put_u16_le(key.slot);
-        }
-        fields.put_u64_le(key.high);
-        fields.put_u64_le(key.low);
-        if let Some(time_ms) = indexing.get_time() {
-            *flags |= IS_FILTERED;
-            fields.put_uint_le(time_ms, TIME_BYTES);
-        } else if indexing == Indexing::Point {
-            *flags |= IS_POINT;
-        }
-        if let Ok(length) = u8::try_from(value.len()) {
-            fields.put_u8(length);
-        } else {
-            *flags |= HAS_LONG_VALUE;
-            fields.put_u32_le(value.len() as u32);
-        }
-        let unused_length = fields.len();
-        self.data.extend_from_slice(&header[..header.len() - unused_length]);
-        self.data.extend_from_slice(value);
+    #[inline]
+    pub fn get_key(&self, index: usize) -> HistoryKey {
+        let (&[first_word, high, low, ..], _) = self.split_row(index);
+        HistoryKey::new((first_word >> 48) as u8, (first_word >> 32) as u16, high, low)
     }
 
-    pub fn clear(&mut self) {
-        self.data.clear();
-        self.previous_prefix = (0, 0);
+    #[inline]
+    pub fn get_entry(&self, index: usize) -> HistoryEntry<'_> {
+        let (&[first_word, _, _, revision, time_ms, key_time, text_range], fields) = self.split_row(index);
+        let [field_count, kind, indexing, ..] = first_word.to_le_bytes();
+        HistoryEntry {
+            key: self.get_key(index),
+            indexing: [Indexing::Scan, Indexing::Point, Indexing::Filtered][usize::from(indexing.min(2))],
+            revision,
+            time_ms,
+            key_time_s: key_time.checked_sub(1),
+            kind,
+            fields: &fields[..field_count.into()],
+            text: &self.text[(text_range >> 32) as usize..][..text_range as u32 as usize],
+        }
     }
 }

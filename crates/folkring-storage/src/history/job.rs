@@ -3,38 +3,55 @@
 use std::sync::Arc;
 
 use super::{
-    HistoryOptions,
-    entry::HistoryEntry,
-    merge::MergeCursor,
-    run::{Run, RunDescriptor, RunWriter, format_run_name},
-    view::HistoryView,
+    HistoryOptions, Run, RunDescriptor, RunFamily, entry::HistoryEntry, filter::BloomFilter, format_run_name,
+    merge::MergeCursor, run::RunWriter, view::HistoryView,
 };
 use crate::{FileSystem, Result, StorageError};
 
-/// Writes one run. Call [`HistoryJob::run_step`] from background jobs until it returns `true` or
-/// fails, and in both cases pass the job to [`super::HistoryStore::finish_job`].
+/// A run that a job writes, unless it retains no entry of the family.
 #[derive(Debug)]
-pub struct HistoryJob {
-    pub(super) file_system: Arc<dyn FileSystem>,
-    pub(super) options: HistoryOptions,
-    pub(super) now_ms: u64,
-    pub(super) input: HistoryView,
-    pub(super) descriptor: RunDescriptor,
-    /// An input's Bloom filter has left the cache, so the output's larger one would not stay in it.
-    pub(super) is_past_filter_evicted: bool,
-    pub(super) state: JobState,
+pub(super) struct Output {
+    pub family: RunFamily,
+    pub descriptor: RunDescriptor,
+    /// The size of the Bloom filter, or 0 for none.
+    pub filter_key_count: u64,
+    pub run: Option<Run>,
 }
 
+/// Call [`HistoryJob::run_step`] from background jobs until it returns `true` or fails, and in both cases pass the
+/// job to [`super::HistoryStore::finish_job`].
 #[derive(Debug)]
-pub(super) enum JobState {
-    Created,
-    Running(Box<(MergeCursor, RunWriter)>),
-    /// Holds `None` if no entry was retained.
-    Succeeded(Option<Run>),
-    Failed,
+pub struct HistoryJob {
+    file_system: Arc<dyn FileSystem>,
+    options: HistoryOptions,
+    input: HistoryView,
+    pub(super) outputs: Vec<Output>,
+    /// The index of the output that `cursor` and `writer` produce.
+    output_index: usize,
+    cursor: Option<MergeCursor>,
+    writer: Option<Box<RunWriter>>,
+    has_failed: bool,
 }
 
 impl HistoryJob {
+    pub(super) fn new(
+        file_system: Arc<dyn FileSystem>,
+        options: HistoryOptions,
+        input: HistoryView,
+        outputs: Vec<Output>,
+    ) -> Self {
+        Self {
+            file_system,
+            options,
+            input,
+            outputs,
+            output_index: 0,
+            cursor: None,
+            writer: None,
+            has_failed: false,
+        }
+    }
+
     pub fn is_flush(&self) -> bool {
         self.input.runs.is_empty()
     }
@@ -43,11 +60,22 @@ impl HistoryJob {
         self.input.runs.len() > 1
     }
 
+    /// The total length of the runs that are complete.
+    pub fn count_written_bytes(&self) -> u64 {
+        self.outputs.iter().filter_map(|output| output.run.as_ref()).map(Run::get_length).sum()
+    }
+
+    pub(super) fn has_succeeded(&self) -> bool {
+        !self.has_failed && self.output_index == self.outputs.len()
+    }
+
     /// Makes the job fail, and removes what it has written.
     pub fn discard_output(&mut self) {
-        self.state = JobState::Failed;
-        // If the removal fails, the next `HistoryStore::open` repeats it.
-        let _ = self.file_system.remove_file(&format_run_name(self.descriptor.number));
+        self.has_failed = true;
+        for output in &self.outputs {
+            // If the removal fails, the next `HistoryStore::open` repeats it.
+            let _ = self.file_system.remove_file(&format_run_name(output.descriptor.number));
+        }
     }
 
     /// Processes up to `entry_count` entries, and returns whether the job is
@@ -55,52 +83,65 @@ impl HistoryJob {
     pub fn run_step(
         &mut self,
         entry_count: usize,
-        should_retain: impl FnMut(HistoryEntry<'_>) -> bool,
+        should_retain: impl FnMut(&HistoryEntry<'_>) -> bool,
     ) -> Result<bool> {
-        let state = std::mem::replace(&mut self.state, JobState::Failed);
-        let result = self.advance_state(state, entry_count, should_retain);
-        if matches!(result, Err(_) | Ok(JobState::Succeeded(None))) {
-            self.discard_output();
+        if self.has_failed {
+            return Err(StorageError::Poisoned { name: format_run_name(self.outputs[0].descriptor.number) });
         }
-        self.state = result?;
-        Ok(matches!(self.state, JobState::Succeeded(_)))
+        self.write_entries(entry_count, should_retain).inspect_err(|_| self.discard_output())
     }
 
-    pub fn run_all_steps(&mut self, should_retain: impl FnMut(HistoryEntry<'_>) -> bool) -> Result<()> {
-        self.run_step(usize::MAX, should_retain).map(drop)
+    pub fn run_all_steps(&mut self, mut should_retain: impl FnMut(&HistoryEntry<'_>) -> bool) -> Result<()> {
+        while !self.run_step(usize::MAX, &mut should_retain)? {}
+        Ok(())
     }
 
-    fn advance_state(
-        &self,
-        state: JobState,
-        entry_count: usize,
-        mut should_retain: impl FnMut(HistoryEntry<'_>) -> bool,
-    ) -> Result<JobState> {
-        let mut running = match state {
-            JobState::Created => Box::new((
-                MergeCursor::for_all_entries(&self.input)?,
-                RunWriter::create(
-                    &*self.file_system,
-                    &self.descriptor,
-                    self.options.block_bytes,
-                    self.is_past_filter_evicted,
-                )?,
-            )),
-            JobState::Running(running) => running,
-            JobState::Succeeded(_) => return Ok(state),
-            JobState::Failed => {
-                return Err(StorageError::Poisoned { name: format_run_name(self.descriptor.number) });
+    fn write_entries(
+        &mut self,
+        mut entry_count: usize,
+        mut should_retain: impl FnMut(&HistoryEntry<'_>) -> bool,
+    ) -> Result<bool> {
+        let is_flush = self.is_flush();
+        while let Some(output) = self.outputs.get_mut(self.output_index) {
+            let cursor =
+                self.cursor.get_or_insert_with(|| self.input.create_cursor(output.family.get_keys()));
+            while entry_count > 0
+                && let Some(entry) = cursor.read_entry()?
+            {
+                entry_count -= 1;
+                if is_flush || should_retain(&entry) {
+                    let writer = match &mut self.writer {
+                        Some(writer) => writer,
+                        None => self.writer.insert(create_writer(&*self.file_system, self.options, output)?),
+                    };
+                    writer.write_entry(&entry)?;
+                }
             }
-        };
-        let (cursor, writer) = &mut *running;
-        for _ in 0..entry_count {
-            let Some(entry) = cursor.read_entry()? else {
-                return running.1.finish(&*self.file_system).map(JobState::Succeeded);
-            };
-            if self.is_flush() || should_retain(entry) {
-                writer.write_entry(entry, self.now_ms)?;
+            if entry_count == 0
+                || !self.writer.as_mut().map_or(Ok(true), |writer| writer.write_filter_part())?
+            {
+                return Ok(false);
             }
+            if let Some(mut writer) = self.writer.take() {
+                let file = writer.finish()?.expect("a writer is created for its first entry");
+                let descriptor = RunDescriptor { extent: file.extent(), ..output.descriptor.clone() };
+                output.run = Some(Run::new(descriptor, file, writer.filter));
+                self.file_system.sync_directory()?;
+            }
+            (self.cursor, self.output_index) = (None, self.output_index + 1);
         }
-        Ok(JobState::Running(running))
+        Ok(true)
     }
+}
+
+fn create_writer(
+    file_system: &dyn FileSystem,
+    options: HistoryOptions,
+    output: &Output,
+) -> Result<Box<RunWriter>> {
+    let name = format_run_name(output.descriptor.number);
+    let mut writer = RunWriter::new(file_system.create_file(&name)?, &name, options.block_entry_count);
+    writer.filter = (output.filter_key_count > 0).then(|| BloomFilter::new(output.filter_key_count));
+    writer.stores_filter = output.family == RunFamily::Index;
+    Ok(Box::new(writer))
 }

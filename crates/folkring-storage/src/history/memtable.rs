@@ -4,52 +4,46 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use hashbrown::HashTable;
 
-use super::entry::{EntryHeader, HistoryEntry, HistoryKey, Indexing};
+use super::entry::{HEADER_WORD_COUNT, HistoryEntry, HistoryKey, Indexing, Rows};
 
 /// A view shares the full chunks and copies the last one, so chunks are small.
-const CHUNK_ENTRY_COUNT: usize = 512;
+const CHUNK_ENTRY_COUNT: usize = 256;
 /// This many entries are indexed together, so that their cache misses overlap.
 const INDEX_GROUP_SIZE: usize = 32;
-const MAXIMUM_PREFETCH_BYTES: usize = 128;
+const PREFETCH_WORD_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chunk {
-    headers: Vec<EntryHeader>,
-    /// The table and slot of each header, so that a read of one slot scans a twelfth of the memory.
+    rows: Rows,
+    /// The table and slot of each row, and its `high`, so that a scan or a sort need not load the rows.
     prefixes: Vec<u32>,
-    values: Vec<u8>,
+    highs: Vec<u64>,
 }
 
-fn compute_prefix(key: &HistoryKey) -> u32 {
-    u32::from(key.table) << 16 | u32::from(key.slot)
-}
-
-/// Returns the entry at `entry_index`, which counts [`CHUNK_ENTRY_COUNT`] entries for each chunk.
-pub(super) fn get_entry(chunks: &[Arc<Chunk>], entry_index: u32) -> HistoryEntry<'_> {
-    let chunk = &chunks[entry_index as usize / CHUNK_ENTRY_COUNT];
-    chunk.headers[entry_index as usize % CHUNK_ENTRY_COUNT].to_entry(&chunk.values)
-}
-
-/// Key order visits a memtable at random. The loads of each pass are independent, so their cache misses overlap.
-pub(super) fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
-    let entries = entry_indexes.iter().map(|&index| {
-        let chunk = &chunks[index as usize / CHUNK_ENTRY_COUNT];
-        (chunk, &chunk.headers[index as usize % CHUNK_ENTRY_COUNT])
-    });
-    for (_, header) in entries.clone() {
-        prefetch_bytes(std::ptr::from_ref(header).cast(), size_of::<EntryHeader>());
-    }
-    for (chunk, EntryHeader { value_range, .. }) in entries {
-        prefetch_bytes(chunk.values.as_ptr().wrapping_add(value_range.start as usize), value_range.len());
-    }
-}
-
-/// Prefetches the cache lines of up to [`MAXIMUM_PREFETCH_BYTES`] from `start`, which may be any address.
+/// Returns the chunk's rows and the index in them. `entry_index` counts [`CHUNK_ENTRY_COUNT`] entries for each chunk.
 #[inline]
-fn prefetch_bytes(start: *const u8, length: usize) {
-    let last_offset = length.clamp(1, MAXIMUM_PREFETCH_BYTES) - 1;
-    for offset in [0, last_offset / 2, last_offset] {
-        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+pub(super) fn locate_entry(chunks: &[Arc<Chunk>], entry_index: u32) -> (&Rows, usize) {
+    (&chunks[entry_index as usize / CHUNK_ENTRY_COUNT].rows, entry_index as usize % CHUNK_ENTRY_COUNT)
+}
+
+#[inline]
+pub(super) fn get_key(chunks: &[Arc<Chunk>], entry_index: u32) -> HistoryKey {
+    let (rows, row_index) = locate_entry(chunks, entry_index);
+    rows.get_key(row_index)
+}
+
+/// Key order visits a memtable at random. These loads are independent, so their cache misses overlap.
+pub(super) fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
+    for (rows, row_index) in entry_indexes.iter().map(|&index| locate_entry(chunks, index)) {
+        prefetch_words(rows.words.as_ptr().wrapping_add(rows.starts[row_index] as usize));
+    }
+}
+
+/// Prefetches the cache lines of a row of usual size at `start`, which may be any address.
+#[inline]
+fn prefetch_words(start: *const u64) {
+    for offset in [0, PREFETCH_WORD_COUNT / 2, PREFETCH_WORD_COUNT] {
+        branches::prefetch_read_data::<u64, 0>(start.wrapping_add(offset));
     }
 }
 
@@ -58,17 +52,24 @@ pub(super) fn sort_entries(chunks: &[Arc<Chunk>], ranges: &[RangeInclusive<Histo
     let Some((first_range, last_range)) = ranges.first().zip(ranges.last()) else { return Vec::new() };
     // Integers sort without branches. They hold all of the key but `low`, which is compared only for ties.
     let mut sort_keys: Vec<u128> = Vec::new();
-    let prefixes = compute_prefix(first_range.start())..compute_prefix(last_range.end()) + 1;
+    let prefixes = first_range.start().get_prefix()..last_range.end().get_prefix() + 1;
+    let (first_key, last_key) = (first_range.start(), first_range.end());
+    let has_whole_prefixes =
+        ranges.len() == 1 && first_key.high | first_key.low == 0 && last_key.high & last_key.low == u64::MAX;
     for (chunk_index, chunk) in chunks.iter().enumerate() {
-        for (header_index, &prefix) in chunk.prefixes.iter().enumerate() {
+        let is_in_range = |row_index| {
+            let key = chunk.rows.get_key(row_index);
+            ranges
+                .get(ranges.partition_point(|range| *range.end() < key))
+                .is_some_and(|range| *range.start() <= key)
+        };
+        for (row_index, &prefix) in chunk.prefixes.iter().enumerate() {
             // One comparison, which rarely holds. Each bound alone would be an unpredictable branch.
             if prefix.wrapping_sub(prefixes.start) < prefixes.len() as u32
-                && let key = &chunk.headers[header_index].key
-                && let Some(range) = ranges.get(ranges.partition_point(|range| range.end() < key))
-                && range.start() <= key
+                && (has_whole_prefixes || is_in_range(row_index))
             {
-                let prefix = u128::from(prefix) << 64 | u128::from(key.high);
-                sort_keys.push(prefix << 32 | (chunk_index * CHUNK_ENTRY_COUNT + header_index) as u128);
+                let prefix = u128::from(prefix) << 64 | u128::from(chunk.highs[row_index]);
+                sort_keys.push(prefix << 32 | (chunk_index * CHUNK_ENTRY_COUNT + row_index) as u128);
             }
         }
     }
@@ -79,8 +80,7 @@ pub(super) fn sort_entries(chunks: &[Arc<Chunk>], ranges: &[RangeInclusive<Histo
         if ties.len() > 1 {
             for sort_key in &mut *ties {
                 let entry_index = *sort_key as u32;
-                *sort_key =
-                    u128::from(get_entry(chunks, entry_index).key.low) << 32 | u128::from(entry_index);
+                *sort_key = u128::from(get_key(chunks, entry_index).low) << 32 | u128::from(entry_index);
             }
             ties.sort_unstable();
         }
@@ -109,31 +109,32 @@ struct ChunkList {
 
 impl ChunkList {
     /// Returns the entry's index.
-    fn push_entry(&mut self, HistoryEntry { key, indexing, value }: HistoryEntry<'_>) -> u32 {
-        if self.last.headers.len() == CHUNK_ENTRY_COUNT {
+    fn push_entry(&mut self, entry: &HistoryEntry<'_>) -> u32 {
+        if self.last.prefixes.len() == CHUNK_ENTRY_COUNT {
             let next = Chunk {
-                headers: Vec::with_capacity(CHUNK_ENTRY_COUNT),
+                rows: Rows {
+                    words: Vec::with_capacity(self.last.rows.words.len() * 9 / 8),
+                    starts: Vec::with_capacity(CHUNK_ENTRY_COUNT),
+                    text: Vec::with_capacity(self.last.rows.text.len() * 9 / 8),
+                },
                 prefixes: Vec::with_capacity(CHUNK_ENTRY_COUNT),
-                values: Vec::with_capacity(self.last.values.len() * 9 / 8),
+                highs: Vec::with_capacity(CHUNK_ENTRY_COUNT),
             };
             self.full.push(Arc::new(std::mem::replace(&mut self.last, next)));
         }
-        let Chunk { headers, prefixes, values } = &mut self.last;
-        let (entry_index, start) = (self.full.len() * CHUNK_ENTRY_COUNT + headers.len(), values.len() as u32);
-        values.extend_from_slice(value);
-        let end = u32::try_from(values.len()).expect("the values of one chunk are below 4 GiB");
-        headers.push(EntryHeader { key, indexing, value_range: start..end });
-        prefixes.push(compute_prefix(&key));
+        let Chunk { rows, prefixes, highs } = &mut self.last;
+        let entry_index = self.full.len() * CHUNK_ENTRY_COUNT + prefixes.len();
+        rows.push_entry(entry);
+        prefixes.push(entry.key.get_prefix());
+        highs.push(entry.key.high);
         // A replica inserts too few entries per wakeup for the processor to detect these sequential writes.
-        for end in [values.as_ptr_range().end, headers.as_ptr_range().end.cast()] {
-            prefetch_bytes(end.wrapping_add(2 * MAXIMUM_PREFETCH_BYTES), MAXIMUM_PREFETCH_BYTES);
-        }
+        prefetch_words(rows.words.as_ptr_range().end.wrapping_add(2 * PREFETCH_WORD_COUNT));
         entry_index as u32
     }
 
     fn get_entry(&self, entry_index: u32) -> HistoryEntry<'_> {
         let chunk = self.full.get(entry_index as usize / CHUNK_ENTRY_COUNT).map_or(&self.last, Arc::as_ref);
-        chunk.headers[entry_index as usize % CHUNK_ENTRY_COUNT].to_entry(&chunk.values)
+        chunk.rows.get_entry(entry_index as usize % CHUNK_ENTRY_COUNT)
     }
 }
 
@@ -141,6 +142,8 @@ impl ChunkList {
 pub(super) struct Memtable {
     chunks: ChunkList,
     pub byte_count: usize,
+    /// The number of entries with [`Indexing::Filtered`] outside the index table, and in it.
+    pub filtered_counts: [u64; 2],
     index: HashTable<IndexEntry>,
     /// Oldest first, and newer than all of `index`.
     unindexed: Vec<IndexEntry>,
@@ -156,9 +159,12 @@ impl Memtable {
         self.chunks.full.iter().cloned().chain([Arc::new(self.chunks.last.clone())])
     }
 
-    pub fn insert(&mut self, entry: HistoryEntry<'_>) {
+    #[inline]
+    pub fn insert(&mut self, entry: &HistoryEntry<'_>) {
         let entry_index = self.chunks.push_entry(entry);
-        self.byte_count += size_of::<EntryHeader>() + entry.value.len();
+        self.byte_count += size_of::<u64>() * (HEADER_WORD_COUNT + entry.fields.len()) + entry.text.len();
+        self.filtered_counts[usize::from(entry.key.is_in_index())] +=
+            u64::from(entry.indexing == Indexing::Filtered);
         if entry.indexing != Indexing::Scan {
             self.unindexed.push(IndexEntry { short_hash: entry.key.compute_hash() as u32, entry_index });
             if self.unindexed.len() == INDEX_GROUP_SIZE {
@@ -179,13 +185,15 @@ impl Memtable {
         }
     }
 
-    pub fn find_value(&self, key: HistoryKey, hash: u64) -> Option<&[u8]> {
+    /// Returns the newest entry of a key that has `hash` and satisfies `is_match`.
+    #[inline]
+    pub fn find_entry(&self, hash: u64, is_match: impl Fn(HistoryKey) -> bool) -> Option<HistoryEntry<'_>> {
         let short_hash = hash as u32;
         let has_key = |entry: &IndexEntry| {
-            entry.short_hash == short_hash && self.chunks.get_entry(entry.entry_index).key == key
+            entry.short_hash == short_hash && is_match(self.chunks.get_entry(entry.entry_index).key)
         };
         let found = (self.unindexed.iter().rfind(|entry| has_key(entry)))
             .or_else(|| self.index.find(widen_hash(short_hash), has_key))?;
-        Some(self.chunks.get_entry(found.entry_index).value)
+        Some(self.chunks.get_entry(found.entry_index))
     }
 }

@@ -7,22 +7,29 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
-
 use super::{
-    entry::{EntryHeader, HistoryEntry, HistoryKey},
-    memtable::{Chunk, get_entry, prefetch_entries, sort_entries},
-    run::RunFile,
-    view::HistoryView,
+    entry::{HistoryEntry, HistoryKey, Rows},
+    memtable::{Chunk, get_key, locate_entry, prefetch_entries},
+    run::{RunFile, read_block},
 };
 use crate::{Result, record::RecordReader};
 
-const PREFETCH_ENTRY_COUNT: usize = 64;
+const PREFETCH_ENTRY_COUNT: usize = 32;
 
 #[derive(Debug)]
 enum Source {
-    Run { reader: RecordReader, block: Bytes, header: EntryHeader },
-    Memory { chunks: Arc<[Arc<Chunk>]>, remaining_indexes: std::vec::IntoIter<u32>, entry_index: u32 },
+    /// A run before its first key or after its last, which needs no buffers.
+    Closed,
+    Run {
+        reader: RecordReader,
+        rows: Rows,
+        next_index: usize,
+    },
+    Memory {
+        chunks: Arc<[Arc<Chunk>]>,
+        remaining_indexes: std::vec::IntoIter<u32>,
+        entry_index: u32,
+    },
 }
 
 impl Source {
@@ -30,15 +37,17 @@ impl Source {
     #[inline]
     fn read_next_key(&mut self) -> Result<Option<HistoryKey>> {
         match self {
-            Self::Run { reader, block, header } => {
-                if header.is_last_in(block) {
-                    let Some(record) = reader.read_record()? else { return Ok(None) };
-                    (*block, *header) = (record.payload, EntryHeader::default());
+            Self::Closed => Ok(None),
+            Self::Run { reader, rows, next_index } => {
+                if *next_index == rows.starts.len() {
+                    if !read_block(reader, rows)? {
+                        *self = Self::Closed;
+                        return Ok(None);
+                    }
+                    *next_index = 0;
                 }
-                let next_header = header.decode_next(block);
-                *header =
-                    next_header.ok_or_else(|| reader.report_corruption("the preceding block is invalid"))?;
-                Ok(Some(header.key))
+                *next_index += 1;
+                Ok(Some(rows.get_key(*next_index - 1)))
             }
             Self::Memory { chunks, remaining_indexes, entry_index } => {
                 if remaining_indexes.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
@@ -47,84 +56,103 @@ impl Source {
                 }
                 Ok(remaining_indexes.next().map(|index| {
                     *entry_index = index;
-                    get_entry(chunks, index).key
+                    get_key(chunks, index)
                 }))
             }
         }
     }
 
+    #[inline]
     fn get_current_entry(&self) -> HistoryEntry<'_> {
-        match self {
-            Self::Run { block, header, .. } => header.to_entry(block),
-            Self::Memory { chunks, entry_index, .. } => get_entry(chunks, *entry_index),
-        }
+        let (rows, row_index) = match self {
+            Self::Closed => unreachable!("a closed source is not queued"),
+            Self::Run { rows, next_index, .. } => (rows, next_index - 1),
+            Self::Memory { chunks, entry_index, .. } => locate_entry(chunks, *entry_index),
+        };
+        rows.get_entry(row_index)
     }
 }
 
+/// A key in a form that usually compares in one step: its prefix with `high`, and then `low`.
+type SortKey = (u128, u64);
+
+fn build_sort_key(key: HistoryKey) -> SortKey {
+    (u128::from(key.get_prefix()) << 64 | u128::from(key.high), key.low)
+}
+
+/// Reads a key range of a [`super::HistoryView`]. It can move between disk jobs.
 #[derive(Debug)]
-pub(super) struct MergeCursor {
+pub struct MergeCursor {
     /// Newest first.
     sources: Vec<Source>,
-    /// The current key and the index of each source that has entries left.
-    queue: BinaryHeap<Reverse<(HistoryKey, usize)>>,
-    previous_key: Option<HistoryKey>,
-    last_key: HistoryKey,
+    /// The current key and the index of each open source.
+    queue: BinaryHeap<Reverse<(SortKey, usize)>>,
+    /// The runs that the cursor has not reached, with their source indexes, by descending first key. A copied
+    /// history has many runs with disjoint keys, which are thus not all open at once.
+    unopened_runs: Vec<(Arc<RunFile>, usize)>,
+    previous_key: Option<SortKey>,
+    keys: RangeInclusive<HistoryKey>,
+    pub(super) bypasses_cache: bool,
 }
 
 impl MergeCursor {
-    /// `entry_indexes` are the entries of `chunks` in `range`, in key order.
-    pub fn new(
+    /// `entry_indexes` are the entries of `chunks` in `keys`, in key order.
+    pub(super) fn new(
         runs: &[Arc<RunFile>],
         chunks: Arc<[Arc<Chunk>]>,
         entry_indexes: Vec<u32>,
-        range: &RangeInclusive<HistoryKey>,
-    ) -> Result<Self> {
-        let (first_key, last_key) = (*range.start(), *range.end());
-        let mut sources =
-            vec![Source::Memory { chunks, remaining_indexes: entry_indexes.into_iter(), entry_index: 0 }];
-        sources.extend(runs.iter().rev().map(|run| Source::Run {
-            reader: run.read_blocks(first_key, last_key),
-            block: Bytes::new(),
-            header: EntryHeader::default(),
-        }));
-        let mut queue = BinaryHeap::new();
-        for (source_index, source) in sources.iter_mut().enumerate() {
-            while let Some(key) = source.read_next_key()? {
-                if key >= first_key {
-                    queue.push(Reverse((key, source_index)));
-                    break;
-                }
-            }
+        keys: RangeInclusive<HistoryKey>,
+    ) -> Self {
+        let runs = runs.iter().rev().filter(|run| !keys.is_empty() && run.overlaps_keys(&keys));
+        let mut unopened_runs: Vec<_> = runs.cloned().zip(1..).collect();
+        unopened_runs.sort_unstable_by_key(|(run, _)| Reverse(run.first_key()));
+        let mut memory =
+            Source::Memory { chunks, remaining_indexes: entry_indexes.into_iter(), entry_index: 0 };
+        let first_key = memory.read_next_key().expect("a memtable needs no I/O");
+        Self {
+            sources: [memory].into_iter().chain(unopened_runs.iter().map(|_| Source::Closed)).collect(),
+            queue: first_key.map(|key| Reverse((build_sort_key(key), 0))).into_iter().collect(),
+            unopened_runs,
+            previous_key: None,
+            keys,
+            bypasses_cache: false,
         }
-        Ok(Self { sources, queue, previous_key: None, last_key })
     }
 
-    /// Reads all of `view` once, without filling the page cache.
-    pub fn for_all_entries(view: &HistoryView) -> Result<Self> {
-        let ranges = [HistoryKey::MIN..=HistoryKey::MAX];
-        let entry_indexes = sort_entries(&view.chunks, &ranges);
-        let mut cursor = Self::new(&view.runs, view.chunks.as_slice().into(), entry_indexes, &ranges[0])?;
-        for source in &mut cursor.sources {
-            if let Source::Run { reader, .. } = source {
-                reader.bypass_cache();
+    fn open_run(&mut self, run: &RunFile, source_index: usize) -> Result<()> {
+        let mut reader = run.read_blocks(&self.keys)?;
+        if self.bypasses_cache {
+            reader.bypass_cache();
+        }
+        self.sources[source_index] = Source::Run { reader, rows: Rows::default(), next_index: 0 };
+        while let Some(key) = self.sources[source_index].read_next_key()? {
+            if key >= *self.keys.start() {
+                self.queue.push(Reverse((build_sort_key(key), source_index)));
+                break;
             }
         }
-        Ok(cursor)
+        Ok(())
     }
 
+    /// After an error the cursor must be discarded.
     #[inline]
     pub fn read_entry(&mut self) -> Result<Option<HistoryEntry<'_>>> {
         loop {
+            while let Some((run, source_index)) = self.unopened_runs.pop_if(|(run, _)| {
+                self.queue.peek().is_none_or(|Reverse((key, _))| build_sort_key(run.first_key()) <= *key)
+            }) {
+                self.open_run(&run, source_index)?;
+            }
             let Some(mut first) = self.queue.peek_mut() else { return Ok(None) };
             let Reverse((key, source_index)) = *first;
-            if key > self.last_key {
+            if key > build_sort_key(*self.keys.end()) {
                 return Ok(None);
             }
             if self.previous_key.replace(key) != Some(key) {
                 return Ok(Some(self.sources[source_index].get_current_entry()));
             }
             match self.sources[source_index].read_next_key()? {
-                Some(next_key) => *first = Reverse((next_key, source_index)),
+                Some(next_key) => *first = Reverse((build_sort_key(next_key), source_index)),
                 None => drop(PeekMut::pop(first)),
             }
         }

@@ -1,49 +1,85 @@
-//! A log-structured merge tree for facts that never change: request results, closed offers and fills.
+//! A log-structured merge tree for facts that never change: request results, closed offers, fills and receipts.
 //!
 //! The store has no log and no manifest file of its own. Its owner replays its own log into it, and
 //! commits the list of runs together with its checkpoint:
 //!
 //! 1. [`HistoryStore::begin_flush`] freezes the memtables at the checkpoint's revision.
-//! 2. Background jobs run the [`HistoryJob`]; [`HistoryStore::finish_job`] installs its run.
+//! 2. Background jobs run the [`HistoryJob`]; [`HistoryStore::finish_job`] installs its runs.
 //! 3. The owner writes [`HistoryStore::get_manifest`] into the checkpoint.
 //! 4. After the checkpoint is durable, it removes [`HistoryStore::take_obsolete_files`].
 //!
 //! Flushes and compactions may also run between checkpoints. Only `open` and the jobs and views do I/O.
 
+mod block;
+mod column;
+mod compaction;
 mod entry;
 mod filter;
 mod job;
 mod memtable;
 mod merge;
 mod run;
+mod time_ranges;
+mod version_1;
 mod view;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-pub use entry::{HistoryEntry, HistoryKey, Indexing};
+pub use entry::{HistoryEntry, HistoryKey, Indexing, OwnedEntry};
+use filter::BloomFilter;
 pub use job::HistoryJob;
-use job::JobState;
+use job::Output;
 use memtable::Memtable;
-use run::{Run, RunDescriptor, format_run_name, is_run_name};
+pub use merge::MergeCursor;
+pub use run::{RunExtent, RunFile, RunWriter};
+pub use time_ranges::TimeRanges;
+pub use version_1::Version1Entry;
 pub use view::HistoryView;
 
 use crate::{FileSystem, Result};
 
-const MAXIMUM_MERGE_RUN_COUNT: usize = 48;
+const RUN_NAME_PREFIX: &str = "entries-";
+
+fn format_run_name(number: u64) -> String {
+    format!("{RUN_NAME_PREFIX}{number:016x}.run")
+}
+
+/// A run holds entries of one family, and is merged only with others of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunFamily {
+    Data,
+    /// The entries of [`HistoryKey::INDEX_TABLE`].
+    Index,
+}
+
+impl RunFamily {
+    pub const ALL: [Self; 2] = [Self::Data, Self::Index];
+
+    pub fn get_keys(self) -> RangeInclusive<HistoryKey> {
+        match self {
+            Self::Data => {
+                HistoryKey::MIN..=HistoryKey { table: HistoryKey::INDEX_TABLE - 1, ..HistoryKey::MAX }
+            }
+            Self::Index => HistoryKey { table: HistoryKey::INDEX_TABLE, ..HistoryKey::MIN }..=HistoryKey::MAX,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryOptions {
     /// The memtable size at which [`HistoryStore::needs_flush`] becomes true.
     pub memtable_bytes: usize,
-    pub block_bytes: usize,
-    /// A compaction merges at least this many adjacent runs.
+    pub block_entry_count: usize,
+    /// A compaction merges at least this many adjacent data runs, unless fewer reach half of its size limit.
     pub merge_run_count: usize,
-    /// Compactions produce no larger runs, which bounds their temporary disk usage.
-    pub maximum_run_bytes: u64,
-    /// Memory for the Bloom filters of recent timestamps. A lookup of an older key reads the disk.
-    pub filter_cache_bytes: usize,
+    /// Memory for the Bloom filters of the newest data runs, and of the newest index runs. A lookup reads the others.
+    pub filter_bytes: [usize; 2],
 }
 
 impl HistoryOptions {
@@ -51,10 +87,9 @@ impl HistoryOptions {
     pub fn with_memtable_bytes(memtable_bytes: usize) -> Self {
         Self {
             memtable_bytes,
-            block_bytes: (memtable_bytes / 8).min(16 << 10),
+            block_entry_count: (memtable_bytes / 512).clamp(8, block::MAXIMUM_ENTRY_COUNT),
             merge_run_count: (memtable_bytes >> 18).clamp(8, 32),
-            maximum_run_bytes: 64 * memtable_bytes as u64,
-            filter_cache_bytes: memtable_bytes / 4,
+            filter_bytes: [memtable_bytes / 4; 2],
         }
     }
 }
@@ -65,6 +100,17 @@ impl Default for HistoryOptions {
     }
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct RunDescriptor {
+    number: u64,
+    extent: RunExtent,
+    /// The time of the latest flush that contributed entries.
+    flush_time_ms: u64,
+    /// The retention horizon that was applied when the run was written.
+    horizon_ms: u64,
+    needs_rewrite: bool,
+}
+
 /// The list of runs, which the owner stores in its checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryManifest {
@@ -73,37 +119,55 @@ pub struct HistoryManifest {
 }
 
 #[derive(Debug)]
-pub enum Lookup<'a> {
-    Found(&'a [u8]),
-    Absent,
-    /// The key may be on disk. Call [`HistoryView::read_value`] on this view of the candidate runs.
-    NeedsRead(HistoryView),
+struct Run {
+    descriptor: RunDescriptor,
+    file: Arc<RunFile>,
+    filter: Option<BloomFilter>,
+    /// The key times of this and all older runs. For all but a few runs they exclude that of a new key.
+    cumulative_key_times_s: TimeRanges,
+    /// Whether a rewrite was requested after the current compaction of this run began.
+    is_marked_during_compaction: bool,
+}
+
+impl Run {
+    fn new(descriptor: RunDescriptor, file: RunFile, filter: Option<BloomFilter>) -> Self {
+        Self {
+            descriptor,
+            file: Arc::new(file),
+            filter,
+            cumulative_key_times_s: TimeRanges::default(),
+            is_marked_during_compaction: false,
+        }
+    }
+
+    fn get_length(&self) -> u64 {
+        self.descriptor.extent.file_length
+    }
+}
+
+#[derive(Debug, Default)]
+struct Family {
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// Indexes of `runs`. A flush only appends, so they stay valid.
+    compacting_range: Option<Range<usize>>,
 }
 
 #[derive(Debug)]
 pub struct HistoryStore {
     file_system: Arc<dyn FileSystem>,
-    options: HistoryOptions,
+    pub options: HistoryOptions,
     active: Memtable,
     /// Oldest first. There are several after a failed flush.
     frozen: Vec<Memtable>,
-    /// Oldest first.
-    runs: Vec<Run>,
-    /// For each run, the end of the past timestamps of it and all older runs.
-    past_end_times_ms: Vec<u64>,
-    /// The indexes of the runs that have a key with a future timestamp or none.
-    future_run_indexes: Vec<usize>,
-    unmerged_run_count: usize,
+    families: [Family; 2],
+    /// The files of all runs, which views share.
+    files: Arc<[Arc<RunFile>]>,
+    has_compaction_backlog: bool,
     insert_count: u64,
     next_run_number: u64,
-    obsolete_run_numbers: Vec<u64>,
+    obsolete_runs: Vec<RunDescriptor>,
     is_flushing: bool,
-    /// Indexes of `runs`. A flush only appends, so they stay valid.
-    compacting_range: Option<Range<usize>>,
-}
-
-fn is_run_expired(run: &Run, retention_horizon_ms: u64) -> bool {
-    (run.descriptor.horizon_ms..retention_horizon_ms).contains(&run.descriptor.flush_time_ms)
 }
 
 impl HistoryStore {
@@ -113,10 +177,27 @@ impl HistoryStore {
         manifest: &HistoryManifest,
         options: HistoryOptions,
     ) -> Result<Self> {
-        let runs = manifest.runs.iter().map(|run| Run::open(&**file_system, run)).collect::<Result<_>>()?;
-        let live_names: Vec<String> = manifest.runs.iter().map(|run| format_run_name(run.number)).collect();
+        let (mut families, mut live_names) = (<[Family; 2]>::default(), BTreeSet::new());
+        for descriptor in &manifest.runs {
+            let name = format_run_name(descriptor.number);
+            let file = RunFile::open(&**file_system, &name, descriptor.extent)?;
+            families[usize::from(file.first_key().is_in_index())].runs.push(Run::new(
+                descriptor.clone(),
+                file,
+                None,
+            ));
+            live_names.insert(name);
+        }
+        let mut free_bytes = options.filter_bytes[RunFamily::Index as usize];
+        for run in families[RunFamily::Index as usize].runs.iter_mut().rev() {
+            if let Some(remaining_bytes) =
+                free_bytes.checked_sub(BloomFilter::compute_bytes(run.file.filtered_count()))
+            {
+                (run.filter, free_bytes) = (run.file.read_filter()?, remaining_bytes);
+            }
+        }
         for name in file_system.list_files()? {
-            if is_run_name(&name) && !live_names.contains(&name) {
+            if name.starts_with(RUN_NAME_PREFIX) && !live_names.contains(&name) {
                 file_system.remove_file(&name)?;
             }
         }
@@ -125,38 +206,49 @@ impl HistoryStore {
             options,
             active: Memtable::default(),
             frozen: Vec::new(),
-            runs,
-            past_end_times_ms: Vec::new(),
-            future_run_indexes: Vec::new(),
-            unmerged_run_count: 0,
+            families,
+            files: Arc::default(),
+            has_compaction_backlog: false,
             insert_count: 0,
             next_run_number: manifest.next_run_number,
-            obsolete_run_numbers: Vec::new(),
+            obsolete_runs: Vec::new(),
             is_flushing: false,
-            compacting_range: None,
         };
         store.index_runs();
         Ok(store)
     }
 
-    /// Lets the lookup of a new key skip the old runs, of which there can be thousands.
+    /// Call it after each change to the runs. It keeps the newest filters that fit their memory limit.
     fn index_runs(&mut self) {
-        let (mut end_time_ms, runs) = (0, &self.runs);
-        let add_run = |run: &Run| {
-            end_time_ms = end_time_ms.max(run.past_filter.get_time_range().end);
-            end_time_ms
-        };
-        let merged_bytes = 2 * self.options.memtable_bytes as u64;
-        self.unmerged_run_count = runs.iter().filter(|run| run.descriptor.file_length < merged_bytes).count();
-        self.past_end_times_ms = runs.iter().map(add_run).collect();
-        self.future_run_indexes =
-            (0..runs.len()).filter(|&index| !runs[index].future_filter.get_time_range().is_empty()).collect();
+        for (family, mut free_bytes) in self.families.iter_mut().zip(self.options.filter_bytes) {
+            let mut key_times_s = TimeRanges::default();
+            for run in &mut family.runs {
+                key_times_s.merge(run.file.key_times_s());
+                if run.cumulative_key_times_s != key_times_s {
+                    run.cumulative_key_times_s = key_times_s.clone();
+                }
+            }
+            for run in family.runs.iter_mut().rev() {
+                run.filter.take_if(|filter| filter.bytes.len() > free_bytes);
+                free_bytes -= run.filter.as_ref().map_or(0, |filter| filter.bytes.len());
+            }
+        }
+        self.files = self.iterate_runs().map(|run| run.file.clone()).collect();
+    }
+
+    fn iterate_runs(&self) -> impl Iterator<Item = &Run> {
+        self.families.iter().flat_map(|family| &family.runs)
+    }
+
+    fn iterate_memtables(&self) -> impl DoubleEndedIterator<Item = &Memtable> {
+        self.frozen.iter().chain([&self.active])
     }
 
     /// Adds an entry. It replaces an earlier one with the same `key` and `indexing`.
-    pub fn insert(&mut self, key: HistoryKey, indexing: Indexing, value: &[u8]) {
+    #[inline]
+    pub fn insert(&mut self, entry: &HistoryEntry<'_>) {
         self.insert_count += 1;
-        self.active.insert(HistoryEntry { key, indexing, value });
+        self.active.insert(entry);
     }
 
     /// The number of inserts since the store was opened.
@@ -164,40 +256,52 @@ impl HistoryStore {
         self.insert_count
     }
 
-    pub fn look_up_key(&self, key: HistoryKey, indexing: Indexing) -> Lookup<'_> {
-        if indexing == Indexing::Scan {
-            return Lookup::NeedsRead(self.create_view());
-        }
+    /// Searches only the memtables, for an entry that was not inserted with [`Indexing::Scan`].
+    #[inline]
+    pub fn find_recent_entry(&self, key: HistoryKey) -> Option<HistoryEntry<'_>> {
         let hash = key.compute_hash();
-        if let Some(value) =
-            self.iterate_memtables().rev().find_map(|memtable| memtable.find_value(key, hash))
+        self.iterate_memtables().rev().find_map(|memtable| memtable.find_entry(hash, |other| other == key))
+    }
+
+    /// Returns a view with every entry that has [`Indexing::Filtered`], `key_time_s` and a key that differs from `key`
+    /// at most in `low`, or `None` if there is certainly no such entry. Only for the index table does it search the
+    /// memtables too.
+    #[inline]
+    pub fn select_candidates(&self, key: HistoryKey, key_time_s: Option<u64>) -> Option<HistoryView> {
+        let (hash, runs) = (key.compute_hash(), &self.families[usize::from(key.is_in_index())].runs);
+        let mut candidates = Vec::new();
+        for run in runs
+            .iter()
+            .rev()
+            .take_while(|run| key_time_s.is_none_or(|time_s| run.cumulative_key_times_s.contains(time_s)))
         {
-            return Lookup::Found(value);
+            if run.file.may_have_key_time(key_time_s)
+                && run.filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+            {
+                candidates.push(run.file.clone());
+            }
         }
-        let time_ms = indexing.get_time();
-        let first_index = time_ms.map_or(0, |time_ms| {
-            self.past_end_times_ms.partition_point(|&end_time_ms| end_time_ms <= time_ms)
-        });
-        let older_indexes = self.future_run_indexes.iter().copied().take_while(|&index| index < first_index);
-        let candidates = older_indexes
-            .chain(first_index..self.runs.len())
-            .map(|index| &self.runs[index])
-            .filter(|run| time_ms.is_none_or(|time_ms| run.may_contain(hash, time_ms)));
-        let runs: Vec<_> = candidates.map(|run| run.file.clone()).collect();
-        if runs.is_empty() {
-            Lookup::Absent
-        } else {
-            Lookup::NeedsRead(HistoryView { runs, chunks: Vec::new() })
+        let is_in_memtable = |memtable: &Memtable| {
+            memtable.filtered_counts[RunFamily::Index as usize] > 0
+                && memtable.find_entry(hash, |other| HistoryKey { low: key.low, ..other } == key).is_some()
+        };
+        if key.is_in_index() && self.iterate_memtables().any(is_in_memtable) {
+            return Some(self.create_view().replace_runs(candidates.into_iter().rev()));
         }
+        (!candidates.is_empty()).then(|| HistoryView::from_runs(candidates.into_iter().rev()))
     }
 
-    /// Returns a snapshot of all entries. It copies no entry.
+    /// Returns a snapshot of all entries. It copies at most one chunk of each memtable.
     pub fn create_view(&self) -> HistoryView {
-        build_view(&self.runs, self.iterate_memtables())
+        HistoryView {
+            runs: self.files.clone(),
+            chunks: self.iterate_memtables().flat_map(Memtable::share_chunks).collect(),
+        }
     }
 
-    fn iterate_memtables(&self) -> impl DoubleEndedIterator<Item = &Memtable> {
-        self.frozen.iter().chain([&self.active])
+    /// The data runs, oldest first.
+    pub fn list_data_runs(&self) -> impl DoubleEndedIterator<Item = &RunFile> {
+        self.families[RunFamily::Data as usize].runs.iter().map(|run| &*run.file)
     }
 
     pub fn needs_flush(&self) -> bool {
@@ -209,7 +313,7 @@ impl HistoryStore {
     }
 
     /// Returns a job that writes every entry inserted so far, or `None` if all are already in runs.
-    /// `now_ms` is on the clock of [`Indexing::Filtered`].
+    /// `now_ms` is on the clock of the retention horizon.
     ///
     /// # Panics
     /// If [`Self::is_flushing`].
@@ -220,149 +324,78 @@ impl HistoryStore {
             self.frozen.push(std::mem::replace(&mut self.active, successor));
         }
         self.is_flushing = !self.frozen.is_empty();
-        self.is_flushing.then(|| self.create_job(build_view(&[], self.frozen.iter()), now_ms))
+        self.is_flushing.then(|| {
+            let outputs = RunFamily::ALL.map(|family| {
+                let key_count =
+                    self.frozen.iter().map(|memtable| memtable.filtered_counts[family as usize]).sum();
+                self.plan_output(family, now_ms, key_count)
+            });
+            let chunks = self.frozen.iter().flat_map(Memtable::share_chunks).collect();
+            let input = HistoryView { chunks, ..HistoryView::default() };
+            HistoryJob::new(self.file_system.clone(), self.options, input, outputs.into())
+        })
     }
 
-    pub fn is_compacting(&self) -> bool {
-        self.compacting_range.is_some()
-    }
-
-    /// Whether the small runs would fill several merges.
-    pub fn has_compaction_backlog(&self) -> bool {
-        self.unmerged_run_count > 4 * self.options.merge_run_count
-    }
-
-    /// Whether [`Self::begin_compaction`] would rewrite a run because of `retention_horizon_ms`.
-    pub fn has_expired_run(&self, retention_horizon_ms: u64) -> bool {
-        self.runs.iter().any(|run| is_run_expired(run, retention_horizon_ms))
-    }
-
-    /// Returns a rewrite or else a merge of runs of similar size, if one is due and no compaction is running.
-    pub fn begin_compaction(&mut self, now_ms: u64, retention_horizon_ms: u64) -> Option<HistoryJob> {
-        if self.is_compacting() {
-            return None;
-        }
-        self.begin_rewrite(now_ms, retention_horizon_ms)
-            .or_else(|| self.create_compaction(self.select_merge_range()?, now_ms, retention_horizon_ms))
-    }
-
-    /// Returns only a compaction that can free space. Each run is rewritten once after its flush time has fallen
-    /// below `retention_horizon_ms`, and after [`Self::request_rewrite`].
-    pub fn begin_rewrite(&mut self, now_ms: u64, retention_horizon_ms: u64) -> Option<HistoryJob> {
-        let is_due = |run: &Run| run.descriptor.needs_rewrite || is_run_expired(run, retention_horizon_ms);
-        let index = self.runs.iter().position(is_due).filter(|_| !self.is_compacting())?;
-        self.create_compaction(index..index + 1, now_ms, retention_horizon_ms)
-    }
-
-    fn create_compaction(
-        &mut self,
-        range: Range<usize>,
-        now_ms: u64,
-        retention_horizon_ms: u64,
-    ) -> Option<HistoryJob> {
-        let inputs = &mut self.runs[range.clone()];
-        let flush_time_ms = inputs.iter().map(|run| run.descriptor.flush_time_ms).max()?;
-        inputs.iter_mut().for_each(|run| run.is_marked_during_compaction = false);
-        let input = build_view(inputs, [].iter());
-        let is_past_filter_evicted = inputs.iter().any(|run| run.past_filter.is_evicted());
-        let mut job = HistoryJob { is_past_filter_evicted, ..self.create_job(input, now_ms) };
-        (job.descriptor.flush_time_ms, job.descriptor.horizon_ms) = (flush_time_ms, retention_horizon_ms);
-        self.compacting_range = Some(range);
-        Some(job)
-    }
-
-    /// Selects the cheapest merge in which no run is more than a third of the total, so that each entry
-    /// is rewritten a logarithmic number of times.
-    fn select_merge_range(&self) -> Option<Range<usize>> {
-        let mut cheapest: Option<(u64, Range<usize>)> = None;
-        for start in 0..self.runs.len() {
-            let (mut total_bytes, mut largest_bytes) = (0, 0);
-            for (run, run_count) in self.runs[start..].iter().zip(1..=MAXIMUM_MERGE_RUN_COUNT) {
-                total_bytes += run.descriptor.file_length;
-                largest_bytes = largest_bytes.max(run.descriptor.file_length);
-                if total_bytes > cheapest.as_ref().map_or(self.options.maximum_run_bytes, |merge| merge.0) {
-                    break;
-                }
-                if run_count >= self.options.merge_run_count && 3 * largest_bytes <= total_bytes {
-                    cheapest = Some((total_bytes, start..start + run_count));
-                }
-            }
-        }
-        cheapest.map(|merge| merge.1)
-    }
-
-    /// Schedules every run for a compaction, for example to drop the entries of a slot that has moved.
-    pub fn request_rewrite(&mut self) {
-        for run in &mut self.runs {
-            (run.descriptor.needs_rewrite, run.is_marked_during_compaction) = (true, true);
-        }
-    }
-
-    fn create_job(&mut self, input: HistoryView, now_ms: u64) -> HistoryJob {
-        let number = self.next_run_number;
+    fn plan_output(&mut self, family: RunFamily, flush_time_ms: u64, key_count: u64) -> Output {
+        let descriptor =
+            RunDescriptor { number: self.next_run_number, flush_time_ms, ..RunDescriptor::default() };
         self.next_run_number += 1;
-        HistoryJob {
-            file_system: self.file_system.clone(),
-            options: self.options,
-            now_ms,
-            input,
-            descriptor: RunDescriptor { number, flush_time_ms: now_ms, ..RunDescriptor::default() },
-            is_past_filter_evicted: false,
-            state: JobState::Created,
-        }
+        let has_filter = BloomFilter::compute_bytes(key_count) <= self.options.filter_bytes[family as usize];
+        Output { family, descriptor, filter_key_count: if has_filter { key_count } else { 0 }, run: None }
     }
 
-    /// Replaces the job's input with its run. After a failed job the input stays, and a later job retries.
+    /// Replaces the job's input with its runs. After a failed job the input stays, and a later job retries.
     pub fn finish_job(&mut self, job: HistoryJob) {
-        if job.is_flush() {
-            self.is_flushing = false;
-            let JobState::Succeeded(run) = job.state else { return };
+        let (is_flush, has_succeeded) = (job.is_flush(), job.has_succeeded());
+        self.is_flushing &= !is_flush;
+        if is_flush && has_succeeded {
             self.frozen.clear();
-            self.runs.extend(run);
-        } else {
-            let range = self.compacting_range.take().expect("the compaction was begun by this store");
-            let JobState::Succeeded(mut run) = job.state else { return };
-            if let Some(run) = &mut run {
-                run.descriptor.needs_rewrite = self.runs[range.start].is_marked_during_compaction;
+        }
+        for Output { family, mut run, .. } in job.outputs {
+            let Family { runs, compacting_range } = &mut self.families[family as usize];
+            let input_range = if is_flush { Some(runs.len()..runs.len()) } else { compacting_range.take() };
+            let input_range = input_range.expect("the compaction was begun by this store");
+            if !has_succeeded {
+                continue;
             }
-            self.obsolete_run_numbers.extend(self.runs.splice(range, run).map(|run| run.descriptor.number));
+            if let Some(run) = &mut run {
+                run.descriptor.needs_rewrite =
+                    runs[input_range.clone()].iter().any(|run| run.is_marked_during_compaction);
+            }
+            self.obsolete_runs.extend(runs.splice(input_range, run).map(|run| run.descriptor));
         }
         self.index_runs();
-        let mut cached_bytes = 0;
-        for run in self.runs.iter_mut().rev() {
-            cached_bytes += run.past_filter.get_memory_bytes();
-            if cached_bytes > self.options.filter_cache_bytes {
-                run.past_filter.evict_blocks();
-            }
-        }
     }
 
     pub fn get_manifest(&self) -> HistoryManifest {
-        let runs = self.runs.iter().map(|run| run.descriptor.clone()).collect();
+        let runs = self.iterate_runs().map(|run| run.descriptor.clone()).collect();
         HistoryManifest { runs, next_run_number: self.next_run_number }
     }
 
-    /// Returns the names of compacted runs that the caller can remove. `durable_manifest` is the one
+    /// Returns the names of compacted or evicted runs that the caller can remove. `durable_manifest` is the one
     /// that a restart would open, and no other manifest may be in the process of being written.
     pub fn take_obsolete_files(&mut self, durable_manifest: &HistoryManifest) -> Vec<String> {
-        let is_unreferenced =
-            |number: &mut u64| durable_manifest.runs.iter().all(|run| run.number != *number);
-        self.obsolete_run_numbers.extract_if(.., is_unreferenced).map(format_run_name).collect()
+        self.take_files(|number| durable_manifest.runs.iter().all(|run| run.number != number))
     }
 
-    /// Returns the names of compacted runs that were created after `newest_manifest`, so that no restart opens them.
+    /// Returns the names of obsolete runs that were created after `newest_manifest`, so that no restart opens them.
     pub fn take_unlisted_files(&mut self, newest_manifest: &HistoryManifest) -> Vec<String> {
-        let is_unlisted = |number: &mut u64| *number >= newest_manifest.next_run_number;
-        self.obsolete_run_numbers.extract_if(.., is_unlisted).map(format_run_name).collect()
+        self.take_files(|number| number >= newest_manifest.next_run_number)
     }
 
-    /// Returns the total length of the current runs.
-    pub fn get_disk_bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.descriptor.file_length).sum()
+    fn take_files(&mut self, can_remove: impl Fn(u64) -> bool) -> Vec<String> {
+        let runs = self.obsolete_runs.extract_if(.., |run| can_remove(run.number));
+        runs.map(|run| format_run_name(run.number)).collect()
     }
 
-    pub fn get_run_count(&self) -> usize {
-        self.runs.len()
+    /// Returns the total length of the current runs of `family`.
+    pub fn get_disk_bytes(&self, family: RunFamily) -> u64 {
+        self.families[family as usize].runs.iter().map(Run::get_length).sum()
+    }
+
+    /// Returns the total length of the runs that only a checkpoint keeps on the disk.
+    pub fn get_obsolete_bytes(&self) -> u64 {
+        self.obsolete_runs.iter().map(|run| run.extent.file_length).sum()
     }
 
     /// Returns the size of the entries that are not yet in a run.
@@ -370,15 +403,8 @@ impl HistoryStore {
         self.iterate_memtables().map(|memtable| memtable.byte_count).sum()
     }
 
-    /// Returns the memory used by the filters and block indexes of the runs.
-    pub fn get_index_bytes(&self) -> usize {
-        self.runs.iter().map(Run::get_memory_bytes).sum()
-    }
-}
-
-fn build_view<'a>(runs: &[Run], memtables: impl Iterator<Item = &'a Memtable>) -> HistoryView {
-    HistoryView {
-        runs: runs.iter().map(|run| run.file.clone()).collect(),
-        chunks: memtables.flat_map(Memtable::share_chunks).collect(),
+    /// Returns the memory that the Bloom filters use.
+    pub fn get_filter_bytes(&self) -> usize {
+        self.iterate_runs().filter_map(|run| run.filter.as_ref()).map(|filter| filter.bytes.len()).sum()
     }
 }

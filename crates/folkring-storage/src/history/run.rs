@@ -1,189 +1,288 @@
-//! A run: an immutable file of sorted entries in blocks, followed by a footer that indexes them.
+//! A run: an immutable file of entries in key order.
+//!
+//! ```text
+//! run = (block{1,128} index_page)* filter_part* footer
+//! ```
+//!
+//! An index page lists the last key of each of its blocks, and the footer that of each page. Only the footer stays
+//! in memory, which takes about 30 bytes for each MiB of the file.
 
-use std::sync::Arc;
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use bytes::Buf;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    entry::{BlockEncoder, EntryHeader, HistoryEntry, HistoryKey, Indexing},
-    filter::{Filter, FilterBuilder},
+    block::{BlockEncoder, MAXIMUM_ENTRY_COUNT, decode_block},
+    entry::{HistoryEntry, HistoryKey, Indexing, OwnedEntry, Rows},
+    filter::BloomFilter,
+    time_ranges::TimeRanges,
 };
 use crate::{
-    FileSystem, Result, StorageError,
-    record::{FILE_HEADER_BYTES, Magic, RecordFile, RecordReader, RecordWriter},
+    File, FileSystem, Result, StorageError,
+    record::{FILE_HEADER_BYTES, Magic, RecordFile, RecordReader, RecordWriter, WRITE_INCREMENT_BYTES},
 };
 
-const MAGIC: Magic = *b"FKHR";
+const MAGIC: Magic = *b"FKHC";
+const MAXIMUM_BLOCK_TEXT_BYTES: usize = 32 << 10;
+/// A lookup in the index table decodes a block to find one key, so those blocks have this fraction of the entries.
+const INDEX_BLOCK_DIVISOR: usize = 4;
 
-pub(super) fn format_run_name(number: u64) -> String {
-    format!("history-{number:016x}.run")
-}
-
-pub(super) fn is_run_name(name: &str) -> bool {
-    name.starts_with("history-") && name.ends_with(".run")
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RunDescriptor {
-    pub number: u64,
+/// Where the footer of a run is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunExtent {
     pub footer_offset: u64,
     pub file_length: u64,
-    /// The time of the latest flush that contributed entries.
-    pub flush_time_ms: u64,
-    /// The retention horizon that was applied when the run was written.
-    pub horizon_ms: u64,
-    pub needs_rewrite: bool,
 }
 
-/// The part of a run that read jobs share.
+/// Describes a block or an index page.
+#[derive(Debug, Serialize, Deserialize)]
+struct IndexItem {
+    last_key: HistoryKey,
+    offsets: Range<u64>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Footer {
+    first_key: HistoryKey,
+    revisions: Range<u64>,
+    /// These three describe the entries with [`Indexing::Filtered`].
+    filtered_count: u64,
+    key_times_s: TimeRanges,
+    has_key_without_time: bool,
+    pages: Vec<IndexItem>,
+}
+
+fn extend_range(range: &mut Range<u64>, value: u64) {
+    *range =
+        if range.is_empty() { value..value + 1 } else { range.start.min(value)..range.end.max(value + 1) };
+}
+
+/// An open run.
 #[derive(Debug)]
-pub(super) struct RunFile {
+pub struct RunFile {
     file: Arc<RecordFile>,
-    /// The last key and the offset of each block.
-    block_index: Vec<(HistoryKey, u64)>,
-    footer_offset: u64,
+    extent: RunExtent,
+    footer: Footer,
+}
+
+fn read_value<T: DeserializeOwned>(file: &Arc<RecordFile>, offsets: Range<u64>) -> Result<T> {
+    let record = RecordReader::new(file.clone(), offsets.start, offsets.end).read_record()?;
+    let value = record.and_then(|record| postcard::from_bytes(&record.payload).ok());
+    value.ok_or_else(|| file.report_corruption(offsets.start, "the index is invalid"))
+}
+
+/// Opens a file that a manifest lists, so that its absence is corruption.
+pub(super) fn open_listed_file(file_system: &dyn FileSystem, name: &str, magic: Magic) -> Result<RecordFile> {
+    match RecordFile::open(file_system, name, magic) {
+        Err(error) if error.is_not_found() => Err(StorageError::new_corrupt(name, 0, "the file is missing")),
+        result => result,
+    }
+}
+
+/// Returns whether there was another block.
+pub(super) fn read_block(reader: &mut RecordReader, rows: &mut Rows) -> Result<bool> {
+    while let Some(record) = reader.read_record()? {
+        if !record.flag {
+            let result = decode_block(&record.payload, rows).map(|()| true);
+            return result.ok_or_else(|| reader.report_corruption("the preceding block is invalid"));
+        }
+    }
+    Ok(false)
 }
 
 impl RunFile {
-    /// Returns a reader of the blocks that can hold keys from `first_key` to `last_key`.
-    pub fn read_blocks(&self, first_key: HistoryKey, last_key: HistoryKey) -> RecordReader {
-        let find_block = |key| self.block_index.partition_point(|(block_key, _)| *block_key < key);
-        let get_offset =
-            |index: usize| self.block_index.get(index).map_or(self.footer_offset, |block| block.1);
-        RecordReader::new(
-            self.file.clone(),
-            get_offset(find_block(first_key)),
-            get_offset(find_block(last_key) + 1),
-        )
+    pub(super) fn open(file_system: &dyn FileSystem, name: &str, extent: RunExtent) -> Result<Self> {
+        Self::from_file(open_listed_file(file_system, name, MAGIC)?.file, name, extent)
     }
-}
 
-/// A run has two filters. A new key's timestamp exceeds the range of `past_filter`, so its Bloom filter
-/// can be evicted once retries are unlikely. Keys with a future timestamp or none would spoil that
-/// range, so they go to `future_filter`, which stays in memory.
-#[derive(Debug)]
-pub(super) struct Run {
-    pub descriptor: RunDescriptor,
-    pub file: Arc<RunFile>,
-    pub past_filter: Filter,
-    pub future_filter: Filter,
-    /// Whether a rewrite was requested after the current compaction of this run began.
-    pub is_marked_during_compaction: bool,
-}
+    /// `name` seeds the checksums, so it must be the one with which the run was written.
+    pub fn from_file(file: Arc<dyn File>, name: &str, extent: RunExtent) -> Result<Self> {
+        let file = Arc::new(RecordFile::with_salt_of_name(file, name));
+        let footer: Footer = read_value(&file, extent.footer_offset..extent.file_length)?;
+        if footer.pages.is_empty() {
+            return Err(file.report_corruption(extent.footer_offset, "the footer lists no index page"));
+        }
+        Ok(Self { file, extent, footer })
+    }
 
-impl Run {
-    pub fn open(file_system: &dyn FileSystem, descriptor: &RunDescriptor) -> Result<Self> {
-        let RunDescriptor { number, footer_offset, file_length, .. } = *descriptor;
-        let name = format_run_name(number);
-        let file = match RecordFile::open(file_system, &name, MAGIC) {
-            Err(error) if error.is_not_found() => {
-                Err(StorageError::new_corrupt(&name, 0, "the file is missing"))
+    pub fn extent(&self) -> RunExtent {
+        self.extent
+    }
+
+    pub fn revisions(&self) -> Range<u64> {
+        self.footer.revisions.clone()
+    }
+
+    /// The range of `key_time_s` of the entries with [`Indexing::Filtered`].
+    pub fn key_times_s(&self) -> &TimeRanges {
+        &self.footer.key_times_s
+    }
+
+    pub(super) fn first_key(&self) -> HistoryKey {
+        self.footer.first_key
+    }
+
+    pub(super) fn filtered_count(&self) -> u64 {
+        self.footer.filtered_count
+    }
+
+    pub(super) fn may_have_key_time(&self, key_time_s: Option<u64>) -> bool {
+        key_time_s.map_or(self.footer.has_key_without_time, |time_s| self.footer.key_times_s.contains(time_s))
+    }
+
+    fn get_last_page(&self) -> &IndexItem {
+        self.footer.pages.last().expect("a run has an index page")
+    }
+
+    pub(super) fn overlaps_keys(&self, keys: &RangeInclusive<HistoryKey>) -> bool {
+        self.footer.first_key <= *keys.end() && *keys.start() <= self.get_last_page().last_key
+    }
+
+    /// Returns a reader of the blocks that can hold `keys`. It also yields the index pages between them, which are flagged.
+    pub(super) fn read_blocks(&self, keys: &RangeInclusive<HistoryKey>) -> Result<RecordReader> {
+        let find_item = |items: &[IndexItem], key: &HistoryKey| {
+            items.get(items.partition_point(|item| item.last_key < *key)).map(|item| item.offsets.clone())
+        };
+        let last_page = find_item(&self.footer.pages, keys.end());
+        let mut offsets = FILE_HEADER_BYTES..last_page.unwrap_or(self.get_last_page().offsets.clone()).start;
+        if let Some(first_page) = find_item(&self.footer.pages, keys.start()) {
+            let blocks: Vec<IndexItem> = read_value(&self.file, first_page)?;
+            offsets.start = find_item(&blocks, keys.start()).map_or(offsets.start, |block| block.start);
+            offsets.end = find_item(&blocks, keys.end()).map_or(offsets.end, |block| block.end);
+        }
+        Ok(RecordReader::new(self.file.clone(), offsets.start, offsets.end))
+    }
+
+    /// Appends the entries of `keys`, which ascend. Keys in one block share its read.
+    pub(super) fn read_entries(&self, keys: &[HistoryKey], entries: &mut Vec<OwnedEntry>) -> Result<()> {
+        let (mut rows, mut row_index) = (Rows::default(), 0);
+        for &key in keys.iter().filter(|&&key| self.overlaps_keys(&(key..=key))) {
+            if rows.starts.len().checked_sub(1).is_none_or(|last_index| rows.get_key(last_index) < key) {
+                read_block(&mut self.read_blocks(&(key..=key))?, &mut rows)?;
+                row_index = 0;
             }
-            result => result.map(Arc::new),
-        }?;
-        let footer = RecordReader::new(file.clone(), footer_offset, file_length).read_record()?;
-        let run = footer.and_then(|footer| Self::decode_footer(&file, descriptor, &footer.payload));
-        run.ok_or_else(|| file.report_corruption(footer_offset, "the footer is invalid"))
-    }
-
-    fn decode_footer(file: &Arc<RecordFile>, descriptor: &RunDescriptor, mut footer: &[u8]) -> Option<Self> {
-        let (past_filter, future_filter) = (Filter::decode(&mut footer)?, Filter::decode(&mut footer)?);
-        let mut block_index = Vec::new();
-        let mut header = EntryHeader::default();
-        while !header.is_last_in(footer) {
-            header = header.decode_next(footer)?;
-            block_index.push((header.key, header.to_entry(footer).value.try_get_u64_le().ok()?));
+            row_index =
+                (row_index..rows.starts.len()).find(|&index| rows.get_key(index) >= key).unwrap_or(row_index);
+            entries.extend((rows.get_key(row_index) == key).then(|| rows.get_entry(row_index).into()));
         }
-        block_index.shrink_to_fit();
-        let file =
-            Arc::new(RunFile { file: file.clone(), block_index, footer_offset: descriptor.footer_offset });
-        Some(Self {
-            descriptor: descriptor.clone(),
-            file,
-            past_filter,
-            future_filter,
-            is_marked_during_compaction: false,
-        })
-    }
-
-    pub fn may_contain(&self, hash: u64, time_ms: u64) -> bool {
-        self.past_filter.may_contain(hash, time_ms) || self.future_filter.may_contain(hash, time_ms)
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        let filter_bytes = self.past_filter.get_memory_bytes() + self.future_filter.get_memory_bytes();
-        filter_bytes + size_of_val(&*self.file.block_index)
-    }
-}
-
-#[derive(Debug)]
-pub(super) struct RunWriter {
-    descriptor: RunDescriptor,
-    writer: RecordWriter,
-    block_bytes: usize,
-    block: BlockEncoder,
-    last_key: HistoryKey,
-    block_index: BlockEncoder,
-    past_filter: FilterBuilder,
-    future_filter: FilterBuilder,
-}
-
-impl RunWriter {
-    pub fn create(
-        file_system: &dyn FileSystem,
-        descriptor: &RunDescriptor,
-        block_bytes: usize,
-        is_past_filter_evicted: bool,
-    ) -> Result<Self> {
-        Ok(Self {
-            writer: RecordWriter::create(file_system, &format_run_name(descriptor.number), MAGIC)?,
-            descriptor: descriptor.clone(),
-            block_bytes,
-            block: BlockEncoder::default(),
-            last_key: HistoryKey::MIN,
-            block_index: BlockEncoder::default(),
-            past_filter: FilterBuilder::new(is_past_filter_evicted),
-            future_filter: FilterBuilder::default(),
-        })
-    }
-
-    /// Keys must be written in ascending order.
-    pub fn write_entry(&mut self, entry: HistoryEntry<'_>, now_ms: u64) -> Result<()> {
-        if let Some(time_ms) = entry.indexing.get_time() {
-            let filter = if time_ms <= now_ms { &mut self.past_filter } else { &mut self.future_filter };
-            filter.add_key(entry.key, time_ms);
-        }
-        self.last_key = entry.key;
-        self.block.encode_entry(entry);
-        if self.block.data.len() >= self.block_bytes { self.write_block() } else { Ok(()) }
-    }
-
-    fn write_block(&mut self) -> Result<()> {
-        let value = &self.writer.write_record(&self.block.data)?.to_le_bytes();
-        self.block_index.encode_entry(HistoryEntry { key: self.last_key, indexing: Indexing::Scan, value });
-        self.block.clear();
         Ok(())
     }
 
-    /// Makes the run durable. Returns `None` if it has no entry.
-    pub fn finish(mut self, file_system: &dyn FileSystem) -> Result<Option<Run>> {
-        if !self.block.data.is_empty() {
-            self.write_block()?;
+    /// Returns `None` if the run was written without a filter.
+    pub(super) fn read_filter(&self) -> Result<Option<BloomFilter>> {
+        let (start, end) = (self.get_last_page().offsets.end, self.extent.footer_offset);
+        let (mut reader, mut bytes) = (RecordReader::new(self.file.clone(), start, end), Vec::new());
+        reader.bypass_cache();
+        bytes.reserve_exact(end.saturating_sub(start) as usize);
+        while let Some(record) = reader.read_record()? {
+            bytes.extend_from_slice(&record.payload);
         }
-        if self.writer.get_length() == FILE_HEADER_BYTES {
+        Ok((!bytes.is_empty()).then_some(BloomFilter { bytes }))
+    }
+}
+
+#[derive(Debug)]
+pub struct RunWriter {
+    writer: RecordWriter,
+    block_entry_count: usize,
+    block: BlockEncoder,
+    last_key: Option<HistoryKey>,
+    page: Vec<IndexItem>,
+    footer: Footer,
+    pub(super) filter: Option<BloomFilter>,
+    /// Whether the file includes `filter`.
+    pub(super) stores_filter: bool,
+    written_filter_bytes: usize,
+}
+
+impl RunWriter {
+    /// `file` must be empty.
+    pub fn new(file: Arc<dyn File>, name: &str, block_entry_count: usize) -> Self {
+        Self {
+            writer: RecordWriter::for_empty_file(file, name, MAGIC),
+            block_entry_count: block_entry_count.clamp(INDEX_BLOCK_DIVISOR, MAXIMUM_ENTRY_COUNT),
+            block: BlockEncoder::default(),
+            last_key: None,
+            page: Vec::new(),
+            footer: Footer::default(),
+            filter: None,
+            stores_filter: false,
+            written_filter_bytes: 0,
+        }
+    }
+
+    /// Keys must be written in ascending order.
+    #[inline]
+    pub fn write_entry(&mut self, entry: &HistoryEntry<'_>) -> Result<()> {
+        match self.last_key.replace(entry.key) {
+            Some(last_key) => assert!(last_key < entry.key, "key {:?} follows {last_key:?}", entry.key),
+            None => self.footer.first_key = entry.key,
+        }
+        extend_range(&mut self.footer.revisions, entry.revision);
+        if entry.indexing == Indexing::Filtered {
+            self.footer.filtered_count += 1;
+            match entry.key_time_s {
+                Some(time_s) => self.footer.key_times_s.insert(time_s),
+                None => self.footer.has_key_without_time = true,
+            }
+            if let Some(filter) = &mut self.filter {
+                filter.insert(entry.key.compute_hash());
+            }
+        }
+        self.block.push_entry(entry);
+        let weight = if entry.key.is_in_index() { INDEX_BLOCK_DIVISOR } else { 1 };
+        let is_full = weight * self.block.entry_count() >= self.block_entry_count
+            || self.block.text_bytes() >= MAXIMUM_BLOCK_TEXT_BYTES;
+        if is_full { self.write_block(self.block_entry_count / 4) } else { Ok(()) }
+    }
+
+    /// Writes the pending entries, and then the index page if it lists `page_block_count` blocks.
+    fn write_block(&mut self, page_block_count: usize) -> Result<()> {
+        let Some(last_key) = self.last_key else { return Ok(()) };
+        if self.block.entry_count() > 0 {
+            let offset = self.writer.write_record(&self.block.take_block())?;
+            self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() });
+        }
+        if self.page.len() >= page_block_count {
+            let offset = self.writer.buffer_record(true, &encode_value(&std::mem::take(&mut self.page)));
+            self.footer.pages.push(IndexItem { last_key, offsets: offset..self.writer.get_length() });
+        }
+        Ok(())
+    }
+
+    /// After the last entry, writes a bounded part of the filter. Returns whether all of it is written.
+    pub(super) fn write_filter_part(&mut self) -> Result<bool> {
+        self.write_block(1)?;
+        let filter = self.filter.as_ref().filter(|_| self.stores_filter);
+        let unwritten = filter.map_or(&[][..], |filter| &filter.bytes[self.written_filter_bytes..]);
+        let part = &unwritten[..unwritten.len().min(WRITE_INCREMENT_BYTES)];
+        if !part.is_empty() {
+            self.writer.write_record(part)?;
+        }
+        self.written_filter_bytes += part.len();
+        Ok(part.len() == unwritten.len())
+    }
+
+    /// Completes and syncs the file. Returns `None`, and leaves it incomplete, if it has no entry.
+    pub fn finish(&mut self) -> Result<Option<RunFile>> {
+        if self.last_key.is_none() {
             return Ok(None);
         }
-        let past_filter = self.past_filter.build();
-        let mut footer = Vec::new();
-        past_filter.encode_time_range(&mut footer);
-        self.future_filter.build().encode(&mut footer);
-        footer.extend_from_slice(&self.block_index.data);
-        self.descriptor.footer_offset = self.writer.buffer_record(true, &footer);
-        self.descriptor.file_length = self.writer.get_length();
+        while !self.write_filter_part()? {}
+        let footer_offset = self.writer.buffer_record(true, &encode_value(&self.footer));
+        let extent = RunExtent { footer_offset, file_length: self.writer.get_length() };
         self.writer.finish()?;
-        file_system.sync_directory()?;
-        let run = Run::decode_footer(self.writer.file(), &self.descriptor, &footer);
-        Ok(Some(Run { past_filter, ..run.expect("an encoded footer is valid") }))
+        Ok(Some(RunFile {
+            file: self.writer.file().clone(),
+            extent,
+            footer: std::mem::take(&mut self.footer),
+        }))
     }
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
 }

@@ -6,35 +6,65 @@ use std::{
 };
 
 use super::{
-    entry::{HistoryEntry, HistoryKey},
-    memtable::{Chunk, get_entry, sort_entries},
+    entry::{HistoryEntry, HistoryKey, OwnedEntry},
+    memtable::{Chunk, get_key, sort_entries},
     merge::MergeCursor,
     run::RunFile,
 };
 use crate::Result;
 
-/// A snapshot that later inserts, compactions and file removals do not affect.
+/// A snapshot that later inserts, compactions and file removals do not affect. A clone copies two pointers.
 #[derive(Clone, Debug, Default)]
 pub struct HistoryView {
     /// Oldest first.
-    pub(super) runs: Vec<Arc<RunFile>>,
+    pub(super) runs: Arc<[Arc<RunFile>]>,
     /// Oldest first, and newer than all runs.
-    pub(super) chunks: Vec<Arc<Chunk>>,
+    pub(super) chunks: Arc<[Arc<Chunk>]>,
 }
 
 impl HistoryView {
-    /// Searches from the newest entries to the oldest, and stops at the first match.
-    pub fn read_value(&self, key: HistoryKey) -> Result<Option<Vec<u8>>> {
-        let memory = Self { runs: Vec::new(), chunks: self.chunks.clone() };
-        let runs = self.runs.iter().rev().map(|run| Self { runs: vec![run.clone()], chunks: Vec::new() });
-        let read_part = |part: Self| {
-            part.scan_range(key..=key, |entry| ControlFlow::Break(entry.value.to_vec())).transpose()
-        };
-        [memory].into_iter().chain(runs).find_map(read_part).transpose()
+    /// A view without memtables. `runs` are oldest first.
+    pub fn from_runs(runs: impl IntoIterator<Item = Arc<RunFile>>) -> Self {
+        Self::default().replace_runs(runs)
     }
 
-    pub fn get_run_count(&self) -> usize {
-        self.runs.len()
+    /// A view of the same memtables and other `runs`.
+    pub fn replace_runs(&self, runs: impl IntoIterator<Item = Arc<RunFile>>) -> Self {
+        Self { runs: runs.into_iter().collect(), chunks: self.chunks.clone() }
+    }
+
+    /// The runs outside the index table, oldest first.
+    pub fn list_data_runs(&self) -> impl DoubleEndedIterator<Item = &Arc<RunFile>> + Clone {
+        self.runs.iter().filter(|run| !run.first_key().is_in_index())
+    }
+
+    pub fn read_entry(&self, key: HistoryKey) -> Result<Option<OwnedEntry>> {
+        Ok(self.read_entries(&[key])?.pop())
+    }
+
+    /// Returns the entries of `keys`, which ascend, in no particular order. It searches the memtables and then the runs
+    /// from the newest, until all are found.
+    pub fn read_entries(&self, keys: &[HistoryKey]) -> Result<Vec<OwnedEntry>> {
+        let (mut keys, mut entries) = (keys.to_vec(), Vec::<OwnedEntry>::new());
+        self.replace_runs([]).scan_ranges(&Vec::from_iter(keys.iter().map(|&key| key..=key)), |entry| {
+            entries.push(entry.into());
+            ControlFlow::<()>::Continue(())
+        })?;
+        let mut first_new_index = 0;
+        for run in self.runs.iter().rev() {
+            let new_entries = &entries[std::mem::replace(&mut first_new_index, entries.len())..];
+            keys.retain(|key| new_entries.binary_search_by_key(key, |entry| entry.as_entry().key).is_err());
+            run.read_entries(&keys, &mut entries)?;
+        }
+        Ok(entries)
+    }
+
+    /// Returns a cursor for data that is read once, which therefore does not fill the page cache.
+    pub fn create_cursor(&self, keys: RangeInclusive<HistoryKey>) -> MergeCursor {
+        let entry_indexes = sort_entries(&self.chunks, std::slice::from_ref(&keys));
+        let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), entry_indexes, keys);
+        cursor.bypasses_cache = true;
+        cursor
     }
 
     /// Passes the entries in `range` to `visit_entry` in key order, and returns its break value.
@@ -52,15 +82,14 @@ impl HistoryView {
         ranges: &[RangeInclusive<HistoryKey>],
         mut visit_entry: impl FnMut(HistoryEntry<'_>) -> ControlFlow<T>,
     ) -> Result<Option<T>> {
-        let chunks: Arc<[Arc<Chunk>]> = self.chunks.as_slice().into();
-        let sorted_indexes = sort_entries(&chunks, ranges);
+        let sorted_indexes = sort_entries(&self.chunks, ranges);
         let mut remaining_indexes = &sorted_indexes[..];
         for range in ranges {
             let count =
-                remaining_indexes.partition_point(|&index| get_entry(&chunks, index).key <= *range.end());
+                remaining_indexes.partition_point(|&index| get_key(&self.chunks, index) <= *range.end());
             let entry_indexes = remaining_indexes[..count].to_vec();
             remaining_indexes = &remaining_indexes[count..];
-            let mut cursor = MergeCursor::new(&self.runs, chunks.clone(), entry_indexes, range)?;
+            let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), entry_indexes, range.clone());
             while let Some(entry) = cursor.read_entry()? {
                 if let ControlFlow::Break(value) = visit_entry(entry) {
                     return Ok(Some(value));

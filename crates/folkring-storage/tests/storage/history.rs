@@ -7,16 +7,16 @@ use std::{
 };
 
 use folkring_storage::{
-    FileSystem, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, HistoryView, Indexing, Lookup,
-    Result,
+    FileSystem, HistoryEntry, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, HistoryView,
+    Indexing, OwnedEntry, Result, RunFamily,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{corrupt_each_byte, create_disk, generate_payload};
 
-type Entries = Vec<(HistoryKey, Vec<u8>)>;
-type Model = BTreeMap<HistoryKey, Vec<u8>>;
+type Entries = Vec<(HistoryKey, OwnedEntry)>;
+type Model = BTreeMap<HistoryKey, OwnedEntry>;
 const ALL_KEYS: RangeInclusive<HistoryKey> = HistoryKey::MIN..=HistoryKey::MAX;
 
 fn open_store(file_system: &Arc<dyn FileSystem>, manifest: &HistoryManifest) -> Result<HistoryStore> {
@@ -24,29 +24,43 @@ fn open_store(file_system: &Arc<dyn FileSystem>, manifest: &HistoryManifest) -> 
 }
 
 fn generate_key(random: &mut ChaCha8Rng) -> HistoryKey {
-    let (table, slot) = (random.random_range(0..4), random.random_range(0..3));
+    let (table, slot) =
+        ([0, 1, 2, 3, HistoryKey::INDEX_TABLE][random.random_range(0..5)], random.random_range(0..3));
     HistoryKey::new(table, slot, random.random_range(0..20), random.random_range(0..5))
 }
 
-fn get_indexing(key: HistoryKey) -> Indexing {
-    let timed = Indexing::Filtered { time_ms: key.high };
-    [Indexing::Scan, Indexing::Point, timed, Indexing::FILTERED_WITHOUT_TIME][usize::from(key.table)]
+/// Table 2 has key times.
+fn build_entry(key: HistoryKey) -> HistoryEntry<'static> {
+    let indexing = [Indexing::Scan, Indexing::Point, Indexing::Filtered][usize::from(key.table.min(2))];
+    HistoryEntry {
+        key,
+        indexing,
+        key_time_s: (key.table == 2).then_some(key.high),
+        ..HistoryEntry::default()
+    }
+}
+
+fn generate_number(random: &mut ChaCha8Rng) -> u64 {
+    random.random::<u64>() >> random.random_range(0..64)
 }
 
 fn insert_entries(store: &mut HistoryStore, model: &mut Model, random: &mut ChaCha8Rng, entry_count: usize) {
     for _ in 0..entry_count {
         let maximum_length = if random.random_bool(0.1) { 400 } else { 20 };
-        let (key, value) = (generate_key(random), generate_payload(random, maximum_length));
-        store.insert(key, get_indexing(key), &value);
-        model.insert(key, value);
+        let (key, text) = (generate_key(random), &generate_payload(random, maximum_length));
+        let fields = &Vec::from_iter((0..random.random_range(0..3)).map(|_| generate_number(random)));
+        let (revision, time_ms, kind) =
+            (generate_number(random) / 2, generate_number(random), random.random_range(0..2));
+        let entry = HistoryEntry { revision, time_ms, kind, fields, text, ..build_entry(key) };
+        store.insert(&entry);
+        model.insert(key, entry.into());
     }
 }
 
 fn scan_entries(view: &HistoryView, range: RangeInclusive<HistoryKey>) -> Result<Entries> {
     let mut entries = Vec::new();
     view.scan_range(range, |entry| {
-        assert_eq!(entry.indexing, get_indexing(entry.key));
-        entries.push((entry.key, entry.value.to_vec()));
+        entries.push((entry.key, entry.into()));
         ControlFlow::<()>::Continue(())
     })?;
     Ok(entries)
@@ -56,19 +70,20 @@ fn select_entries(model: &Model, range: RangeInclusive<HistoryKey>) -> Entries {
     model.iter().filter(|(key, _)| range.contains(key)).map(|(key, value)| (*key, value.clone())).collect()
 }
 
-fn read_value(store: &HistoryStore, key: HistoryKey) -> Option<Vec<u8>> {
-    match store.look_up_key(key, get_indexing(key)) {
-        Lookup::Found(value) => Some(value.to_vec()),
-        Lookup::Absent => None,
-        Lookup::NeedsRead(view) => view.read_value(key).unwrap(),
-    }
+fn read_value(store: &HistoryStore, key: HistoryKey) -> Option<OwnedEntry> {
+    let HistoryEntry { indexing, key_time_s, .. } = build_entry(key);
+    store.find_recent_entry(key).map(OwnedEntry::from).or_else(|| {
+        let view = if indexing == Indexing::Filtered {
+            store.select_candidates(key, key_time_s)?
+        } else {
+            store.create_view()
+        };
+        view.read_entry(key).unwrap()
+    })
 }
 
-fn flush_store(store: &mut HistoryStore, now_ms: u64) -> Result<()> {
-    let Some(mut job) = store.begin_flush(now_ms) else { return Ok(()) };
-    let result = job.run_all_steps(|_| true);
-    store.finish_job(job);
-    result
+fn is_absent_without_a_read(store: &HistoryStore, key: HistoryKey) -> bool {
+    store.select_candidates(key, build_entry(key).key_time_s).is_none()
 }
 
 #[test]
@@ -79,14 +94,14 @@ fn scan_of_several_ranges_equals_their_separate_scans() {
     for index in 0..200 {
         insert_entries(&mut store, &mut model, &mut random, 10);
         if index % 30 == 29 {
-            flush_store(&mut store, 10).unwrap();
+            store.flush_memtables(10).unwrap();
         }
         let bounds: std::collections::BTreeSet<_> =
             (0..index % 13).map(|_| generate_key(&mut random)).collect();
         let ranges: Vec<_> = Vec::from_iter(bounds).chunks_exact(2).map(|pair| pair[0]..=pair[1]).collect();
         let mut entries = Entries::new();
         let result = store.create_view().scan_ranges(&ranges, |entry| {
-            entries.push((entry.key, entry.value.to_vec()));
+            entries.push((entry.key, entry.into()));
             ControlFlow::<()>::Continue(())
         });
         assert_eq!(result.unwrap(), None);
@@ -112,7 +127,9 @@ fn matches_a_map_through_concurrent_jobs_failures_and_restarts() {
                 jobs.extend(store.begin_flush(random.random_range(0..20)));
                 flushed_model = model.clone();
             }
-            jobs.extend(store.begin_compaction(10, 0));
+            jobs.extend(
+                RunFamily::ALL.into_iter().filter_map(|family| store.begin_compaction(family, 0, u64::MAX)),
+            );
             if random.random_bool(0.03) {
                 disk.fail_next_sync();
             }
@@ -153,21 +170,40 @@ fn matches_a_map_through_concurrent_jobs_failures_and_restarts() {
 #[test]
 fn new_keys_are_absent_without_a_read_despite_a_future_timestamp() {
     let (_, file_system, _) = create_disk(0);
+    let open_store =
+        |manifest| HistoryStore::open(&file_system, &manifest, HistoryOptions::default()).unwrap();
+    let (mut store, tables) = (open_store(HistoryManifest::default()), [2, HistoryKey::INDEX_TABLE]);
+    for time_s in (0..2000).chain([1 << 40]) {
+        tables.into_iter().for_each(|table| store.insert(&build_entry(HistoryKey::new(table, 0, time_s, 0))));
+    }
+    store.flush_memtables(2000).unwrap();
+    let store = open_store(store.get_manifest());
+    for table in tables {
+        let new_keys = (2001..12_001).map(|time_s| HistoryKey::new(table, 0, time_s, 0));
+        assert!(new_keys.filter(|&key| is_absent_without_a_read(&store, key)).count() >= 9950);
+        assert!(read_value(&store, HistoryKey::new(table, 0, 1 << 40, 0)).is_some());
+    }
+}
+
+#[test]
+fn index_finds_every_key_in_few_runs_while_its_filters_stay_within_their_limit() {
+    let (_, file_system, mut random) = create_disk(0);
     let mut store = open_store(&file_system, &HistoryManifest::default()).unwrap();
-    for time_ms in (0..2000).chain([1 << 40]) {
-        for key in [2, 3].map(|table| HistoryKey::new(table, 0, time_ms, 0)) {
-            store.insert(key, get_indexing(key), b"result");
+    let limit_bytes = store.options.filter_bytes[RunFamily::Index as usize];
+    let keys = Vec::from_iter(
+        (0..20 * limit_bytes).map(|_| HistoryKey::new(HistoryKey::INDEX_TABLE, 0, random.random(), 0)),
+    );
+    for &key in &keys {
+        store.insert(&build_entry(key));
+        if store.needs_flush() {
+            store.flush_and_merge(0).unwrap();
+            assert!(store.get_filter_bytes() <= limit_bytes && store.get_manifest().run_count() < 20);
         }
     }
-    flush_store(&mut store, 2000).unwrap();
+    store.flush_memtables(0).unwrap();
     let store = open_store(&file_system, &store.get_manifest()).unwrap();
-    for table in [2, 3] {
-        let new_keys = (2001..12_001).map(|time_ms| HistoryKey::new(table, 0, time_ms, 0));
-        let absent_keys =
-            new_keys.filter(|key| matches!(store.look_up_key(*key, get_indexing(*key)), Lookup::Absent));
-        assert!(absent_keys.count() >= 9950);
-        assert_eq!(read_value(&store, HistoryKey::new(table, 0, 1 << 40, 0)).unwrap(), b"result");
-    }
+    assert!(store.get_filter_bytes() <= limit_bytes);
+    assert!(keys.iter().all(|&key| read_value(&store, key).is_some()));
 }
 
 #[test]
@@ -177,23 +213,26 @@ fn compaction_builds_a_bloom_filter_only_if_its_input_has_one() {
         let open_store = |manifest| HistoryStore::open(&file_system, &manifest, HistoryOptions::default());
         let mut store = open_store(HistoryManifest::default()).unwrap();
         let build_key = |time_ms, low| HistoryKey::new(2, 0, time_ms, low);
-        for key in (1000..2000).map(|time_ms| build_key(time_ms, 0)) {
-            store.insert(key, get_indexing(key), b"result");
+        for key in (1000..2000).step_by(3).map(|time_ms| build_key(time_ms, 0)) {
+            store.insert(&build_entry(key));
         }
-        flush_store(&mut store, 2000).unwrap();
+        store.flush_memtables(2000).unwrap();
         if is_evicted {
             store = open_store(store.get_manifest()).unwrap();
         }
         store.request_rewrite();
-        let mut job = store.begin_compaction(2000, 0).unwrap();
+        let mut job = store.begin_compaction(RunFamily::Data, 0, 0).unwrap();
         job.run_all_steps(|_| true).unwrap();
         store.finish_job(job);
 
-        let is_absent = |key| matches!(store.look_up_key(key, get_indexing(key)), Lookup::Absent);
+        let is_absent = |key| is_absent_without_a_read(&store, key);
         assert!(is_absent(build_key(999, 0)) && is_absent(build_key(2000, 0)));
-        assert_eq!((1000..2000).any(|time_ms| is_absent(build_key(time_ms, 1))), !is_evicted);
-        for time_ms in [1000, 1500, 1999] {
-            assert_eq!(read_value(&store, build_key(time_ms, 0)).unwrap(), b"result");
+        assert_eq!(
+            (1001..2000).step_by(3).filter(|&time_s| is_absent(build_key(time_s, 0))).count() > 300,
+            !is_evicted
+        );
+        for time_ms in [1000, 1501, 1999] {
+            assert!(read_value(&store, build_key(time_ms, 0)).is_some());
         }
     }
 }
@@ -204,20 +243,20 @@ fn rewrites_an_expired_run_once() {
     let (mut store, mut model) =
         (open_store(&file_system, &HistoryManifest::default()).unwrap(), Model::new());
     insert_entries(&mut store, &mut model, &mut random, 100);
-    flush_store(&mut store, 50).unwrap();
-    assert!(store.begin_compaction(60, 50).is_none());
-    let mut job = store.begin_compaction(60, 51).unwrap();
+    store.flush_memtables(50).unwrap();
+    assert!(store.begin_compaction(RunFamily::Data, 50, 0).is_none());
+    let mut job = store.begin_compaction(RunFamily::Data, 51, 0).unwrap();
     job.run_all_steps(|entry| entry.key.table == 3).unwrap();
     store.finish_job(job);
-    model.retain(|key, _| key.table == 3);
+    model.retain(|key, _| key.table >= 3);
     assert_eq!(scan_entries(&store.create_view(), ALL_KEYS).unwrap(), select_entries(&model, ALL_KEYS));
-    assert!(store.begin_compaction(70, 61).is_none());
+    assert!(store.begin_compaction(RunFamily::Data, 61, 0).is_none());
 
     store.request_rewrite();
-    let mut job = store.begin_compaction(70, 61).unwrap();
+    let mut job = store.begin_compaction(RunFamily::Data, 61, 0).unwrap();
     job.run_all_steps(|_| false).unwrap();
     store.finish_job(job);
-    assert_eq!(store.get_disk_bytes(), 0);
+    assert_eq!(store.get_disk_bytes(RunFamily::Data), 0);
 }
 
 #[test]
@@ -226,7 +265,7 @@ fn corrupt_run_never_returns_wrong_entries() {
     let (mut store, mut model) =
         (open_store(&file_system, &HistoryManifest::default()).unwrap(), Model::new());
     insert_entries(&mut store, &mut model, &mut random, 40);
-    flush_store(&mut store, 10).unwrap();
+    store.flush_memtables(10).unwrap();
     let reopen_and_scan =
         || scan_entries(&open_store(&file_system, &store.get_manifest())?.create_view(), ALL_KEYS);
     corrupt_each_byte(&disk, |_, offset| match reopen_and_scan() {

@@ -5,9 +5,8 @@
 //! on no clock. After a year-long jump at time `t` has been undone, that may be `..t` and a few hours next year, and
 //! the ids in between work.
 
-use std::ops::Range;
-
 use folkring_book::UnixMillis;
+use folkring_storage::TimeRanges;
 use serde::{Deserialize, Serialize};
 
 /// Beyond this count, the two ranges with the smallest gap are joined.
@@ -15,51 +14,35 @@ const MAX_RANGE_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeletedIdTimes {
-    /// Sorted and disjoint, in Unix seconds.
-    ranges_s: Vec<Range<u64>>,
+    /// In Unix seconds.
+    ranges_s: TimeRanges<MAX_RANGE_COUNT>,
     /// Storage format 2 recorded only the id horizon, so any id before this time may have been deleted.
     unrecorded_end_s: u64,
 }
 
 impl DeletedIdTimes {
     pub fn from_format_2_horizon(id_horizon: UnixMillis) -> Self {
-        Self { ranges_s: Vec::new(), unrecorded_end_s: id_horizon.div_ceil(1_000) }
+        Self { ranges_s: TimeRanges::default(), unrecorded_end_s: id_horizon.div_ceil(1_000) }
     }
 
     pub fn contains(&self, id_time: UnixMillis) -> bool {
         let time_s = id_time / 1_000;
-        let last_candidate = self.ranges_s.iter().rfind(|range| range.start <= time_s);
-        time_s < self.unrecorded_end_s || last_candidate.is_some_and(|range| time_s < range.end)
+        time_s < self.unrecorded_end_s || self.ranges_s.contains(time_s)
     }
 
     pub fn insert(&mut self, id_time: UnixMillis) {
-        self.insert_range(id_time / 1_000..id_time / 1_000 + 1);
-    }
-
-    fn insert_range(&mut self, mut range: Range<u64>) {
-        let ranges = &mut self.ranges_s;
-        let touching_indexes = ranges.partition_point(|other| other.end < range.start)
-            ..ranges.partition_point(|other| other.start <= range.end);
-        for other in &ranges[touching_indexes.clone()] {
-            range = range.start.min(other.start)..range.end.max(other.end);
-        }
-        ranges.splice(touching_indexes, [range]);
-        if ranges.len() > MAX_RANGE_COUNT {
-            let index = (1..ranges.len()).min_by_key(|&index| ranges[index].start - ranges[index - 1].end);
-            let index = index.expect("MAX_RANGE_COUNT is positive");
-            ranges[index - 1].end = ranges.remove(index).end;
-        }
+        self.ranges_s.insert(id_time / 1_000);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.unrecorded_end_s = self.unrecorded_end_s.max(other.unrecorded_end_s);
-        other.ranges_s.into_iter().for_each(|range| self.insert_range(range));
+        self.ranges_s.merge(&other.ranges_s);
         // Ids after the horizon of format 2 have been used and have expired, so that horizon was not in the future.
         if self.unrecorded_end_s > 0
-            && self.ranges_s.last().is_some_and(|last| last.end > self.unrecorded_end_s)
+            && self.ranges_s.ranges().last().is_some_and(|last| last.end > self.unrecorded_end_s)
         {
             let end_s = std::mem::take(&mut self.unrecorded_end_s);
-            self.insert_range(0..end_s);
+            self.ranges_s.insert_range(0..end_s);
         }
     }
 
@@ -93,7 +76,7 @@ mod tests {
         }
         assert!(times.iter().all(|&time| deleted.contains(time)));
         assert!((102..465).all(|day| !deleted.contains(day * DAY_MS)));
-        assert_eq!(deleted.ranges_s.len(), MAX_RANGE_COUNT);
+        assert_eq!(deleted.ranges_s.ranges().len(), MAX_RANGE_COUNT);
     }
 
     #[test]

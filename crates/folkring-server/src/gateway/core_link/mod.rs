@@ -159,7 +159,7 @@ impl From<ReadError> for ApiError {
             ReadError::RevisionExpired { .. } => Reason::RevisionExpired,
             ReadError::FutureRevision { .. } => Reason::FutureVersion,
             ReadError::Overloaded => Reason::Overloaded,
-            ReadError::Unavailable => Reason::Unavailable,
+            ReadError::Unavailable | ReadError::ArchiveUnavailable(_) => Reason::Unavailable,
             ReadError::InvalidCommand(_) => Reason::InvalidArgument,
         };
         Self::new(reason, error.to_string())

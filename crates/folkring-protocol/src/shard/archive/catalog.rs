@@ -1,0 +1,311 @@
+//! The objects of an archive: segments, which are history runs, and catalogs, which list them.
+//!
+//! Every object is immutable and has a unique name, so replicas need no agreement on what is current, and restored
+//! clusters can share an archive with their source. A catalog lists the whole archived history of some slots. The next
+//! one repeats its entries, except that a long list of segments is replaced by a reference to a catalog of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, Mutex};
+
+use folkring_storage::{
+    HistoryKey, HistoryView, ObjectFile, ObjectStore, OwnedEntry, Result, RunExtent, RunFile, TimeRanges,
+    write_verified_object,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::codec::{decode_value, encode_value};
+use crate::map::SlotSet;
+use crate::shard::history::keys::parse_key;
+use crate::shard::history::reader::{ReadFailure, ReadResult, find_window_end, overlaps_revisions};
+
+const MAX_LISTED_SEGMENT_COUNT: usize = if cfg!(test) { 4 } else { 256 };
+/// One attempt to find an entry reads this many segments, so that other reads need not wait long.
+const MAX_SEARCHED_SEGMENT_COUNT: usize = 4;
+const MAX_CACHED_COUNT: usize = 64;
+
+/// The hash and the length of a catalog's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CatalogId {
+    hash: u128,
+    length: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Object {
+    Segment { id: u128, footer_offset: u64, file_length: u64 },
+    Catalog(CatalogId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogEntry {
+    pub object: Object,
+    pub slots: SlotSet,
+    pub revisions: Range<u64>,
+    /// Of the results that are not in the id index.
+    pub id_times_s: TimeRanges,
+}
+
+pub fn format_segment_name(id: u128) -> String {
+    format!("history-1/segments/{id:032x}")
+}
+
+fn format_catalog_name(id: CatalogId) -> String {
+    format!("history-1/catalogs/{:032x}", id.hash)
+}
+
+/// Keeps the values that were inserted last.
+#[derive(Debug)]
+struct Cache<K, V>(Mutex<VecDeque<(K, V)>>);
+
+impl<K: PartialEq, V: Clone> Cache<K, V> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn get(&self, key: &K) -> Option<V> {
+        let items = self.0.lock().expect("no job has panicked");
+        items.iter().find(|item| item.0 == *key).map(|item| item.1.clone())
+    }
+
+    fn insert(&self, key: K, value: V) -> V {
+        let mut items = self.0.lock().expect("no job has panicked");
+        items.retain(|item| item.0 != key);
+        items.truncate(MAX_CACHED_COUNT - 1);
+        items.push_front((key, value.clone()));
+        value
+    }
+}
+
+/// Its methods do I/O.
+#[derive(Debug)]
+pub struct Archive {
+    pub store: Arc<dyn ObjectStore>,
+    catalogs: Cache<CatalogId, Arc<[CatalogEntry]>>,
+    segments: Cache<u128, Arc<RunFile>>,
+    /// By the hash of its arguments, the revision at which an unfinished search continues, and what it has found.
+    searches: Cache<u128, (u64, Vec<OwnedEntry>)>,
+}
+
+impl Archive {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, catalogs: Cache::new(), segments: Cache::new(), searches: Cache::new() }
+    }
+
+    pub fn read_catalog(&self, id: CatalogId) -> io::Result<Arc<[CatalogEntry]>> {
+        if let Some(entries) = self.catalogs.get(&id) {
+            return Ok(entries);
+        }
+        let contents = self.store.read_range(&format_catalog_name(id), 0..id.length)?;
+        if xxh3_128(&contents) != id.hash {
+            return Err(io::Error::other(format!("object {} is corrupt", format_catalog_name(id))));
+        }
+        Ok(self.catalogs.insert(id, decode_value(&contents)))
+    }
+
+    fn write_catalog(&self, entries: &[CatalogEntry]) -> io::Result<CatalogId> {
+        let contents = encode_value(entries);
+        let id = CatalogId { hash: xxh3_128(&contents), length: contents.len() as u64 };
+        write_verified_object(&*self.store, &format_catalog_name(id), contents.into()).map(|()| id)
+    }
+
+    /// Writes a catalog of `new_entries`, and of what each of `previous_catalogs` lists for its slots.
+    pub fn extend_catalogs(
+        &self,
+        previous_catalogs: &BTreeMap<CatalogId, SlotSet>,
+        new_entries: &[CatalogEntry],
+    ) -> io::Result<CatalogId> {
+        let mut entries: BTreeMap<_, _> =
+            new_entries.iter().map(|entry| (entry.object, entry.clone())).collect();
+        for (&catalog_id, slots) in previous_catalogs {
+            for entry in self.read_catalog(catalog_id)?.iter().filter(|entry| entry.slots.intersects(slots)) {
+                let create_entry = || CatalogEntry { slots: SlotSet::default(), ..entry.clone() };
+                entries
+                    .entry(entry.object)
+                    .or_insert_with(create_entry)
+                    .slots
+                    .insert_common(&entry.slots, slots);
+            }
+        }
+        let (segments, mut entries): (Vec<_>, Vec<_>) =
+            entries.into_values().partition(|entry| matches!(entry.object, Object::Segment { .. }));
+        if segments.len() < MAX_LISTED_SEGMENT_COUNT {
+            entries.extend(segments);
+            return self.write_catalog(&entries);
+        }
+        let mut entry =
+            CatalogEntry { object: Object::Catalog(self.write_catalog(&segments)?), ..segments[0].clone() };
+        for CatalogEntry { slots, revisions, id_times_s, .. } in &segments {
+            entry.slots.insert_common(slots, slots);
+            entry.revisions =
+                entry.revisions.start.min(revisions.start)..entry.revisions.end.max(revisions.end);
+            entry.id_times_s.merge(id_times_s);
+        }
+        entries.push(entry);
+        self.write_catalog(&entries)
+    }
+
+    /// `is_match` must hold for the entry of a catalog if it holds for one of that catalog's entries.
+    fn list_segments(
+        &self,
+        id: CatalogId,
+        is_match: &impl Fn(&CatalogEntry) -> bool,
+    ) -> io::Result<Vec<CatalogEntry>> {
+        let mut segments = Vec::new();
+        for entry in self.read_catalog(id)?.iter().filter(|entry| is_match(entry)) {
+            match entry.object {
+                Object::Segment { .. } => segments.push(entry.clone()),
+                Object::Catalog(id) => segments.extend(self.list_segments(id, is_match)?),
+            }
+        }
+        Ok(segments)
+    }
+
+    fn open_segment(&self, entry: &CatalogEntry) -> Result<Arc<RunFile>> {
+        let Object::Segment { id, footer_offset, file_length } = entry.object else {
+            unreachable!("list_segments returns no catalog")
+        };
+        if let Some(run) = self.segments.get(&id) {
+            return Ok(run);
+        }
+        let name = format_segment_name(id);
+        let file = Arc::new(ObjectFile::new(self.store.clone(), &name));
+        let run = RunFile::from_file(file, &name, RunExtent { footer_offset, file_length })?;
+        Ok(self.segments.insert(id, Arc::new(run)))
+    }
+
+    pub fn open_segments(
+        &self,
+        id: CatalogId,
+        slots: &SlotSet,
+        revisions: &RangeInclusive<u64>,
+    ) -> Result<Vec<Arc<RunFile>>> {
+        let is_match = |entry: &CatalogEntry| {
+            overlaps_revisions(&entry.revisions, revisions) && entry.slots.intersects(slots)
+        };
+        self.list_segments(id, &is_match)?.iter().map(|entry| self.open_segment(entry)).collect()
+    }
+
+    /// Like [`find_window_end`] for one segment of `slots`.
+    pub fn find_window_end(&self, id: CatalogId, slots: &SlotSet, first_revision: u64) -> Result<u64> {
+        let find_end = |entries: &[CatalogEntry]| {
+            let entries = entries.iter().filter(|entry| entry.slots.intersects(slots));
+            find_window_end(entries.map(|entry| entry.revisions.clone()), first_revision, 1)
+        };
+        // The first level bounds the catalogs that the second reads.
+        let revisions = first_revision..=find_end(&self.read_catalog(id)?);
+        let is_match = |entry: &CatalogEntry| {
+            overlaps_revisions(&entry.revisions, &revisions) && entry.slots.intersects(slots)
+        };
+        Ok(find_end(&self.list_segments(id, &is_match)?).min(*revisions.end()))
+    }
+
+    /// Finds the entries of `keys`, which ascend, and each of which has the revisions that its entry can have. It reads
+    /// the oldest segment first, because most offers close soon after their post.
+    pub fn search_entries(
+        &self,
+        id: CatalogId,
+        keys: &[(HistoryKey, RangeInclusive<u64>)],
+        id_time_s: Option<u64>,
+    ) -> ReadResult<Vec<OwnedEntry>> {
+        let search = xxh3_128(&encode_value(&(id, keys, id_time_s)));
+        let (first_revision, mut entries) = self.searches.get(&search).unwrap_or_default();
+        let may_hold = |entry: &CatalogEntry, (key, revisions): &(HistoryKey, RangeInclusive<u64>)| {
+            overlaps_revisions(&entry.revisions, revisions) && entry.slots.contains(parse_key(*key).0)
+        };
+        let is_match = |entry: &CatalogEntry| {
+            first_revision < entry.revisions.end
+                && id_time_s.is_none_or(|time_s| entry.id_times_s.contains(time_s))
+                && keys.iter().any(|key| may_hold(entry, key))
+        };
+        let mut segments = self.list_segments(id, &is_match).map_err(folkring_storage::StorageError::from)?;
+        segments.sort_by_key(|segment| segment.revisions.end);
+        let (mut read_count, mut searched_end) = (0, first_revision);
+        for segment in &segments {
+            let is_found =
+                |key: &HistoryKey| entries.binary_search_by_key(key, |entry| entry.as_entry().key).is_ok();
+            let missing_keys = keys.iter().filter(|key| may_hold(segment, key) && !is_found(&key.0));
+            let missing_keys: Vec<_> = missing_keys.map(|(key, _)| *key).collect();
+            if missing_keys.is_empty() {
+                continue;
+            } else if read_count >= MAX_SEARCHED_SEGMENT_COUNT && searched_end < segment.revisions.end {
+                self.searches.insert(search, (searched_end, entries));
+                return Err(ReadFailure::Unfinished);
+            }
+            entries
+                .extend(HistoryView::from_runs([self.open_segment(segment)?]).read_entries(&missing_keys)?);
+            entries.sort_by_key(|entry| entry.as_entry().key);
+            (read_count, searched_end) = (read_count + 1, segment.revisions.end);
+        }
+        // The read that needs these entries may include another long search, and then asks for them again.
+        if first_revision > 0 {
+            self.searches.insert(search, (searched_end, entries.clone()));
+        }
+        Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::Slot;
+    use folkring_storage::{HistoryEntry, MemoryObjectStore, RunWriter};
+
+    use super::*;
+    use crate::shard::history::keys::Table;
+
+    fn build_key(revision: u64) -> HistoryKey {
+        Table::ClosedOffers.build_key(Slot(1), revision, 0)
+    }
+
+    /// Archives revisions 1 to 30, each as a segment with one entry.
+    fn build_archive() -> (Archive, CatalogId, SlotSet) {
+        let (archive, slots) =
+            (Archive::new(Arc::new(MemoryObjectStore::default())), SlotSet::from_iter([Slot(1)]));
+        let mut previous = BTreeMap::new();
+        for revision in 1..=30 {
+            let name = format_segment_name(revision.into());
+            let file = Arc::new(ObjectFile::new(archive.store.clone(), &name));
+            let mut writer = RunWriter::new(file.clone(), &name, 8);
+            writer
+                .write_entry(&HistoryEntry { key: build_key(revision), revision, ..Default::default() })
+                .unwrap();
+            let RunExtent { footer_offset, file_length } = writer.finish().unwrap().unwrap().extent();
+            file.upload_parts(true).unwrap();
+            let object = Object::Segment { id: revision.into(), footer_offset, file_length };
+            let entry = CatalogEntry {
+                object,
+                slots: slots.clone(),
+                revisions: revision..revision + 1,
+                id_times_s: TimeRanges::default(),
+            };
+            previous = [(archive.extend_catalogs(&previous, &[entry]).unwrap(), slots.clone())].into();
+        }
+        (archive, previous.pop_first().unwrap().0, slots)
+    }
+
+    #[test]
+    fn nested_catalogs_give_windows_of_one_segment() {
+        let (archive, id, slots) = build_archive();
+        assert_eq!(archive.read_catalog(id).unwrap().len(), 30 / 4 + 30 % 4);
+        for revision in 1..=30 {
+            assert_eq!(archive.find_window_end(id, &slots, revision).unwrap(), revision);
+            assert_eq!(archive.open_segments(id, &slots, &(revision..=revision)).unwrap().len(), 1);
+        }
+        assert_eq!(archive.find_window_end(id, &slots, 31).unwrap(), u64::MAX);
+    }
+
+    #[test]
+    fn long_search_continues_in_the_next_attempt() {
+        let (archive, id, _) = build_archive();
+        for (revision, expected) in [(4, (0, true)), (5, (1, true)), (30, (7, true)), (31, (7, false))] {
+            let search = |attempt_index| {
+                let entries =
+                    archive.search_entries(id, &[(build_key(revision), 1..=u64::MAX)], None).ok()?;
+                Some((attempt_index, !entries.is_empty()))
+            };
+            assert_eq!((0..9).find_map(search), Some(expected));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Copies the history of a shard's slots from the end of its archive up to a revision.
+//!
+//! The upload is a pass over all history that is not yet archived, and writes a segment for each window. It writes the
+//! catalog only after the pass has reproduced the ledger's hashes, so the archive never refers to wrong or incomplete
+//! history. Each object is read back after it is written.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use folkring_book::{Revision, Slot};
+use folkring_storage::{ObjectFile, RunExtent, RunWriter, StorageError, TimeRanges};
+
+use super::catalog::{Archive, CatalogEntry, CatalogId, Object, format_segment_name};
+use crate::map::SlotSet;
+use crate::shard::history::ledger::{ArchivedSlot, SlotHashes};
+use crate::shard::history::pass::{HistoryPass, PassStatus};
+use crate::shard::state::ShardState;
+
+const WINDOW_RUN_COUNT: usize = 96;
+
+#[derive(Debug)]
+pub enum UploadError {
+    /// The step can be repeated.
+    Archive(io::Error),
+    Local(StorageError),
+}
+
+#[derive(Debug)]
+struct Segment {
+    file: Arc<ObjectFile>,
+    /// `None` once the file is complete.
+    writer: Option<RunWriter>,
+}
+
+#[derive(Debug)]
+pub struct Upload {
+    archive: Arc<Archive>,
+    pass: HistoryPass,
+    is_pass_verified: bool,
+    last_revision: Revision,
+    previous_catalogs: BTreeMap<CatalogId, SlotSet>,
+    /// Of the previous and the new segments.
+    hashes: SlotHashes,
+    id_times_s: TimeRanges,
+    block_entry_count: usize,
+    segment_id: u128,
+    segment: Option<Segment>,
+    entries: Vec<CatalogEntry>,
+}
+
+impl Upload {
+    /// `segment_id` must be random. Later segments get the following ids.
+    pub fn new(archive: Arc<Archive>, state: &ShardState, last_revision: Revision, segment_id: u128) -> Self {
+        let (slots, coverage) = (&state.slots().owned, &state.ledger.coverage);
+        let pass = HistoryPass::new(state, slots.clone(), coverage.find_common_revision(slots).next());
+        let (mut previous_catalogs, mut id_times_s) = (BTreeMap::<_, SlotSet>::new(), TimeRanges::default());
+        for (&slot, archived) in coverage.slots.iter().filter(|(slot, _)| slots.contains(**slot)) {
+            previous_catalogs.entry(archived.catalog_id).or_default().insert(slot);
+            id_times_s.merge(&archived.id_times_s);
+        }
+        Self {
+            archive,
+            hashes: pass.hashes.clone(),
+            pass,
+            is_pass_verified: false,
+            last_revision,
+            previous_catalogs,
+            id_times_s,
+            block_entry_count: state.history.options.block_entry_count,
+            segment_id,
+            segment: None,
+            entries: Vec::new(),
+        }
+    }
+
+    /// Call it before each step. Returns `false` if the upload must be abandoned.
+    pub fn prepare_step(&mut self, state: &ShardState) -> Result<bool, StorageError> {
+        let status = self.pass.prepare_step(state, WINDOW_RUN_COUNT);
+        if status == PassStatus::Complete {
+            self.pass.verify_hashes(state)?;
+            self.is_pass_verified = true;
+        }
+        Ok(status != PassStatus::Obsolete)
+    }
+
+    pub fn count_uploaded_bytes(&self) -> u64 {
+        let get_length = |entry: &CatalogEntry| match entry.object {
+            Object::Segment { file_length, .. } => file_length,
+            Object::Catalog(_) => 0,
+        };
+        self.entries.iter().map(get_length).sum()
+    }
+
+    /// Does I/O. After the last step, returns the new records of the slots.
+    pub fn run_step(&mut self, entry_count: usize) -> Result<Option<Vec<(Slot, ArchivedSlot)>>, UploadError> {
+        if let Some(Segment { file, writer }) = &self.segment {
+            file.upload_parts(writer.is_none()).map_err(UploadError::Archive)?;
+        }
+        self.segment.take_if(|segment| segment.writer.is_none());
+        if !self.is_pass_verified {
+            return self.write_entries(entry_count).map(|()| None).map_err(UploadError::Local);
+        }
+        let catalog_id = self
+            .archive
+            .extend_catalogs(&self.previous_catalogs, &self.entries)
+            .map_err(UploadError::Archive)?;
+        let build_record = |slot: Slot| {
+            let (revision, hashes) = (self.last_revision, self.hashes.0[slot.index()].clone());
+            (slot, ArchivedSlot { revision, catalog_id, id_times_s: self.id_times_s.clone(), hashes })
+        };
+        Ok(Some(self.pass.slots.iter().map(build_record).collect()))
+    }
+
+    fn write_entries(&mut self, entry_count: usize) -> Result<(), StorageError> {
+        let segment = self.segment.get_or_insert_with(|| {
+            let name = format_segment_name(self.segment_id);
+            let file = Arc::new(ObjectFile::new(self.archive.store.clone(), &name));
+            Segment { writer: Some(RunWriter::new(file.clone(), &name, self.block_entry_count)), file }
+        });
+        let writer = segment.writer.as_mut().expect("a complete segment was uploaded before this step");
+        let is_window_complete = self.pass.run_step(entry_count, |entry| {
+            if entry.revision > self.last_revision.0 {
+                return Ok(());
+            }
+            self.hashes.add_entry(entry);
+            writer.write_entry(entry)
+        })?;
+        if let Some(mut writer) = segment.writer.take_if(|_| is_window_complete)
+            && let Some(run) = writer.finish()?
+        {
+            let RunExtent { footer_offset, file_length } = run.extent();
+            self.entries.push(CatalogEntry {
+                object: Object::Segment { id: self.segment_id, footer_offset, file_length },
+                slots: self.pass.slots.clone(),
+                revisions: run.revisions(),
+                id_times_s: run.key_times_s().clone(),
+            });
+            self.id_times_s.merge(run.key_times_s());
+            self.segment_id = self.segment_id.wrapping_add(1);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+//! Decides which entries a compaction keeps.
+
+use std::sync::Arc;
+
+use folkring_book::{Revision, UnixMillis};
+use folkring_storage::HistoryEntry;
+
+use super::decoding::is_loop_result;
+use super::deleted_ids::DeletedIdTimes;
+use super::keys::{Table, parse_closed_offer_key, parse_key};
+use crate::map::SlotSet;
+use crate::shard::sweep::DeletableOffers;
+
+/// The time of an entry's request id, if it is before `id_horizon`.
+pub fn find_expired_id_time(entry: &HistoryEntry<'_>, id_horizon: UnixMillis) -> Option<UnixMillis> {
+    entry.key_time_s.map(|time_s| time_s.saturating_mul(1000)).filter(|&id_time| id_time < id_horizon)
+}
+
+#[derive(Debug, Default)]
+pub struct RetentionPolicy {
+    pub slots: SlotSet,
+    pub id_horizon: UnixMillis,
+    pub fill_horizon: UnixMillis,
+    /// `None` keeps every closed offer.
+    pub deletable_offers: Option<Arc<DeletableOffers>>,
+    /// An output: the newest receipt or owner's fill that was dropped for its age.
+    pub receipt_horizon: Revision,
+    /// An output: the ids that were dropped for their age.
+    pub deleted_ids: DeletedIdTimes,
+}
+
+impl RetentionPolicy {
+    fn should_retain_id(&mut self, entry: &HistoryEntry<'_>) -> bool {
+        find_expired_id_time(entry, self.id_horizon)
+            .inspect(|&id_time| self.deleted_ids.insert(id_time))
+            .is_none()
+    }
+
+    #[inline]
+    pub fn should_retain(&mut self, entry: &HistoryEntry<'_>) -> bool {
+        let ((slot, table), is_recent) = (parse_key(entry.key), entry.time_ms >= self.fill_horizon);
+        if !is_recent && matches!(table, Table::Receipts | Table::OwnerFills) {
+            self.receipt_horizon = self.receipt_horizon.max(Revision(entry.revision));
+        }
+        self.slots.contains(slot)
+            && match table {
+                Table::Results => is_recent && is_loop_result(entry) || self.should_retain_id(entry),
+                Table::IdIndex => is_loop_result(entry) || self.should_retain_id(entry),
+                // The result of its loop refers to it.
+                Table::Receipts => is_recent || self.should_retain_id(entry),
+                Table::ClosedOffers => (self.deletable_offers.as_ref())
+                    .is_none_or(|offers| !offers.contains(parse_closed_offer_key(entry.key), entry.time_ms)),
+                Table::Fills | Table::OwnerFills => is_recent,
+            }
+    }
+}

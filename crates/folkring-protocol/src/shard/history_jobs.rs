@@ -1,0 +1,123 @@
+//! Connects the scrubber and the archive to the replica's messages, disk jobs and polls.
+
+use std::sync::Arc;
+
+use folkring_storage::{ObjectStore, Result, RunFamily};
+
+use super::Shard;
+use super::archive::catalog::Archive;
+use super::archive::reads::{ArchiveRead, ArchiveReadResult, ArchiveReads};
+use super::archive::{ArchiveOutcome, Archiver, estimate_unarchived_bytes};
+use super::history::reader::{HistoryReader, ReadFailure, ReadResult};
+use super::history::scrub::{Scrub, Scrubber};
+use super::loader::{Load, LoadedValue};
+use crate::Context;
+
+pub enum HistoryOutcome {
+    Loaded(Vec<(Load, ReadResult<LoadedValue>)>, HistoryReader),
+    QueryNeedsArchive(ArchiveRead, HistoryReader),
+    ArchiveRead(ArchiveReadResult),
+    Archive(ArchiveOutcome),
+    Scrubbed(Result<Scrub>),
+}
+
+#[derive(Default)]
+pub struct HistoryJobs {
+    scrubber: Scrubber,
+    pub archiver: Option<Archiver>,
+    archive_reads: ArchiveReads,
+}
+
+impl HistoryJobs {
+    /// Call it when a rebuild replaces the replica.
+    pub fn restart_passes(&mut self) {
+        self.scrubber = Scrubber::default();
+        self.archiver.iter_mut().for_each(Archiver::abandon_upload);
+    }
+}
+
+impl Shard {
+    /// Makes the replica move its history to `store`. Call it before the first poll.
+    pub fn set_archive(&mut self, store: Arc<dyn ObjectStore>) {
+        let archive = self.history_jobs.archive_reads.archive.insert(Arc::new(Archive::new(store)));
+        self.history_jobs.archiver = Some(Archiver::new(archive.clone()));
+    }
+
+    pub(super) fn poll_history_jobs(&mut self, context: &mut Context) {
+        if !self.integrity.is_trusted() || self.rebuild.is_some() {
+            return;
+        }
+        if let Some((_, reason)) =
+            self.history_jobs.scrubber.failure.take_if(|(index, _)| self.integrity.is_confirmed_after(*index))
+        {
+            return self.integrity.quarantine_replica(context, &self.replica, reason);
+        }
+        self.history_jobs.scrubber.poll(context, self.replica.generation, &self.replica.state);
+        if let Some(archiver) = &mut self.history_jobs.archiver
+            && let Err(error) = archiver.poll(context, &mut self.replica)
+        {
+            self.integrity.quarantine_replica(context, &self.replica, error.to_string());
+        }
+    }
+
+    pub(super) fn handle_history_outcome(
+        &mut self,
+        context: &mut Context,
+        is_active: bool,
+        outcome: HistoryOutcome,
+    ) -> Result<()> {
+        let (HistoryJobs { scrubber, archiver, archive_reads }, replica) =
+            (&mut self.history_jobs, &mut self.replica);
+        match outcome {
+            HistoryOutcome::Loaded(values, history) if is_active => {
+                for (load, value) in values {
+                    replica.state.loader.finish_local_read(context.now);
+                    match value {
+                        Ok(value) => replica.state.loader.store_value(&load, Some(value)),
+                        Err(ReadFailure::Storage(error)) => return Err(error),
+                        Err(_) => archive_reads.begin_read(
+                            context,
+                            replica,
+                            ArchiveRead::Load(load),
+                            history.clone(),
+                        ),
+                    }
+                }
+            }
+            HistoryOutcome::QueryNeedsArchive(read, history) => {
+                self.reader.reading_count -= 1;
+                archive_reads.begin_read(context, replica, read, history);
+            }
+            HistoryOutcome::ArchiveRead(result) => {
+                archive_reads.complete_read(context, is_active.then_some(replica), result)
+            }
+            HistoryOutcome::Archive(outcome) => {
+                let state = (is_active && self.integrity.is_trusted()).then_some(&mut replica.state);
+                archiver
+                    .as_mut()
+                    .expect("the archiver began the job")
+                    .handle_outcome(context, state, outcome)?;
+            }
+            HistoryOutcome::Scrubbed(Err(error)) if is_active => {
+                tracing::error!(%error, "a scrub found damaged history");
+                context.count_event("shard_scrub_failures");
+                scrubber.failure = Some((replica.state.position().index, error.to_string()));
+            }
+            HistoryOutcome::Scrubbed(Ok(scrub)) if is_active => scrubber.complete_step(context, scrub),
+            HistoryOutcome::Loaded(..) | HistoryOutcome::Scrubbed(_) => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn publish_history_counters(&self, context: &mut Context) {
+        let (state, history) = (&self.replica.state, &self.replica.state.history);
+        let [data_bytes, index_bytes] = RunFamily::ALL.map(|family| history.get_disk_bytes(family));
+        context.set_gauge("shard_history_bytes", data_bytes + index_bytes);
+        context.set_gauge("shard_id_index_bytes", index_bytes);
+        context.set_gauge("shard_id_filter_bytes", history.get_filter_bytes() as u64);
+        if let Some(archiver) = &self.history_jobs.archiver {
+            context.set_gauge("shard_archive_failing", archiver.is_failing().into());
+            context.set_gauge("shard_unarchived_bytes", estimate_unarchived_bytes(state, state.revision()));
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! History that moves to an archive and leaves the local disks.
+
+use std::sync::Arc;
+
+use folkring_book::{Revision, Slot};
+use folkring_protocol::batch::Position;
+use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
+use folkring_protocol::validation::{Answer, Check};
+use folkring_protocol::{ClusterMap, DiskLane, Settings, ShardId};
+use folkring_storage::{FileSystem, MemoryFileSystem, MemoryObjectStore};
+
+use crate::cluster::{Cluster, create_map};
+use crate::movement::{begin_move, export_chunks, finish_move};
+use crate::scrub::create_scrub_settings;
+
+/// Each machine has two replicas.
+const LOCAL_HISTORY_BYTES: u64 = 160 << 10;
+
+fn create_settings() -> Settings {
+    Settings {
+        local_history_bytes: LOCAL_HISTORY_BYTES,
+        revision_retention_ms: 500,
+        shard_memtable_bytes: 16 << 10,
+        shard_tick_ms: 20,
+        // A copy's pin ends after 60 of these.
+        shard_wait_timeout_ms: 50,
+        ..create_scrub_settings()
+    }
+}
+
+fn start_cluster(seed: u64, has_archive: bool) -> Cluster {
+    let mut cluster = Cluster::new(seed, create_map(2), create_settings());
+    cluster.archive = has_archive.then(Arc::default);
+    cluster.generator.permanent_id_share = 0.1;
+    cluster.start_log();
+    cluster
+}
+
+impl Cluster {
+    /// Commits 100 transactions per second, and returns the largest size of one replica's history files.
+    fn commit_slowly(&mut self, transaction_count: usize) -> u64 {
+        let run_step = |_| {
+            self.commit_batch(5, None);
+            self.run_for(40);
+            self.disks.values().map(|disk| count_run_bytes(disk)).max().unwrap()
+        };
+        (0..transaction_count / 5).map(run_step).max().unwrap()
+    }
+
+    fn get_archive(&self) -> &MemoryObjectStore {
+        self.archive.as_ref().unwrap()
+    }
+
+    fn count_segment_bytes(&self) -> u64 {
+        let objects = self.get_archive().objects.lock();
+        objects
+            .iter()
+            .filter(|(name, _)| name.contains("segments"))
+            .map(|(_, object)| object.len() as u64)
+            .sum()
+    }
+}
+
+fn count_run_bytes(disk: &MemoryFileSystem) -> u64 {
+    let names = disk.list_files().unwrap().into_iter().filter(|name| name.ends_with(".run"));
+    names.map(|name| disk.open_file(&name).unwrap().get_length().unwrap()).sum()
+}
+
+#[test]
+fn history_is_archived_once_and_gives_the_same_answers_while_local_disks_stay_bounded() {
+    let [mut cluster, mut unarchived] = [true, false].map(|has_archive| start_cluster(1, has_archive));
+    let peak_bytes = cluster.commit_slowly(5_000);
+    assert!(peak_bytes <= LOCAL_HISTORY_BYTES / 2, "a replica had {peak_bytes} bytes");
+    unarchived.commit_slowly(5_000);
+    let one_copy_bytes = unarchived.count_events("shard_history_bytes") / 3;
+    assert!((2 * LOCAL_HISTORY_BYTES..one_copy_bytes * 5 / 4).contains(&cluster.count_segment_bytes()));
+    cluster.assert_all_current();
+    cluster.restart_all();
+    cluster.assert_matches_model(0, cluster.get_revision());
+    cluster.assert_scrubs_succeed();
+    assert!(cluster.count_events("shard_archive_reads") > 0);
+}
+
+#[test]
+fn archive_can_be_added_later() {
+    let mut cluster = start_cluster(2, false);
+    assert!(cluster.commit_slowly(2_000) > LOCAL_HISTORY_BYTES / 2);
+    cluster.archive = Some(Arc::default());
+    cluster.restart_all();
+    cluster.wait_until(|cluster| {
+        cluster.disks.values().all(|disk| count_run_bytes(disk) <= LOCAL_HISTORY_BYTES / 2)
+    });
+    cluster.assert_matches_model(1, cluster.get_revision());
+}
+
+#[test]
+fn rebuild_and_slot_move_copy_no_archived_history() {
+    let copied_bytes = [true, false].map(|has_archive| {
+        let mut cluster = start_cluster(3, has_archive);
+        cluster.commit_slowly(2_500);
+        let replica = cluster.get_first_replica();
+        cluster.cut_power(replica);
+        cluster.truncate_log();
+        cluster.disks[&replica].wipe_disk();
+        cluster.start_replica(replica);
+        cluster.wait_until_durable();
+        let rebuild_bytes = cluster.count_events("shard_copied_bytes");
+        begin_move(&mut cluster, ShardId(1));
+        finish_move(&mut cluster);
+        let move_bytes = cluster.count_events("shard_copied_bytes") - rebuild_bytes;
+        cluster.assert_matches_model(0, cluster.get_revision());
+        // The next catalog of the destination combines two.
+        cluster.commit_slowly(1_000);
+        cluster.assert_matches_model(0, cluster.get_revision());
+        cluster.assert_scrubs_succeed();
+        [rebuild_bytes, move_bytes]
+    });
+    assert!((0..2).all(|index| copied_bytes[0][index] < copied_bytes[1][index] * 3 / 4), "{copied_bytes:?}");
+}
+
+#[test]
+fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
+    let mut cluster = start_cluster(4, true);
+    cluster.commit_slowly(1_500);
+    *cluster.get_archive().is_unreachable.lock() = true;
+    assert!(cluster.commit_slowly(2_000) > LOCAL_HISTORY_BYTES / 2);
+    cluster.wait_until_durable();
+    assert!(cluster.count_events("shard_archive_failing") > 0);
+
+    let old_key = cluster.get_model().results[0].0;
+    let (replica, revision) = (cluster.find_replica(old_key.slot, 0), cluster.get_revision());
+    assert_eq!(
+        cluster.validate_checks(replica, &[Check::Id(old_key)]),
+        Some(vec![Answer::ArchiveUnavailable])
+    );
+    let query = ShardQuery::Scan(Scan::new(ScanTable::Fills, 1));
+    let reply = cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query);
+    assert!(
+        matches!(&reply, ShardReply::ArchiveUnavailable(reason) if reason.contains("refused")),
+        "{reply:?}"
+    );
+    cluster.stalled_lane = Some(DiskLane::ArchiveRead);
+    let checks = [(); 100].map(|()| Check::Id(cluster.generator.generate_key(old_key.slot)));
+    assert_eq!(cluster.validate_checks(replica, &checks), Some(vec![Answer::IdAbsent; 100]));
+
+    (cluster.stalled_lane, *cluster.archive.clone().unwrap().is_unreachable.lock()) = (None, false);
+    cluster.wait_until(|cluster| {
+        cluster.disks.values().all(|disk| count_run_bytes(disk) <= LOCAL_HISTORY_BYTES / 2)
+    });
+    cluster.assert_matches_model(2, revision);
+    assert_eq!(cluster.count_events("shard_archive_failing"), 0);
+}
+
+#[test]
+fn damaged_archive_gives_errors_and_quarantines_no_replica() {
+    let mut cluster = start_cluster(5, true);
+    cluster.commit_slowly(1_500);
+    for (_, object) in
+        cluster.get_archive().objects.lock().iter_mut().filter(|(name, _)| name.contains("segments"))
+    {
+        *object = object.iter().map(|byte| byte ^ 1).collect();
+    }
+    let key = cluster.get_model().results[0].0;
+    let answers = cluster.validate_checks(cluster.find_replica(key.slot, 0), &[Check::Id(key)]);
+    assert_eq!(
+        (answers, cluster.count_events("shard_quarantines")),
+        (Some(vec![Answer::ArchiveUnavailable]), 0)
+    );
+}
+
+#[test]
+fn archiving_continues_through_crashes_of_every_replica() {
+    let mut cluster = start_cluster(6, true);
+    for index in 0..24 {
+        let replica = cluster.list_replicas()[index % 6];
+        cluster.cut_power(replica);
+        cluster.commit_slowly(10 * index + 5);
+        cluster.start_replica(replica);
+    }
+    cluster.assert_all_current();
+    cluster.assert_scrubs_succeed();
+    assert!(cluster.count_segment_bytes() > LOCAL_HISTORY_BYTES);
+}
+
+#[test]
+fn backup_refers_to_the_archive_and_restores_only_with_it() {
+    let mut source = start_cluster(7, true);
+    source.commit_slowly(2_000);
+    let (revision, mut generator) = (source.get_revision(), source.generator.clone());
+    let (chunks, digest) = export_chunks(&mut source, revision);
+    source.commit_slowly(1_000);
+
+    let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(3) }, create_settings());
+    let restore_replicas = |target: &Cluster, rank: usize| {
+        let disks = target.map.shards.iter().map(|shard| target.disks[&shard.replicas[rank]].clone() as _);
+        let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks.collect()).unwrap();
+        target.archive.iter().for_each(|archive| restore.set_archive(archive.clone()));
+        chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        assert_eq!(restore.compute_digest(), digest);
+        restore.write_checkpoints(revision)
+    };
+    assert!(matches!(restore_replicas(&target, 0), Err(RestoreError::ArchiveMissing)));
+    target.archive = Some(Arc::default());
+    assert!(matches!(restore_replicas(&target, 0), Err(RestoreError::ArchiveUnreadable(_))));
+    target.archive = source.archive.clone();
+    (0..3).for_each(|rank| restore_replicas(&target, rank).unwrap());
+    generator.position = Position::from_epoch(1);
+    target.generator = generator;
+    target.start_log();
+    target.commit_slowly(1_500);
+    assert!(
+        target.get_revision() > Revision::from_epoch(1) && target.count_events("shard_archive_uploads") > 0
+    );
+    target.assert_matches_model(0, target.get_revision());
+    target.assert_scrubs_succeed();
+}

@@ -1,0 +1,119 @@
+//! History that decays or differs between replicas, although no client reads it.
+
+use folkring_protocol::batch::Control;
+use folkring_protocol::shard::Shard;
+use folkring_protocol::{NodeId, Settings};
+use folkring_storage::FileSystem;
+
+use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
+
+/// A scrub takes a few seconds, and repeats after one.
+pub fn create_scrub_settings() -> Settings {
+    Settings { hash_comparison_interval_ms: 20, shard_step_count: 128, ..create_settings() }
+}
+
+impl Cluster {
+    /// Waits until each replica has scrubbed all of its history, and checks that none found a fault.
+    pub fn assert_scrubs_succeed(&mut self) {
+        let list_counts = |cluster: &Self| -> Vec<_> {
+            let processes = cluster.processes.values();
+            processes
+                .map(|process| *process.node.context.counters().get("shard_scrubs").unwrap_or(&0))
+                .collect()
+        };
+        let (counts, failure_count) = (list_counts(self), self.count_events("shard_scrub_failures"));
+        for added_count in 1..=2 {
+            self.wait_until(|cluster| {
+                list_counts(cluster).iter().zip(&counts).all(|(new, old)| *new >= old + added_count)
+            });
+        }
+        self.commit_batch(0, Some(Control::CompareHashes));
+        assert_eq!(self.count_events("shard_scrub_failures"), failure_count);
+        assert_eq!(self.count_events("shard_hash_disputes"), 0);
+    }
+
+    fn list_runs(&self, replica: NodeId) -> Vec<String> {
+        self.disks[&replica].list_files().unwrap().into_iter().filter(|name| name.ends_with(".run")).collect()
+    }
+}
+
+/// Clusters with different `delay_ms` have the same open offers, but their fills and receipts have different times.
+fn build_cluster(delay_ms: u64) -> Cluster {
+    let mut cluster = Cluster::new(1, create_map(1), create_scrub_settings());
+    cluster.generator.permanent_id_share = 0.0;
+    cluster.generator.log_time += delay_ms;
+    cluster.start_log();
+    cluster.commit_transactions(200);
+    cluster.run_for(5 * RETENTION_MS);
+    cluster
+}
+
+#[test]
+fn state_hash_covers_fills_and_receipts() {
+    let [first, second, other] = [0, 0, 1_000].map(|delay_ms| {
+        let mut cluster = build_cluster(delay_ms);
+        let process = cluster.processes.get_mut(&cluster.get_first_replica()).unwrap();
+        process.node.as_role::<Shard>().unwrap().0.get_state_hash()
+    });
+    assert!(first == second && first.0 == other.0 && first.1 != other.1);
+}
+
+fn assert_repaired_by_a_scrub(cluster: &mut Cluster) {
+    cluster.wait_until(|cluster| cluster.count_events("shard_scrub_failures") == 1);
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+    cluster.wait_until(|cluster| cluster.count_events("shard_rebuilds") == 1);
+    cluster.assert_scrubs_succeed();
+    cluster.assert_all_current();
+}
+
+#[test]
+fn corrupt_run_that_nothing_reads_is_repaired_from_a_peer() {
+    let mut cluster = Cluster::with_history(2, create_scrub_settings());
+    cluster.run_for(5 * RETENTION_MS);
+    let replica = cluster.get_first_replica();
+    cluster.disks[&replica].corrupt_byte(cluster.list_runs(replica).last().unwrap(), 50).unwrap();
+    assert_repaired_by_a_scrub(&mut cluster);
+}
+
+#[test]
+fn run_with_valid_checksums_and_other_entries_is_repaired_from_a_peer() {
+    let [mut cluster, other] = [0, 1_000].map(build_cluster);
+    let replica = cluster.get_first_replica();
+    let name = cluster.list_runs(replica).pop().unwrap();
+    let [file, other_file] =
+        [&cluster, &other].map(|cluster| cluster.disks[&replica].open_file(&name).unwrap());
+    let mut contents = vec![0; file.get_length().unwrap() as usize];
+    other_file.read_at(0, &mut contents).unwrap();
+    file.write_at(0, &contents).unwrap();
+    assert_repaired_by_a_scrub(&mut cluster);
+}
+
+#[test]
+fn replica_with_a_decayed_run_keeps_clearing_while_a_peer_is_down() {
+    let mut cluster = build_cluster(0);
+    let [replica, peer, _] = cluster.map.shards[0].replicas;
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+    cluster.cut_power(peer);
+    cluster.disks[&replica].corrupt_byte(cluster.list_runs(replica).last().unwrap(), 50).unwrap();
+    cluster.wait_until(|cluster| cluster.count_events("shard_scrub_failures") == 1);
+    cluster.commit_batch(1, Some(Control::CompareHashes));
+    cluster.run_for(1_000);
+    assert_eq!((cluster.count_events("shard_quarantines"), cluster.is_healthy(replica)), (0, true));
+    cluster.start_replica(peer);
+    cluster.wait_until_durable();
+    assert_repaired_by_a_scrub(&mut cluster);
+}
+
+#[test]
+fn scrub_accepts_history_after_a_slot_move_a_restart_and_deletions() {
+    let mut cluster = Cluster::with_history(3, create_scrub_settings());
+    crate::movement::begin_move(&mut cluster, folkring_protocol::ShardId(1));
+    crate::movement::finish_move(&mut cluster);
+    cluster.assert_scrubs_succeed();
+    cluster.restart_all();
+    for build_control in [Control::IdHorizon, Control::FillHorizon] {
+        cluster.commit_batch(0, Some(build_control(cluster.generator.log_time - 1_000)));
+        cluster.assert_scrubs_succeed();
+    }
+    assert_eq!(cluster.count_events("shard_scrub_failures"), 0);
+}

@@ -1,0 +1,212 @@
+//! Encodes a few hundred consecutive entries as columns.
+//!
+//! ```text
+//! block = compressed_text_length compressed_text time_model group_count group* group_index_column
+//! group = shape row_count column*
+//! ```
+//!
+//! Entries of one [`Shape`] form a group, which has a column for each word of its rows. A header word is replaced by
+//! its difference from a prediction: a key from the previous key, a time from the revision, a key's time from the
+//! entry's. The last column names each entry's group, which restores the key order. Texts share one LZ4 block.
+
+use super::{
+    column::{BitReader, BitWriter},
+    entry::{HEADER_WORD_COUNT, HistoryEntry, HistoryKey, Rows, Shape, build_header},
+};
+
+pub(super) const MAXIMUM_ENTRY_COUNT: usize = 512;
+/// Codes in the revision column. Other revisions follow them.
+const REVISION_IS_LOW: u64 = 0;
+const REVISION_IS_HIGH: u64 = 1;
+const FIRST_REVISION_CODE: u64 = 2;
+
+/// Predicts the time since the block's first revision as if revisions had been assigned at a constant rate.
+struct TimeModel {
+    first_revision: u64,
+    /// In units of 2^-32 ms.
+    time_per_revision: u64,
+}
+
+impl TimeModel {
+    fn predict_time(&self, revision: u64) -> u64 {
+        ((u128::from(revision.wrapping_sub(self.first_revision)) * u128::from(self.time_per_revision)) >> 32)
+            as u64
+    }
+}
+
+#[derive(Debug)]
+struct Group {
+    shape: Shape,
+    /// Row after row. The word of the revision is not yet a code, because the time model needs it.
+    words: Vec<u64>,
+    revision_codes: Vec<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct BlockEncoder {
+    /// The first `group_count` are in use. The others keep their allocations for later blocks.
+    groups: Vec<Group>,
+    group_count: usize,
+    group_indexes: Vec<u64>,
+    text: Vec<u8>,
+    previous_key: HistoryKey,
+    /// The lowest and the highest revision, each with its time.
+    extremes: Option<[(u64, u64); 2]>,
+    column: Vec<u64>,
+    bits: BitWriter,
+}
+
+impl BlockEncoder {
+    pub fn entry_count(&self) -> usize {
+        self.group_indexes.len()
+    }
+
+    pub fn text_bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    fn add_group(&mut self, shape: Shape) -> usize {
+        match self.groups.get_mut(self.group_count) {
+            Some(group) => group.shape = shape,
+            None => self.groups.push(Group { shape, words: Vec::new(), revision_codes: Vec::new() }),
+        }
+        self.group_count += 1;
+        self.group_count - 1
+    }
+
+    /// Keys must ascend.
+    #[inline]
+    pub fn push_entry(&mut self, entry: &HistoryEntry<'_>) {
+        let (shape, HistoryEntry { key, revision, time_ms, .. }) = (Shape::from_entry(entry), *entry);
+        let group_index = self.groups[..self.group_count].iter().rposition(|group| group.shape == shape);
+        let group_index = group_index.unwrap_or_else(|| self.add_group(shape));
+        let previous_key = std::mem::replace(&mut self.previous_key, key);
+        let prefix_delta = key.get_prefix() - previous_key.get_prefix();
+        let key_time_code = entry.key_time_s.map_or(0, |time_s| {
+            let delta = time_s.wrapping_sub(time_ms / 1000) as i64;
+            (delta << 1 ^ delta >> 63) as u64 + 1
+        });
+        let header: [u64; HEADER_WORD_COUNT] = [
+            prefix_delta.into(),
+            if prefix_delta == 0 { key.high - previous_key.high } else { key.high },
+            key.low,
+            revision,
+            time_ms,
+            key_time_code,
+            entry.text.len() as u64,
+        ];
+        let group = &mut self.groups[group_index];
+        group.words.extend_from_slice(&header);
+        group.words.extend_from_slice(entry.fields);
+        group.revision_codes.push(match revision {
+            _ if revision == key.low => REVISION_IS_LOW,
+            _ if revision == key.high => REVISION_IS_HIGH,
+            _ => revision + FIRST_REVISION_CODE,
+        });
+        self.group_indexes.push(group_index as u64);
+        if !entry.text.is_empty() {
+            self.text.extend_from_slice(entry.text);
+        }
+        let [first, last] = self.extremes.get_or_insert([(revision, time_ms); 2]);
+        if revision < first.0 {
+            *first = (revision, time_ms);
+        } else if revision > last.0 {
+            *last = (revision, time_ms);
+        }
+    }
+
+    /// Encodes the entries, of which there is at least one, and starts the next block.
+    pub fn take_block(&mut self) -> Vec<u8> {
+        let [(first_revision, first_time), (last_revision, last_time)] =
+            self.extremes.take().expect("the block has an entry");
+        let duration = u128::from(last_time.saturating_sub(first_time)) << 32;
+        let time_per_revision =
+            duration.checked_div((last_revision - first_revision).into()).unwrap_or(0) as u64;
+        let model = TimeModel { first_revision, time_per_revision };
+        let group_count = std::mem::take(&mut self.group_count);
+        for number in [self.text.len() as u64, first_revision, time_per_revision, group_count as u64] {
+            self.bits.write_number(number);
+        }
+        for Group { shape, words, revision_codes } in &mut self.groups[..group_count] {
+            self.bits.write_number(shape.0.into());
+            self.bits.write_number(revision_codes.len() as u64);
+            for (row, revision_code) in
+                words.chunks_exact_mut(shape.get_word_count()).zip(revision_codes.drain(..))
+            {
+                let [_, _, _, revision, time_ms, ..] = row else { unreachable!("a row has a header") };
+                *time_ms = time_ms.wrapping_sub(model.predict_time(*revision));
+                *revision = revision_code;
+            }
+            for column_index in 0..shape.get_word_count() {
+                self.column.clear();
+                self.column.extend(words.chunks_exact(shape.get_word_count()).map(|row| row[column_index]));
+                self.bits.write_column(&mut self.column);
+            }
+            words.clear();
+        }
+        self.bits.write_column(&mut self.group_indexes);
+        let text = if self.text.is_empty() { Vec::new() } else { lz4_flex::block::compress(&self.text) };
+        let mut block = [&(text.len() as u32).to_le_bytes()[..], &text].concat();
+        self.bits.drain_into(&mut block);
+        self.group_indexes.clear();
+        self.text.clear();
+        self.previous_key = HistoryKey::MIN;
+        block
+    }
+}
+
+/// Replaces `rows` with the entries of `block`. Returns `None` for invalid data.
+pub(super) fn decode_block(block: &[u8], rows: &mut Rows) -> Option<()> {
+    let (text_length, rest) = block.split_first_chunk()?;
+    let (text, bits) = rest.split_at_checked(u32::from_le_bytes(*text_length) as usize)?;
+    let mut reader = BitReader::new(bits);
+    rows.text = match u32::try_from(reader.read_number()?).ok()? {
+        0 => Vec::new(),
+        text_bytes => lz4_flex::block::decompress(text, text_bytes as usize).ok()?,
+    };
+    let model = TimeModel { first_revision: reader.read_number()?, time_per_revision: reader.read_number()? };
+    // The shape of each group, and the range of its remaining words.
+    let (mut groups, mut word_count, mut entry_count) = (Vec::new(), 0, 0);
+    for _ in 0..reader.read_number()? {
+        let (shape, row_count) = (Shape(reader.read_number()? as u32), reader.read_number()? as usize);
+        (1..=MAXIMUM_ENTRY_COUNT - entry_count).contains(&row_count).then_some(())?;
+        let range = word_count..word_count + row_count * shape.get_word_count();
+        (word_count, entry_count) = (range.end, entry_count + row_count);
+        rows.words.resize(word_count.max(rows.words.len()), 0);
+        for column_index in 0..shape.get_word_count() {
+            reader.read_column(
+                &mut rows.words[range.start + column_index..range.end],
+                shape.get_word_count(),
+            )?;
+        }
+        groups.push((shape, range));
+    }
+    let group_indexes = &mut [0; MAXIMUM_ENTRY_COUNT][..entry_count];
+    reader.read_column(group_indexes, 1)?;
+
+    let (mut previous_key, mut text_start) = (HistoryKey::MIN, 0_usize);
+    rows.starts.clear();
+    for &mut group_index in group_indexes {
+        let (shape, range) = groups.get_mut(group_index as usize)?;
+        let header = rows.words.get_mut(range.clone())?.first_chunk_mut::<HEADER_WORD_COUNT>()?;
+        let [prefix_delta, high, low, revision_code, time_residual, key_time_code, text_bytes] = *header;
+        let prefix = previous_key.get_prefix().wrapping_add(prefix_delta as u32);
+        let high = if prefix_delta == 0 { previous_key.high.wrapping_add(high) } else { high };
+        let key = HistoryKey::new((prefix >> 16) as u8, prefix as u16, high, low);
+        let revision = match revision_code {
+            REVISION_IS_LOW => low,
+            REVISION_IS_HIGH => high,
+            _ => revision_code - FIRST_REVISION_CODE,
+        };
+        let time_ms = time_residual.wrapping_add(model.predict_time(revision));
+        let key_time_s = (key_time_code.checked_sub(1))
+            .map(|zigzag| (time_ms / 1000).wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg()));
+        let text_end = text_start.checked_add(text_bytes as usize).filter(|&end| end <= rows.text.len())?;
+        let entry = HistoryEntry { key, revision, time_ms, key_time_s, ..HistoryEntry::default() };
+        *header = build_header(*shape, &entry, text_start..text_end);
+        rows.starts.push(range.start as u32);
+        range.start += shape.get_word_count();
+        (previous_key, text_start) = (key, text_end);
+    }
+    (entry_count > 0).then_some(())
+}
