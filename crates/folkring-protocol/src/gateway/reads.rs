@@ -30,6 +30,10 @@ pub(super) struct Reads {
     reads: BTreeMap<u64, Read>,
     last_read_id: u64,
     calls: Calls,
+    /// By read id: revisions that came with a revocation version which the map lacks. A read waits for that map, so
+    /// that the front end can check the caller's token against it.
+    deferred_responses: BTreeMap<u64, Response>,
+    polled_map_version: u64,
     /// The newest revision known to be committed.
     pub(super) commit_revision: Revision,
     pub(super) outputs: Vec<GatewayOutput>,
@@ -79,7 +83,13 @@ impl Reads {
     pub(super) fn handle_proxy_response(&mut self, context: &mut Context, read_id: u64, response: Response) {
         let Some(read) = self.reads.get(&read_id) else { return };
         let result = match (response, &read.request) {
-            (Response::Revision { commit_revision, durable_revision }, request) => {
+            (response @ Response::Revision { revocation_version, .. }, _)
+                if revocation_version > context.map().get_revocation_version() =>
+            {
+                context.count_event("gateway_reads_deferred_for_revocations");
+                return drop(self.deferred_responses.insert(read_id, response));
+            }
+            (Response::Revision { commit_revision, durable_revision, .. }, request) => {
                 self.commit_revision = self.commit_revision.max(commit_revision);
                 let revision = request.get_named_revision().unwrap_or(commit_revision);
                 if revision <= commit_revision {
@@ -129,6 +139,7 @@ impl Reads {
     }
 
     fn finish_read(&mut self, read_id: u64, result: ReadResult) {
+        self.deferred_responses.remove(&read_id);
         if let Some(read) = self.reads.remove(&read_id) {
             self.outputs.push(GatewayOutput::Read { ticket: read.ticket, result });
         }
@@ -204,6 +215,11 @@ impl Reads {
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
+        if std::mem::replace(&mut self.polled_map_version, context.map().version) != context.map().version {
+            for (read_id, response) in std::mem::take(&mut self.deferred_responses) {
+                self.handle_proxy_response(context, read_id, response);
+            }
+        }
         while let Some(mut oldest) = self.reads.first_entry()
             && context.is_due(oldest.get().deadline)
         {

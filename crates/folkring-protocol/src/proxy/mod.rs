@@ -195,12 +195,13 @@ impl Proxy {
         }
         let (commit_revision, durable_revision) =
             (reply.commit_revision, self.responder.compute_durable_revision());
+        let revocation_version = batch.map.get_revocation_version();
         for mut request in batch.readers {
             if request.task == Task::ReadRevision {
                 self.responder.respond(
                     context,
                     request,
-                    Response::Revision { commit_revision, durable_revision },
+                    Response::Revision { commit_revision, durable_revision, revocation_version },
                 );
             } else {
                 request.read_revision = Some(commit_revision);

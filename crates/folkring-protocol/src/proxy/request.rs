@@ -37,6 +37,8 @@ pub enum Response {
     Revision {
         commit_revision: Revision,
         durable_revision: Revision,
+        /// Covers every revocation that was acknowledged before the task arrived.
+        revocation_version: u64,
     },
 }
 

@@ -1,12 +1,12 @@
 //! Gateways whose cluster map is outdated. The front end checks tokens against that map's revocations.
 
-use folkring_book::{Refusal, WriteResult};
+use folkring_book::{Refusal, WriteRequest, WriteResult};
 use folkring_protocol::{
     Message, NodeId,
     admin::AdminCommand,
     gateway::{ReadError, ReadRequest},
 };
-use folkring_sim::{MessageFate, SECOND};
+use folkring_sim::{MessageFate, SECOND, SimulationConfig};
 
 use crate::fixture::{Fixture, carries_log, expect_commit, run_scenario};
 
@@ -73,4 +73,51 @@ fn leader_sends_the_map_to_a_node_that_reaches_no_peer() {
         fixture.run_for(3 * SECOND);
         assert!(!fixture.cluster.network.take_held_messages().is_empty());
     });
+}
+
+/// Until the leader refuses a batch, the proxies lack the revocation too.
+#[test]
+fn write_and_linearizable_read_fail_on_a_gateway_that_lacks_an_acknowledged_revocation() {
+    run_scenario(|fixture| {
+        let (gateway, other_gateway) = (fixture.gateways[0], fixture.gateways[1]);
+        let drop_maps = |fixture: &mut Fixture, includes_proxies: bool| {
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| match envelope.message {
+                Message::Map(_) => includes_proxies || envelope.to == gateway,
+                _ => envelope.to == gateway && carries_log(&envelope.message),
+            })
+        };
+        drop_maps(fixture, true);
+        let revoked = WriteRequest { subject: "revoked".into(), ..fixture.proposal.clone() };
+        let command =
+            AdminCommand::RevokeSubject { subject: revoked.subject.clone(), issued_before: u64::MAX };
+        fixture.execute_read(ReadRequest::Admin(command), Some(other_gateway)).unwrap();
+        let request_index = fixture.submit_write(&revoked, Some(gateway));
+        fixture.run_for(SECOND / 10);
+        drop_maps(fixture, false);
+        fixture.run_for(SECOND / 10);
+        assert_eq!(
+            fixture.clients.get_result(request_index),
+            Some(&WriteResult::Refused(Refusal::Unavailable))
+        );
+        expect_commit(fixture.execute_proposal(Some(gateway)));
+        let read = fixture.build_read(None);
+        assert_eq!(fixture.execute_read(read.clone(), Some(gateway)), Err(ReadError::Unavailable));
+        fixture.cluster.clear_faults();
+        fixture.execute_read(read, Some(gateway)).unwrap();
+        fixture.assert_branch_reached("sequencer_batches_refused_for_revocations");
+    });
+}
+
+#[test]
+fn retry_of_a_committed_write_fails_on_an_isolated_machine_that_lacks_the_revocation() {
+    for seed in 0..3 {
+        let mut fixture = Fixture::new(SimulationConfig::new(seed, 3, 3));
+        let (gateway, other_gateway) = (fixture.gateways[2], fixture.gateways[1]);
+        expect_commit(fixture.execute_proposal(Some(gateway)));
+        let (machine_id, subject) = (fixture.get_machine(gateway), fixture.proposal.subject.clone());
+        fixture.cluster.isolate_machine(machine_id);
+        let command = AdminCommand::RevokeSubject { subject, issued_before: u64::MAX };
+        fixture.execute_read(ReadRequest::Admin(command), Some(other_gateway)).unwrap();
+        assert!(!matches!(fixture.execute_proposal(Some(gateway)), WriteResult::Committed(_)));
+    }
 }

@@ -2,6 +2,8 @@
 
 use folkring_client::v1;
 use folkring_server::local::Fault;
+use folkring_server::token::Role;
+use serde_json::json;
 
 use crate::api::{Api, wait_until};
 use crate::support::*;
@@ -147,4 +149,29 @@ async fn partitioned_gateway_refuses_a_snapshot_at_a_known_revision() {
         api.create_stub().stream_snapshot(request).await.unwrap_err().code(),
         tonic::Code::Unavailable
     );
+}
+
+/// The gateway accepts the requests during a partition, and could complete them after it.
+#[test]
+fn lagging_gateway_fails_the_writes_and_reads_of_a_revoked_token() {
+    let cluster = start_cluster();
+    let token = cluster.create_token(Role::Admin, "leaked", None).unwrap();
+    let api = Api::for_gateway(&cluster, 2).with_token(&token);
+    api.get("/v1/members/1/offers").expect_success();
+    cluster.inject_fault(&[2], Fault::Partition).unwrap();
+    Api::for_gateway(&cluster, 0).post("/v1/tokens/revoke", json!({ "subject": "leaked" })).expect_success();
+    std::thread::scope(|scope| {
+        let requests = [
+            scope.spawn(|| api.get("/v1/members/1/offers")),
+            scope.spawn(|| api.get("/v1/proposals/unknown")),
+            scope.spawn(|| api.post("/v1/members/1/cancel-all", json!({ "request_id": "revoked" }))),
+            scope.spawn(|| api.post("/v1/tokens/revoke", json!({ "subject": "admin" }))),
+        ];
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        cluster.recover_machines(&[2]).unwrap();
+        let statuses = requests.map(|request| request.join().unwrap().status);
+        assert!(statuses.iter().all(|status| [401, 503, 504].contains(status)), "{statuses:?}");
+    });
+    wait_until_healthy(cluster.directory());
+    assert_eq!(Api::for_gateway(&cluster, 0).get_revision(), 0);
 }
