@@ -23,4 +23,5 @@ pub use manifest::Manifest;
 pub use restore::{RestoreOutcome, execute_restore};
 pub use snapshot::write_snapshot;
 pub use source::Source;
+pub use store::HistoryArchive;
 pub use timeline::Timeline;

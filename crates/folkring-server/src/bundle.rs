@@ -59,6 +59,17 @@ impl ClusterConfig {
         Ok(())
     }
 
+    /// `None` changes nothing. An archive cannot be replaced, because it may hold the only copy of some history.
+    pub fn assign_archive(&mut self, location: Option<String>) -> Result<()> {
+        let Some(location) = location else { return Ok(()) };
+        let current = self.archive.get_or_insert_with(|| location.clone());
+        anyhow::ensure!(
+            current.trim_end_matches('/') == location.trim_end_matches('/'),
+            "the cluster's history is archived in {current}, not {location}; docs/history.md describes how to move it"
+        );
+        Ok(())
+    }
+
     pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
         let defaults = if map.is_local {
             Settings::for_local_cluster(map.shards.len())

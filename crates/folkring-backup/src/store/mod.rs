@@ -1,5 +1,6 @@
 //! Whole objects in a directory or under an S3 prefix, and which of their errors a retry can resolve.
 
+mod history_archive;
 #[cfg(test)]
 mod minio_tests;
 #[cfg(test)]
@@ -16,6 +17,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
+
+pub use self::history_archive::HistoryArchive;
 
 const MAX_SMALL_OBJECT_BYTES: usize = 1 << 20;
 /// The library's timeout, 30 s by default, includes the transfer. With this one, four snapshot parts and a log
@@ -44,7 +47,7 @@ impl StoreError {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Store {
     /// Detects a hung connection before the cluster discards the log that waits to be written.
     small_objects: Arc<dyn ObjectStore>,

@@ -38,6 +38,7 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
     let bundle = directory.get_bundle();
     let mut config = if bundle.exists() { bundle.read_config()? } else { ClusterConfig::default() };
     config.assign_settings(&options.settings)?;
+    config.assign_archive(options.archive.clone())?;
     config.fault_injection |= options.fault_injection;
     if !bundle.exists() {
         let shard_count = Some(options.shard_count as usize);

@@ -47,6 +47,8 @@ pub struct LocalClusterOptions {
     pub shard_count: u32,
     /// Overrides of the form `name=value`.
     pub settings: Vec<String>,
+    /// See [`crate::bundle::ClusterConfig::archive`].
+    pub archive: Option<String>,
     /// Enables [`Fault::PowerLoss`] and [`Fault::SlowDisk`]; see [`crate::bundle::ClusterConfig`].
     pub fault_injection: bool,
 }
@@ -58,6 +60,7 @@ impl Default for LocalClusterOptions {
             machine_count: DEFAULT_MACHINE_COUNT,
             shard_count: DEFAULT_SHARD_COUNT,
             settings: Vec::new(),
+            archive: None,
             fault_injection: false,
         }
     }

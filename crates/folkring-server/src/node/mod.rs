@@ -15,8 +15,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use folkring_protocol::sequencer::Sequencer;
+use folkring_protocol::shard::Shard;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
-use folkring_storage::{FileSystem, RealFileSystem, VolatileFileSystem};
+use folkring_storage::{FileSystem, ObjectStore, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Resource, Signal, getppid, getrlimit, set_parent_process_death_signal};
 
 use self::affinity::NodeAffinity;
@@ -39,7 +40,13 @@ const MAX_GATEWAY_WORKER_COUNT: usize = 6;
 const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
 
 /// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
-pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Result<()> {
+/// `open_archive` receives the location of the history archive, if the cluster has one.
+pub fn run_node(
+    machine: Machine,
+    node_id: NodeId,
+    supervisor_pid: i32,
+    open_archive: fn(&str) -> Arc<dyn ObjectStore>,
+) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(Pid::as_raw(getppid()) == supervisor_pid, "supervisor_pid {supervisor_pid} is not the parent");
     let config = machine.bundle.read_config()?;
@@ -80,6 +87,9 @@ pub fn run_node(machine: Machine, node_id: NodeId, supervisor_pid: i32) -> Resul
         && let Some((sequencer, _)) = node.as_role::<Sequencer>()
     {
         sequencer.confirm_current_disk(commit_index);
+    }
+    if let Some((location, (shard, _))) = config.archive.as_ref().zip(node.as_role::<Shard>()) {
+        shard.set_archive(open_archive(location));
     }
     // Both files are durably gone before the node sends its first message.
     stop_record.remove()?;

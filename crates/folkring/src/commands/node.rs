@@ -1,6 +1,7 @@
 //! `folkring node`: the process that a supervisor starts for each of its nodes.
 
 use anyhow::Result;
+use folkring_backup::HistoryArchive;
 use folkring_protocol::NodeId;
 
 use super::machine::MachineOptions;
@@ -20,5 +21,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let machine = arguments.machine.resolve_machine(globals)?;
-    folkring_server::node::run_node(machine, NodeId(arguments.node_id), arguments.supervisor_pid)
+    folkring_server::node::run_node(
+        machine,
+        NodeId(arguments.node_id),
+        arguments.supervisor_pid,
+        HistoryArchive::create_store,
+    )
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use folkring_backup::{Archive, Catalog, EpochReservation, RestoreOutcome, Timeline, execute_restore};
+use folkring_backup::{
+    Archive, Catalog, EpochReservation, HistoryArchive, RestoreOutcome, Timeline, execute_restore,
+};
 use folkring_book::epoch::get_epoch_number;
 use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::ClusterMap;
@@ -13,7 +15,7 @@ use folkring_server::deployment::{StagedRestore, check_addresses};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
 use serde_json::json;
 
-use super::cluster::HostOptions;
+use super::cluster::{ArchiveOption, HostOptions};
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
 
@@ -42,6 +44,8 @@ pub struct Arguments {
     /// Override a setting
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
+    #[command(flatten)]
+    archive: ArchiveOption,
 }
 
 fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
@@ -63,6 +67,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     let mut config = ClusterConfig::default();
     config.assign_settings(&arguments.settings)?;
+    config
+        .assign_archive(arguments.archive.resolve_location(arguments.hosts.read_addresses()?.is_empty())?)?;
     let (revision, map, digest, snapshot_errors) = crate::block_on(async {
         let archive = Archive::open_existing(&arguments.location).await?;
         let catalog = Catalog::read(&archive).await?;
@@ -73,7 +79,14 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         let map = plan_map(&arguments)?;
         let reservation = EpochReservation::create(&archive, &catalog, revision, arguments.epoch).await?;
         let map = Arc::new(ClusterMap { epoch: reservation.epoch, ..map });
-        let begin_restore = || StagedRestore::begin(directory.clone(), map.clone(), config.clone());
+        let begin_restore = || {
+            let (staging, mut restore) =
+                StagedRestore::begin(directory.clone(), map.clone(), config.clone())?;
+            if let Some(location) = &config.archive {
+                restore.set_archive(HistoryArchive::create_store(location));
+            }
+            Ok((staging, restore))
+        };
         let progress = create_progress_bar(0, "Restoring {wide_bar} {percent}% {elapsed}");
         let report_progress = |loaded_count, object_count| {
             progress.set_length(object_count);

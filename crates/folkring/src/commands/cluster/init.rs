@@ -10,6 +10,7 @@ use folkring_server::deployment::{DEFAULT_BASE_PORT, check_addresses, estimate_c
 use folkring_server::files::read_text;
 use serde_json::json;
 
+use super::ArchiveOption;
 use super::status::{count_values, format_endpoints, format_role_summary, format_roles};
 use crate::globals::Globals;
 
@@ -29,6 +30,8 @@ pub struct Arguments {
     /// Override a setting
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
+    #[command(flatten)]
+    archive: ArchiveOption,
     /// Serve clients with TLS on loopback hosts too
     #[arg(long)]
     loopback_tls: bool,
@@ -65,6 +68,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     check_addresses(&map, &[])?;
     let mut config = ClusterConfig { loopback_tls: arguments.loopback_tls, ..ClusterConfig::default() };
     config.assign_settings(&arguments.settings)?;
+    config.assign_archive(arguments.archive.resolve_location(false)?)?;
     let directory = globals.require_cluster_directory()?;
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map.clone(), config)?;

@@ -10,6 +10,7 @@ use folkring_server::operator::Operator;
 use folkring_server::setting_limits::check_settings;
 use serde_json::json;
 
+use super::ArchiveOption;
 use crate::display::{create_progress_bar, format_table};
 use crate::duration::parse_duration;
 use crate::globals::Globals;
@@ -31,6 +32,8 @@ pub enum Command {
         /// Override a setting; an empty value restores its default
         #[arg(long = "set", value_name = "NAME=VALUE")]
         assignments: Vec<String>,
+        #[command(flatten)]
+        archive: ArchiveOption,
     },
     /// Replace the certificate authority, the certificates and the token key, in three steps
     RotateKeys { step: Step },
@@ -64,7 +67,9 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
             let result = json!({ "restarted_machine_count": machine_count });
             globals.print_result(&result, || format!("Restarted {machine_count} machines."))
         }
-        Command::Settings { assignments } => update_settings(&directory, &assignments, globals),
+        Command::Settings { assignments, archive } => {
+            update_settings(&directory, &assignments, &archive, globals)
+        }
         Command::RotateKeys { step } => {
             let (step, next_action) = match step {
                 Step::Prepare => {
@@ -94,11 +99,19 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
     }
 }
 
-fn update_settings(directory: &ClusterDirectory, assignments: &[String], globals: &Globals) -> Result<()> {
+fn update_settings(
+    directory: &ClusterDirectory,
+    assignments: &[String],
+    archive: &ArchiveOption,
+    globals: &Globals,
+) -> Result<()> {
     let map = directory.read_map()?;
     let _lock = directory.acquire_lock()?;
     let mut config = directory.read_config()?;
-    if !assignments.is_empty() {
+    let archive = archive.resolve_location(map.is_local)?;
+    let has_changes = !assignments.is_empty() || archive.is_some();
+    if has_changes {
+        config.assign_archive(archive)?;
         config.assign_settings(assignments)?;
         check_settings(&config.build_settings(&map)?)?;
         directory.get_bundle().write_config(&config)?;
@@ -111,6 +124,8 @@ fn update_settings(directory: &ClusterDirectory, assignments: &[String], globals
                 if config.settings.contains_key(name) { "override" } else { "default" }
             )
         });
-        format_table("SETTING\tVALUE\tSOURCE", rows) + if assignments.is_empty() { "" } else { RELOAD_ADVICE }
+        let archive_row = config.archive.iter().map(|location| format!("--archive\t{location}\toverride"));
+        format_table("SETTING\tVALUE\tSOURCE", rows.chain(archive_row))
+            + if has_changes { RELOAD_ADVICE } else { "" }
     })
 }

@@ -1,6 +1,7 @@
 //! `folkring cluster`: the life cycle of a cluster.
 
 mod admin;
+mod archive_option;
 mod init;
 mod maintenance;
 mod start;
@@ -8,6 +9,7 @@ mod status;
 
 use anyhow::Result;
 
+pub use self::archive_option::ArchiveOption;
 pub use self::init::HostOptions;
 use crate::globals::Globals;
 

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
 use serde_json::json;
 
+use super::ArchiveOption;
 use super::status::print_status;
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
@@ -19,6 +20,8 @@ pub struct Arguments {
     /// Override a setting for nodes that start from now on
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
+    #[command(flatten)]
+    archive: ArchiveOption,
     /// Let `folkring bench` emulate power loss and slow disks on this cluster
     #[arg(long)]
     fault_injection: bool,
@@ -43,6 +46,7 @@ pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
         machine_count: arguments.machine_count.unwrap_or(DEFAULT_MACHINE_COUNT),
         shard_count: arguments.shard_count.unwrap_or(DEFAULT_SHARD_COUNT),
         settings: arguments.settings,
+        archive: arguments.archive.resolve_location(true)?,
         fault_injection: arguments.fault_injection,
         ..LocalClusterOptions::default()
     };

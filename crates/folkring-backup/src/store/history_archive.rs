@@ -1,0 +1,113 @@
+//! The store to which shards move their history, behind the blocking interface that their disk jobs use.
+//!
+//! A node must start and clear without its archive, so the location is opened at the first request, and again after each
+//! failure to open it.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use folkring_storage::{ObjectStore, write_verified_object};
+use object_store::aws::AmazonS3Builder;
+use object_store::{ObjectStoreExt, RetryConfig};
+use tokio::runtime::Runtime;
+
+use super::Store;
+
+/// A request may take this long, plus the time for its bytes at the minimum rate. A small read thus fails before the
+/// client's request times out.
+const BASE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BYTES_PER_S: u64 = 64 << 10;
+/// After a timeout, requests fail at once for this long. Each queued read would otherwise wait for its own timeout.
+const FAILURE_DURATION: Duration = Duration::from_secs(1);
+const PROBE_NAME: &str = "history-1/probe";
+
+/// Requests run on a thread of their own, so that a caller can abandon one that hangs in a network file system.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(4).thread_name("archive").enable_all().build()
+});
+
+#[derive(Debug)]
+pub struct HistoryArchive {
+    location: String,
+    store: Arc<OnceLock<Store>>,
+    last_timeout_at: Mutex<Option<Instant>>,
+}
+
+fn open_store(location: &str) -> Result<Store> {
+    let Some(bucket_and_prefix) = location.strip_prefix("s3://") else {
+        return Store::open_directory(location, false);
+    };
+    // The shard repeats a failed request, and reports the failure meanwhile.
+    let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
+    Store::open_bucket(AmazonS3Builder::from_env().with_retry(retry), bucket_and_prefix)
+}
+
+impl HistoryArchive {
+    /// `location` is an absolute path or `s3://BUCKET/PREFIX`.
+    pub fn create_store(location: &str) -> Arc<dyn ObjectStore> {
+        Arc::new(Self {
+            location: location.to_owned(),
+            store: Arc::default(),
+            last_timeout_at: Mutex::default(),
+        })
+    }
+
+    /// Creates a missing directory, and checks that this process can write to `location` and read from it.
+    pub fn prepare_location(location: &str) -> Result<()> {
+        let write_probe =
+            |_| Ok(write_verified_object(&*Self::create_store(location), PROBE_NAME, "probe".into())?);
+        Store::open(location, true)
+            .and_then(write_probe)
+            .with_context(|| format!("cannot use the archive {location}"))
+    }
+
+    fn run_request<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+        &self,
+        byte_count: u64,
+        send_request: impl FnOnce(Store) -> F + Send + 'static,
+    ) -> io::Result<T> {
+        let get_last_timeout = || self.last_timeout_at.lock().expect("no request has panicked");
+        let build_timeout_error =
+            || io::Error::new(io::ErrorKind::TimedOut, format!("{} does not respond", self.location));
+        if get_last_timeout().is_some_and(|time| time.elapsed() < FAILURE_DURATION) {
+            return Err(build_timeout_error());
+        }
+        let ((sender, receiver), location, store) =
+            (mpsc::channel(), self.location.clone(), self.store.clone());
+        let request = async move {
+            let opened = store.get().cloned().map_or_else(|| open_store(&location), Ok)?;
+            send_request(store.get_or_init(|| opened).clone()).await
+        };
+        let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+        let task = runtime.spawn(async move { drop(sender.send(request.await)) });
+        let Ok(result) =
+            receiver.recv_timeout(BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S))
+        else {
+            task.abort();
+            *get_last_timeout() = Some(Instant::now());
+            return Err(build_timeout_error());
+        };
+        result.map_err(|error| io::Error::other(format!("{}: {error}", self.location)))
+    }
+}
+
+impl ObjectStore for HistoryArchive {
+    fn write_object(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        let name = name.to_owned();
+        self.run_request(contents.len() as u64, async move |store| {
+            Ok(store.write_object(&name, contents).await?)
+        })
+    }
+
+    fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes> {
+        let (path, byte_count) = (name.into(), offsets.end - offsets.start);
+        self.run_request(byte_count, async move |store| {
+            Ok(store.large_objects.get_range(&path, offsets).await?)
+        })
+    }
+}

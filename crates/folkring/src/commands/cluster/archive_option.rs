@@ -1,0 +1,32 @@
+//! The `--archive` option of the commands that create or configure a cluster.
+
+use anyhow::{Result, ensure};
+use folkring_backup::HistoryArchive;
+
+#[derive(clap::Args)]
+pub struct ArchiveOption {
+    /// Move old history to this directory or s3://BUCKET/PREFIX, which every storage machine must be able to use
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+}
+
+impl ArchiveOption {
+    /// Returns the location as the bundle stores it. With `is_local`, the nodes run on this host, so the location is also
+    /// created and tested.
+    pub fn resolve_location(&self, is_local: bool) -> Result<Option<String>> {
+        let Some(mut location) = self.archive.clone() else { return Ok(None) };
+        if is_local && !location.is_empty() && !location.contains("://") {
+            location = std::path::absolute(&location)?.display().to_string();
+        }
+        let has_bucket =
+            location.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty() && !rest.starts_with('/'));
+        ensure!(
+            has_bucket || location.starts_with('/'),
+            "--archive {location:?} is neither an absolute path nor s3://BUCKET/PREFIX"
+        );
+        if is_local {
+            HistoryArchive::prepare_location(&location)?;
+        }
+        Ok(Some(location))
+    }
+}
