@@ -167,6 +167,7 @@ impl From<&MemberFill> for v1::FillRecord {
             revision: record.revision.0,
             proposal_id: record.proposal_id.as_ref().map(ToString::to_string).unwrap_or_default(),
             committed_at: Some(Timestamp::from_unix_ms(record.committed_at)),
+            client_reference: String::new(),
             offer_id,
             version,
             member_id,

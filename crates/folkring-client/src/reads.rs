@@ -1,15 +1,12 @@
-//! Unary reads, retried across gateways, and the receipt follower.
+//! Unary reads, retried across gateways.
 
 use std::time::Duration;
 
-use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 
 use crate::connection::await_response;
 use crate::retry::RetryState;
 use crate::{Client, Result, Stub};
-
-const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 macro_rules! define_reads {
     ($($(#[$documentation:meta])* $name:ident($request:ident) -> $response:ident;)*) => {$(
@@ -45,11 +42,13 @@ impl Client {
         /// Reads one page of the open offers.
         get_snapshot(GetSnapshotRequest) -> OfferPage;
         /// Reads one page of a member's offers.
-        list_member_offers(ListMemberRequest) -> OfferPage;
-        /// Reads one page of a member's fills, oldest first.
-        list_member_fills(ListMemberRequest) -> FillPage;
+        list_member_offers(ListMemberOffersRequest) -> OfferPage;
+        /// Reads one page of a member's fills.
+        list_member_fills(ListMemberFillsRequest) -> FillPage;
         /// Reads one page of all members' fills.
         list_fills(ListFillsRequest) -> FillPage;
+        /// Reads one page of all fills in revision order.
+        read_fill_stream(ReadFillStreamRequest) -> FillStreamPage;
         /// Reads one page of receipts in revision order.
         list_receipts(ListReceiptsRequest) -> ReceiptPage;
         /// Lists the endpoints of all gateways.
@@ -86,39 +85,5 @@ impl Client {
             |mut stub, request| async move { stub.get_fleet_statistics(request).await },
         )
         .await
-    }
-
-    /// Follows the receipts of loops cleared after `after_revision`; 0 starts at the first.
-    pub fn follow_receipts(&self, after_revision: u64) -> ReceiptFollower {
-        ReceiptFollower { client: self.clone(), position: after_revision }
-    }
-}
-
-/// Delivers every receipt once, in revision order. To resume after a restart, save [`Self::position`] or
-/// the last receipt's revision atomically with the effects of processing it.
-pub struct ReceiptFollower {
-    client: Client,
-    position: u64,
-}
-
-impl ReceiptFollower {
-    /// Every receipt up to this revision has been returned.
-    pub fn position(&self) -> u64 {
-        self.position
-    }
-
-    /// Waits until the position advances and returns the receipts that it passed, possibly none.
-    /// Cancellation or an error leaves the position unchanged.
-    pub async fn next_page(&mut self) -> Result<Vec<v1::Receipt>> {
-        loop {
-            let request =
-                v1::ListReceiptsRequest { after_revision: self.position, page_size: MAX_PAGE_SIZE as u32 };
-            let page = self.client.list_receipts(request).await?;
-            if page.last_revision > self.position {
-                self.position = page.last_revision;
-                return Ok(page.receipts);
-            }
-            tokio::time::sleep(RECEIPT_POLL_INTERVAL).await;
-        }
     }
 }

@@ -75,7 +75,7 @@ impl OfferKeys {
     }
 
     async fn read_member(&self, client: &Client, member_id: MemberId) -> folkring_client::Result<Vec<Offer>> {
-        let mut request = v1::ListMemberRequest {
+        let mut request = v1::ListMemberOffersRequest {
             member_id: member_id.0,
             page_size: MAX_PAGE_SIZE as u32,
             ..Default::default()

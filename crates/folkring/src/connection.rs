@@ -2,15 +2,14 @@
 
 use anyhow::{Result, anyhow, ensure};
 use folkring_book::Refusal;
+use folkring_client::Client;
 use folkring_client::v1::Reason;
-use folkring_client::{Client, ClientOptions};
 
 use crate::globals::Globals;
 
 /// Runs `command` with a connected client, and adds advice to an error from the cluster.
 pub fn run_with_client<T>(globals: &Globals, command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
-    let access = globals.resolve_access()?;
-    let options = ClientOptions::new(access.endpoints, access.token, access.ca_certificate_pem);
+    let options = globals.resolve_client_options()?;
     crate::block_on(async { command(Client::connect(options).await?).await }).map_err(|error| {
         let cause = match error.downcast_ref() {
             Some(folkring_csv::Error::Cluster(cause)) => Some(cause),

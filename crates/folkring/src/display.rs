@@ -79,6 +79,23 @@ pub fn format_offers(offers: &[v1::Offer]) -> String {
     )
 }
 
+pub fn format_fills(fills: &[v1::FillRecord]) -> String {
+    let rows = fills.iter().map(|fill| {
+        let v1::FillRecord { revision, member_id, offer_id, give_quantity, give_good, .. } = fill;
+        let received = match fill.receive_quantity {
+            0 => "(owner's fill)".to_owned(),
+            quantity => format!("{quantity} of good {}", fill.receive_good),
+        };
+        format!(
+            "{revision}\t{}\t{member_id}\t{offer_id}\t{give_quantity} of good {give_good}\t{received}\t{}\t{}",
+            format_timestamp(fill.committed_at),
+            fill.proposal_id.escape_debug(),
+            fill.client_reference.escape_debug()
+        )
+    });
+    format_table("REVISION\tTIME\tMEMBER\tOFFER\tGAVE\tRECEIVED\tPROPOSAL\tREFERENCE", rows)
+}
+
 pub fn format_receipt(receipt: &v1::Receipt) -> String {
     let rows = receipt.fills.iter().map(|fill| {
         format!(

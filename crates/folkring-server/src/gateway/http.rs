@@ -80,12 +80,12 @@ pub fn list_get_routes() -> Vec<Route> {
         (
             "/v1/members/{member_id}/offers",
             "ListMemberOffers",
-            get_route!(list_member_offers, v1::ListMemberRequest, member_id),
+            get_route!(list_member_offers, v1::ListMemberOffersRequest, member_id),
         ),
         (
             "/v1/members/{member_id}/fills",
             "ListMemberFills",
-            get_route!(list_member_fills, v1::ListMemberRequest, member_id),
+            get_route!(list_member_fills, v1::ListMemberFillsRequest, member_id),
         ),
         ("/v1/fills", "ListFills", get_route!(list_fills)),
         ("/v1/receipts", "ListReceipts", get_route!(list_receipts)),

@@ -1,5 +1,7 @@
 //! Unary reads of offers, fills and receipts.
 
+mod fills;
+
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
@@ -40,11 +42,6 @@ impl Page {
             offers: encode_offers(caller, offers),
             next_page_token: self.next_page_token,
         }
-    }
-
-    fn into_fill_page(self) -> v1::FillPage {
-        let ScanItems::Fills(fills) = self.items else { unreachable!("a fill table holds fills") };
-        v1::FillPage { fills: fills.iter().map(Into::into).collect(), next_page_token: self.next_page_token }
     }
 }
 
@@ -136,35 +133,12 @@ impl Service {
     pub async fn list_member_offers(
         &self,
         caller: &Caller,
-        request: v1::ListMemberRequest,
+        request: v1::ListMemberOffersRequest,
     ) -> ApiResult<v1::OfferPage> {
         let member_id = MemberId(request.member_id);
         caller.check_offer_access(member_id, format_args!("the offers of member_id {member_id}"))?;
         let table = ScanTable::MemberOffers(member_id);
         Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_offer_page(caller))
-    }
-
-    pub async fn list_member_fills(
-        &self,
-        caller: &Caller,
-        request: v1::ListMemberRequest,
-    ) -> ApiResult<v1::FillPage> {
-        let member_id = MemberId(request.member_id);
-        caller.check_member_access(member_id)?;
-        let table = ScanTable::MemberFills(member_id);
-        Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_fill_page())
-    }
-
-    pub async fn list_fills(
-        &self,
-        caller: &Caller,
-        request: v1::ListFillsRequest,
-    ) -> ApiResult<v1::FillPage> {
-        caller.check_history_access()?;
-        Ok(self
-            .read_page(ScanTable::Fills, None, request.page_size, &request.page_token)
-            .await?
-            .into_fill_page())
     }
 
     pub async fn list_receipts(

@@ -42,6 +42,8 @@ pub enum Command {
     Watch(watch::Arguments),
     /// Print the receipts of cleared loops
     Receipts(receipts::Arguments),
+    /// Print all fills in order, owners' fills included
+    Fills(receipts::Arguments),
     /// Show solver fleets' win rates, rejection reasons and feed lag
     Fleets(fleets::Arguments),
     /// Print a shell completion script
@@ -86,6 +88,7 @@ impl Command {
             Self::Propose(arguments) => propose::run(arguments, globals),
             Self::Watch(arguments) => watch::run(arguments, globals),
             Self::Receipts(arguments) => receipts::run(arguments, globals),
+            Self::Fills(arguments) => receipts::run_fills(arguments, globals),
             Self::Fleets(arguments) => fleets::run(arguments, globals),
             Self::Completions(arguments) => completions::run(arguments, globals),
 

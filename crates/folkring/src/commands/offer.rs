@@ -5,7 +5,7 @@ use folkring_api::{MAX_PAGE_SIZE, Timestamp};
 use folkring_client::{Client, Operation, generate_request_id, v1};
 
 use crate::connection::{check_revision, run_with_client};
-use crate::display::{format_offers, format_table, format_timestamp, print_write_result};
+use crate::display::{format_fills, format_offers, print_write_result};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -28,14 +28,38 @@ enum Command {
     },
     /// List a member's offers
     List {
-        #[arg(long)]
-        member_id: u64,
+        #[command(flatten)]
+        listing: Listing,
+        /// With `all`, closed offers are included
+        #[arg(long, default_value = "open", value_parser = ["open", "all"])]
+        status: String,
     },
-    /// List a member's fills, oldest first
+    /// List a member's fills
     Fills {
-        #[arg(long)]
-        member_id: u64,
+        #[command(flatten)]
+        listing: Listing,
+        /// Only fills after this revision
+        #[arg(long, value_name = "REVISION", default_value_t = 0)]
+        after_revision: u64,
+        /// Only fills at or after this time
+        #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+        start_time: Option<Timestamp>,
+        /// Only fills before this time
+        #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+        end_time: Option<Timestamp>,
     },
+}
+
+#[derive(clap::Args)]
+struct Listing {
+    #[arg(long)]
+    member_id: u64,
+    /// Which entries come first
+    #[arg(long, default_value = "oldest", value_parser = ["oldest", "newest"])]
+    order: String,
+    /// Print at most this many entries
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
 }
 
 #[derive(clap::Subcommand)]
@@ -157,8 +181,12 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             );
             globals.print_result(&list, || format_offers(&list.offers))
         }
-        Command::List { member_id } => print_member_offers(&client, member_id, globals).await,
-        Command::Fills { member_id } => print_member_fills(&client, member_id, globals).await,
+        Command::List { listing, status } => print_member_offers(&client, &listing, status, globals).await,
+        Command::Fills { listing, after_revision, start_time, end_time } => {
+            let request =
+                v1::ListMemberFillsRequest { after_revision, start_time, end_time, ..Default::default() };
+            print_member_fills(&client, &listing, request, globals).await
+        }
     })
 }
 
@@ -215,41 +243,50 @@ impl WriteCommand {
     }
 }
 
-fn build_page_request(member_id: u64, page_token: String) -> v1::ListMemberRequest {
-    v1::ListMemberRequest { member_id, page_size: MAX_PAGE_SIZE as u32, page_token }
+impl Listing {
+    /// The size of the page after `entry_count` entries, which is 0 at the limit.
+    fn get_page_size(&self, entry_count: usize) -> u32 {
+        self.limit.unwrap_or(u64::MAX).saturating_sub(entry_count as u64).min(MAX_PAGE_SIZE as u64) as u32
+    }
 }
 
-async fn print_member_offers(client: &Client, member_id: u64, globals: &Globals) -> Result<()> {
-    let mut list = client.list_member_offers(build_page_request(member_id, String::new())).await?;
-    while !list.next_page_token.is_empty() {
-        let page = client.list_member_offers(build_page_request(member_id, list.next_page_token)).await?;
+async fn print_member_offers(
+    client: &Client,
+    listing: &Listing,
+    status: String,
+    globals: &Globals,
+) -> Result<()> {
+    let (member_id, order, page_size) = (listing.member_id, listing.order.clone(), listing.get_page_size(0));
+    let mut request =
+        v1::ListMemberOffersRequest { member_id, order, status, page_size, page_token: String::new() };
+    let mut list = client.list_member_offers(request.clone()).await?;
+    while !list.next_page_token.is_empty()
+        && let page_size @ 1.. = listing.get_page_size(list.offers.len())
+    {
+        (request.page_size, request.page_token) = (page_size, list.next_page_token);
+        let page = client.list_member_offers(request.clone()).await?;
         list.offers.extend(page.offers);
         list.next_page_token = page.next_page_token;
     }
     globals.print_result(&list, || format_offers(&list.offers))
 }
 
-async fn print_member_fills(client: &Client, member_id: u64, globals: &Globals) -> Result<()> {
-    let mut list = client.list_member_fills(build_page_request(member_id, String::new())).await?;
-    while !list.next_page_token.is_empty() {
-        let page = client.list_member_fills(build_page_request(member_id, list.next_page_token)).await?;
+async fn print_member_fills(
+    client: &Client,
+    listing: &Listing,
+    bounds: v1::ListMemberFillsRequest,
+    globals: &Globals,
+) -> Result<()> {
+    let (member_id, order, page_size) = (listing.member_id, listing.order.clone(), listing.get_page_size(0));
+    let mut request = v1::ListMemberFillsRequest { member_id, order, page_size, ..bounds };
+    let mut list = client.list_member_fills(request.clone()).await?;
+    while !list.next_page_token.is_empty()
+        && let page_size @ 1.. = listing.get_page_size(list.fills.len())
+    {
+        (request.page_size, request.page_token) = (page_size, list.next_page_token);
+        let page = client.list_member_fills(request.clone()).await?;
         list.fills.extend(page.fills);
         list.next_page_token = page.next_page_token;
     }
-    let rows = list.fills.iter().map(|fill| {
-        let received = match fill.receive_quantity {
-            0 => "(owner's fill)".to_owned(),
-            quantity => format!("{quantity} of good {}", fill.receive_good),
-        };
-        format!(
-            "{}\t{}\t{}\t{} of good {}\t{received}\t{}",
-            fill.revision,
-            format_timestamp(fill.committed_at),
-            fill.offer_id,
-            fill.give_quantity,
-            fill.give_good,
-            fill.proposal_id.escape_debug()
-        )
-    });
-    globals.print_result(&list, || format_table("REVISION\tTIME\tOFFER\tGAVE\tRECEIVED\tPROPOSAL", rows))
+    globals.print_result(&list, || format_fills(&list.fills))
 }

@@ -1,48 +1,71 @@
-//! `folkring receipts`.
+//! `folkring receipts` and `folkring fills`, which continue after a revision.
 
 use anyhow::Result;
-use folkring_client::v1;
+use folkring_client::{Client, Follower, v1};
+use serde::Serialize;
 
 use crate::connection::{check_revision, run_with_client};
-use crate::display::{format_receipt, print_line};
+use crate::display::{format_fills, format_receipt, print_line};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Start after this revision, such as that of the last receipt that was processed
+    /// Start after this revision, such as the last one that was processed
     #[arg(long, value_name = "REVISION", default_value_t = 0)]
     after_revision: u64,
-    /// Keep printing new receipts; with --json, one object per line
+    /// Keep printing new entries; with --json, one object per line
     #[arg(long)]
     follow: bool,
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     run_with_client(globals, async |client| {
-        check_revision(&client, Some(arguments.after_revision)).await?;
-        let end_revision = if arguments.follow { u64::MAX } else { client.get_revision().await? };
-        let mut follower = client.follow_receipts(arguments.after_revision);
-        // The one JSON object is written in pieces, because the history may exceed memory.
-        let is_one_object = globals.json && !arguments.follow;
-        let mut object_start = Some("{\"receipts\":[");
-        while follower.position() < end_revision {
-            for receipt in follower.next_page().await? {
-                let prefix = if is_one_object { object_start.take().unwrap_or(",") } else { "" };
-                if !print_line(&format!("{prefix}{}", encode_receipt(&receipt, globals)?))? {
-                    return Ok(());
-                }
-            }
-        }
-        let position = follower.position();
-        print_line(&if is_one_object {
-            format!("{}],\"last_revision\":\"{position}\"}}", object_start.unwrap_or_default())
-        } else {
-            format!("Continue with --after-revision {position}.")
-        })?;
-        Ok(())
+        let format_page =
+            |receipts: &[v1::Receipt]| Vec::from_iter(receipts.iter().map(format_receipt)).join("\n");
+        print_stream(&client, &arguments, globals, "receipts", Client::follow_receipts, format_page).await
     })
 }
 
-fn encode_receipt(receipt: &v1::Receipt, globals: &Globals) -> Result<String> {
-    Ok(if globals.json { serde_json::to_string(receipt)? } else { format_receipt(receipt) })
+pub fn run_fills(arguments: Arguments, globals: &Globals) -> Result<()> {
+    run_with_client(globals, async |client| {
+        print_stream(&client, &arguments, globals, "fills", Client::follow_fills, format_fills).await
+    })
+}
+
+async fn print_stream<T: Serialize>(
+    client: &Client,
+    arguments: &Arguments,
+    globals: &Globals,
+    field_name: &str,
+    create_follower: fn(&Client, u64) -> Follower<T>,
+    format_page: impl Fn(&[T]) -> String,
+) -> Result<()> {
+    check_revision(client, Some(arguments.after_revision)).await?;
+    let mut follower = create_follower(client, arguments.after_revision);
+    follower.waits_during_outage = arguments.follow;
+    let end_revision = if arguments.follow { u64::MAX } else { client.get_revision().await? };
+    // The one JSON object is written in pieces, because the history may exceed memory.
+    let is_one_object = globals.json && !arguments.follow;
+    let mut object_start = Some(format!("{{\"{field_name}\":["));
+    while follower.position() < end_revision {
+        let entries = follower.next_page().await?;
+        let encode_entry = |entry| {
+            let prefix = is_one_object.then(|| object_start.take().unwrap_or(",".into()));
+            Ok(prefix.unwrap_or_default() + &serde_json::to_string(entry)?)
+        };
+        let text = match globals.json {
+            true => entries.iter().map(encode_entry).collect::<Result<Vec<_>>>()?.join("\n"),
+            false => format_page(&entries),
+        };
+        if !entries.is_empty() && !print_line(&text)? {
+            return Ok(());
+        }
+    }
+    let position = follower.position();
+    print_line(&if is_one_object {
+        format!("{}],\"last_revision\":\"{position}\"}}", object_start.unwrap_or_default())
+    } else {
+        format!("Continue with --after-revision {position}.")
+    })?;
+    Ok(())
 }

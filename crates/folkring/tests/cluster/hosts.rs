@@ -12,7 +12,7 @@ use folkring_client::{Connector, v1};
 use folkring_server::directory::{ClientAccess, ClusterDirectory};
 use serde_json::{Value, json};
 
-use crate::api::{Api, TIMEOUT, allocate_id};
+use crate::api::{Api, TIMEOUT, allocate_id, parse_u64, wait_until};
 use crate::support::*;
 use crate::workload::Workload;
 
@@ -164,6 +164,44 @@ fn refuses_the_data_directory_of_another_cluster() {
     assert_command_fails(&first.directory, &format!("cluster init {list}"), "already contains a cluster");
 }
 
+/// A command that runs until this value is dropped.
+struct RunningCommand {
+    process: Child,
+    output: tempfile::NamedTempFile,
+}
+
+impl RunningCommand {
+    fn spawn(directory: &ClusterDirectory, arguments: &str) -> Self {
+        let (mut command, output) = (build_command(arguments), tempfile::NamedTempFile::new().unwrap());
+        let [stdout, stderr] = [(); 2].map(|()| output.as_file().try_clone().unwrap());
+        command.arg("--directory").arg(directory.path()).stdout(stdout).stderr(stderr);
+        Self { process: command.spawn().unwrap(), output }
+    }
+}
+
+impl Drop for RunningCommand {
+    fn drop(&mut self) {
+        let _ = (self.process.kill(), self.process.wait());
+    }
+}
+
+fn assert_commands_report_a_new_offer(directory: &ClusterDirectory, commands: &mut [RunningCommand]) {
+    let post = "offer post --member-id 1 --give-good 1 --quantity 1 --want 2:1:1";
+    let read_output = |command: &RunningCommand| std::fs::read_to_string(&command.output).unwrap();
+    let earlier_lengths = Vec::from_iter(commands.iter().map(|command| read_output(command).len()));
+    let revision = parse_u64(&run_command(directory, post).unwrap()["revision"]).to_string();
+    for (command, earlier_length) in commands.iter_mut().zip(earlier_lengths) {
+        wait_until(|| {
+            let (exit_status, output) = (command.process.try_wait().unwrap(), read_output(command));
+            assert_eq!(exit_status, None, "{output}");
+            let lines = output[earlier_length..].lines().filter(|line| !line.starts_with("Retrying"));
+            lines
+                .flat_map(|line| line.split(|character: char| !character.is_ascii_digit()))
+                .any(|number| number == revision)
+        });
+    }
+}
+
 #[test]
 fn rotates_certificates_and_token_keys() {
     let hosts = Hosts::start();
@@ -173,6 +211,13 @@ fn rotates_certificates_and_token_keys() {
         run_command(&hosts.directory, "cluster restart").unwrap();
     };
     let old_access = hosts.directory.read_admin_access().unwrap();
+    let archive = hosts.directory.path().join("archive");
+    let followers = [
+        format!("backup {} --follow --interval-ms 100", archive.display()),
+        "watch --after-revision 0".to_owned(),
+    ];
+    let mut followers = followers.map(|arguments| RunningCommand::spawn(&hosts.directory, &arguments));
+    assert_commands_report_a_new_offer(&hosts.directory, &mut followers);
     assert_command_fails(&hosts.directory, "cluster rotate-keys activate", "prepare");
     run_step("prepare");
     assert!(is_accepted(&old_access));
@@ -181,6 +226,7 @@ fn rotates_certificates_and_token_keys() {
     run_step("activate");
     workload.verify_results();
     run_step("finish");
+    assert_commands_report_a_new_offer(&hosts.directory, &mut followers);
 
     let access = hosts.directory.read_admin_access().unwrap();
     assert!(is_accepted(&access));
