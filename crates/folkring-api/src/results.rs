@@ -39,9 +39,7 @@ pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
         WriteResult::Valid { .. } => (Outcome::Valid, Reason::Unspecified),
         WriteResult::Rejected(rejection) => (Outcome::Rejected, rejection.reason().into()),
         WriteResult::Refused(Refusal::FutureVersion { .. }) => (Outcome::Refused, Reason::FutureVersion),
-        WriteResult::Refused(Refusal::Overloaded | Refusal::IdQuotaExhausted) => {
-            (Outcome::Refused, Reason::Overloaded)
-        }
+        WriteResult::Refused(Refusal::Overloaded) => (Outcome::Refused, Reason::Overloaded),
         WriteResult::Refused(Refusal::Unavailable | Refusal::ArchiveUnavailable | Refusal::DiskFull) => {
             (Outcome::Refused, Reason::Unavailable)
         }

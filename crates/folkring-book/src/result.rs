@@ -48,8 +48,6 @@ pub enum Refusal {
         "the request refers to archived history, and the archive is unavailable; retry with the same id later"
     )]
     ArchiveUnavailable,
-    #[error("the quota of permanent request ids is exhausted; use a UUIDv7 id")]
-    IdQuotaExhausted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]

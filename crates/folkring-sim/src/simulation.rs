@@ -1,6 +1,6 @@
 //! Advances a cluster and its clients, and ends a run by requiring recovery and checking the history.
 
-use folkring_book::{Effect, MemberId, Offer, Operation, Refusal, UnknownCause, WriteRequest, WriteResult};
+use folkring_book::{Effect, MemberId, Offer, Operation, UnknownCause, WriteRequest, WriteResult};
 use folkring_protocol::{
     NodeId, ShardId,
     gateway::{ReadError, ReadRequest, ReadResponse},
@@ -212,7 +212,7 @@ impl Simulation {
     /// Waits for the running requests, and then repeats each one whose client gave up.
     fn resolve_requests(&mut self) {
         let is_unresolved = |result: &Option<WriteResult>| match result {
-            Some(WriteResult::Refused(refusal)) => *refusal != Refusal::IdQuotaExhausted,
+            Some(WriteResult::Refused(_)) => true,
             result => *result == Some(WriteResult::Unknown(UnknownCause::Timeout)),
         };
         let mut first_index = 0;

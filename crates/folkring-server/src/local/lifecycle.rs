@@ -49,7 +49,7 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
     if !options.settings.is_empty() {
         check_settings(&config.build_settings(&*directory.read_map()?)?)?;
     }
-    let is_changed = options.fault_injection || !options.settings.is_empty();
+    let is_changed = options.fault_injection || options.archive.is_some() || !options.settings.is_empty();
     if is_changed && directory.read_map()?.is_local { bundle.write_config(&config) } else { Ok(()) }
 }
 
