@@ -54,6 +54,9 @@ pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Ma
         open_offers.iter().map(|offer| (offer, hash_terms(&extract_terms(offer)))).collect();
     // Terms precede ids, because an export of another cluster can have this cluster's ids by coincidence.
     for (compares_terms, compares_ids) in [(true, true), (true, false), (false, true)] {
+        if compares_ids && unpaired_indexes.iter().all(|&index| rows[index].offer_id == 0) {
+            continue;
+        }
         let mut candidates: HashMap<_, Vec<_>> = HashMap::with_capacity(unpaired_offers.len());
         for (offer, hash) in unpaired_offers {
             let key = (offer.member_id, offer.client_reference.as_str());
