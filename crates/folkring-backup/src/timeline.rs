@@ -1,7 +1,8 @@
 //! Converts between revisions and times. Object names hold no time, so a few objects are read.
 //!
 //! A transaction's time is its `committed_at`. A snapshot's time is the log time at which its first part was copied,
-//! which is no earlier than that of any transaction in it. Both increase with the revision.
+//! which is no earlier than that of any transaction in it. Both increase with the revision, except where the log time
+//! was set back after the sequencers' clocks had been ahead.
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::restore::find_export_time;
 
-use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
+use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId, trace_log};
 use crate::{Archive, Catalog, Manifest};
 
 pub struct Timeline<'a> {
@@ -50,19 +51,20 @@ impl Timeline<'_> {
         })
         .await?;
         let is_continued = |revision| ranges.iter().any(|range| range.continues_revision(revision));
-        if let Some((revision, _)) = log_point.filter(|&(revision, _)| is_continued(revision)) {
-            return Ok(revision);
-        }
         let snapshots = &self.catalog.snapshots;
-        let first_index = snapshots
-            .partition_point(|snapshot| log_point.is_some_and(|(revision, _)| snapshot.revision < revision));
+        let first_index = match log_point {
+            Some((revision, _)) if is_continued(revision) => snapshots.len(),
+            Some((revision, _)) => snapshots.partition_point(|snapshot| snapshot.revision < revision),
+            None => 0,
+        };
         let snapshot_point = find_last_match(&snapshots[first_index..], async |snapshot| {
             let snapshot_time = self.read_snapshot_time(snapshot).await?;
             Ok((snapshot_time <= time).then_some((snapshot.revision, snapshot_time)))
         })
         .await?;
-        let (revision, revision_time) = (snapshot_point.or(log_point))
+        let point = (snapshot_point.or(log_point))
             .context("--time is before the archive's oldest revision; `folkring backup --list` shows the archived times")?;
+        let (revision, revision_time) = self.skip_clock_errors(point, time).await?;
         if revision_time < time && !is_continued(revision) {
             bail!(
                 "the archive lacks the log of the last {:.3} s before --time; --revision {} restores the last archived state \
@@ -72,6 +74,32 @@ impl Timeline<'_> {
             );
         }
         Ok(revision)
+    }
+
+    /// The transactions after `point` may only appear later than `time` because the clocks were ahead. If so, the log
+    /// time was set back before it had advanced by the distance from `point` to `time`, so that much log is read.
+    async fn skip_clock_errors(
+        &self,
+        mut point: (Revision, UnixMillis),
+        time: UnixMillis,
+    ) -> Result<(Revision, UnixMillis)> {
+        let mut end_time = None;
+        for range in trace_log(&self.catalog.log_ranges, point.0, Revision(u64::MAX)).1 {
+            let after_revision = point.0;
+            for batch in self
+                .read_batches(range)
+                .await?
+                .iter()
+                .filter(|batch| batch.position.revision > after_revision)
+            {
+                if batch.log_time <= time {
+                    (point, end_time) = ((batch.position.revision, batch.log_time), None);
+                } else if batch.log_time >= *end_time.get_or_insert(batch.log_time + (time - point.1)) {
+                    return Ok(point);
+                }
+            }
+        }
+        Ok(point)
     }
 
     async fn read_batches(&self, range: LogRange) -> Result<Vec<CommittedBatch>> {
@@ -104,4 +132,35 @@ async fn find_last_match<T: Copy, R>(
         }
     }
     Ok(last_match)
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_protocol::batch::Position;
+
+    use super::*;
+    use crate::archive::encode_object;
+
+    #[tokio::test]
+    async fn finds_the_last_revision_of_a_time_across_a_clock_error_but_not_across_a_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        // The clocks were 45 ms ahead for revisions 3 to 5, and revision 9 is lost.
+        let entries = [(1, 10), (2, 20), (3, 75), (4, 85), (5, 95), (6, 60), (7, 70), (8, 100), (10, 120)];
+        for (revision, log_time) in entries {
+            let [previous, position] = [revision - 1, revision]
+                .map(|revision| Position { revision: Revision(revision), ..Position::default() });
+            let batch =
+                CommittedBatch { previous, position, log_time, control: None, transactions: Bytes::new() };
+            let range = LogRange { after_revision: previous.revision, last_revision: position.revision };
+            archive.write_bytes(&range.format_name(LOG_PREFIX), encode_object(&vec![batch])).await.unwrap();
+        }
+        let mut catalog = Catalog::read(&archive).await.unwrap();
+        catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
+        let timeline = Timeline { archive: &archive, catalog: &catalog };
+        for (time, expected) in [(10, 1), (19, 1), (25, 2), (60, 6), (72, 7), (100, 8)] {
+            assert_eq!(timeline.find_revision(time).await.unwrap(), Revision(expected), "time {time}");
+        }
+        assert!(timeline.find_revision(110).await.unwrap_err().to_string().contains("--revision 8 "));
+    }
 }
