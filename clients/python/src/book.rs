@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use folkring_book::{Good, OfferId, Revision};
 use folkring_client::LiveBook;
-use folkring_client::replica::{BookReplica, ReplicaOffer};
+use folkring_client::replica::{BookReplica, GoodsFilter, ReplicaOffer};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
@@ -127,6 +128,18 @@ impl Replica {
                 (None, None) => book.iter().map(|(_, offer)| copy_offer(offer)).collect(),
             }
         })
+    }
+
+    fn list_best_offers(&self, python: Python<'_>, give_good: Option<u32>, want_good: Option<u32>, limit: usize) -> PyResult<Vec<BookOffer>> {
+        let filter = match (give_good.map(Good), want_good.map(Good)) {
+            (Some(give_good), Some(want_good)) => GoodsFilter::Exchanging { give_good, want_good },
+            (Some(good), None) => GoodsFilter::Giving(good),
+            (None, Some(good)) => GoodsFilter::Wanting(good),
+            (None, None) => return Err(PyValueError::new_err(format!("limit {limit} needs give_good or want_good"))),
+        };
+        let book = self.0.get()?;
+        let offers = python.detach(|| book.list_best_offers(filter, limit)).map_err(convert_error)?;
+        Ok(offers.into_iter().map(BookOffer).collect())
     }
 
     fn take_changed_offers(&self, python: Python<'_>, max_count: usize) -> PyResult<Vec<BookOffer>> {

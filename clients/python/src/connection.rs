@@ -1,13 +1,29 @@
 //! Binds the client's writes and reads.
 
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use folkring_client::v1::{self, Reason};
-use folkring_client::{Client, ClientOptions, Error, LiveBook};
+use folkring_client::{Client, ClientOptions, CredentialSource, Error, LiveBook};
+use folkring_solver::LoopFinder;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::book::Replica;
 use crate::call::Call;
+use crate::feed::ChangeFeed;
+use crate::finder::Finder;
 use crate::fork::ProcessBound;
+
+const MAX_THREAD_COUNT: usize = 1024;
+
+/// A string is the token itself, and a `Path` names its file.
+#[derive(FromPyObject)]
+enum Token {
+    Text(String),
+    File(PathBuf),
+}
 
 #[pyclass(frozen)]
 pub struct Connection(ProcessBound<Client>);
@@ -22,7 +38,7 @@ fn decode_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> PyResult<T> {
     })
 }
 
-fn encode_json(value: impl serde::Serialize) -> folkring_client::Result<Vec<u8>> {
+pub fn encode_json(value: impl serde::Serialize) -> folkring_client::Result<Vec<u8>> {
     serde_json::to_vec(&value).map_err(|error| Error::new(Reason::InvalidArgument, error))
 }
 
@@ -31,11 +47,15 @@ impl Connection {
     #[staticmethod]
     fn connect(
         endpoints: Vec<String>,
-        token: String,
-        ca_certificate_pem: Option<String>,
+        token: Token,
+        ca_file: Option<PathBuf>,
         request_timeout_s: f64,
     ) -> Call {
-        let mut options = ClientOptions::new(endpoints, token, ca_certificate_pem);
+        let token = match token {
+            Token::Text(text) => CredentialSource::Text(text),
+            Token::File(path) => CredentialSource::File(path),
+        };
+        let mut options = ClientOptions::from_sources(endpoints, token, ca_file.map(CredentialSource::File));
         options.retry.request_timeout_us = (request_timeout_s * 1e6) as u64;
         Call::new(async { Ok(Self(ProcessBound::new(Client::connect(options).await?))) })
     }
@@ -68,7 +88,7 @@ impl Connection {
                 }
             )*};
         }
-        dispatch_reads!(get_offers, get_snapshot, list_member_offers, list_member_fills);
+        dispatch_reads!(get_offers, get_snapshot, list_member_offers, list_member_fills, list_fills);
         Ok(match name {
             "get_proposal" => {
                 let proposal_id: String = decode_json(request)?;
@@ -84,8 +104,28 @@ impl Connection {
                     encode_json(v1::ReceiptPage { receipts, last_revision: follower.position() })
                 })
             }
+            "wait_for_fills" => {
+                let mut follower = client.follow_fills(decode_json(request)?);
+                Call::new(async move {
+                    let fills = follower.next_page().await?;
+                    encode_json(v1::FillStreamPage { fills, last_revision: follower.position() })
+                })
+            }
             _ => return Err(PyValueError::new_err(format!("unknown method {name:?}"))),
         })
+    }
+
+    fn open_feed(&self, after_revision: Option<u64>) -> PyResult<ChangeFeed> {
+        let feed = self.0.get()?.follow_feed(after_revision).with_client_references();
+        Ok(ChangeFeed(ProcessBound::new(Arc::new(feed.into()))))
+    }
+
+    fn open_finder(&self, thread_count: usize) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        let thread_count = NonZeroUsize::new(thread_count).filter(|count| count.get() <= MAX_THREAD_COUNT).ok_or_else(|| {
+            PyValueError::new_err(format!("thread_count {thread_count} is outside the range 1 to {MAX_THREAD_COUNT}"))
+        })?;
+        Ok(Call::new(async move { Ok(Finder(ProcessBound::new(LoopFinder::open(&client, thread_count).await?.into()))) }))
     }
 
     fn open_replica(&self) -> PyResult<Call> {

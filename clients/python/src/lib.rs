@@ -5,6 +5,8 @@ mod book;
 mod call;
 mod connection;
 mod cycle;
+mod feed;
+mod finder;
 mod fork;
 mod notifier;
 
@@ -16,6 +18,8 @@ mod _native {
         call::Call,
         connection::Connection,
         cycle::compute_fills,
+        feed::ChangeFeed,
+        finder::Finder,
         notifier::stop_callbacks,
     };
 

@@ -4,12 +4,16 @@ from ._async_client import AsyncClient
 from ._book import AsyncBook, Book
 from ._client import Client
 from ._errors import FolkringError, RefusedError, RejectedError, UnknownOutcomeError
+from ._finder import AsyncLoopFinder, LoopFinder
 from ._models import (
+    ChangeEvent,
     Fill,
     FillPage,
     FillRecord,
+    FillStreamPage,
     FleetStatistics,
     Offer,
+    OfferChange,
     OfferPage,
     OfferStatus,
     Outcome,
@@ -34,19 +38,24 @@ from ._operations import (
 __all__ = [
     "AsyncBook",
     "AsyncClient",
+    "AsyncLoopFinder",
     "Book",
     "BookOffer",
     "Cancel",
     "CancelAll",
+    "ChangeEvent",
     "Client",
     "Edit",
     "Fill",
     "FillPage",
     "FillRecord",
+    "FillStreamPage",
     "FleetStatistics",
     "FolkringError",
     "Leg",
+    "LoopFinder",
     "Offer",
+    "OfferChange",
     "OfferPage",
     "OfferStatus",
     "Operation",

@@ -1,12 +1,24 @@
 """The asyncio client."""
 
 from collections.abc import AsyncIterator, Iterable, Sequence
+from datetime import datetime
 from typing import Self, Unpack
 
 from ._awaiting import await_call
 from ._book import AsyncBook
-from ._calls import CallFactory, ConnectOptions, prepare_connection
-from ._models import FillPage, FleetStatistics, OfferPage, Receipt, WriteResult
+from ._calls import CallFactory, ConnectOptions, prepare_connection, wait_for_events
+from ._finder import AsyncLoopFinder
+from ._models import (
+    ChangeEvent,
+    FillPage,
+    FillStreamPage,
+    FleetStatistics,
+    OfferPage,
+    Order,
+    Receipt,
+    StatusFilter,
+    WriteResult,
+)
 from ._operations import Operation
 
 
@@ -39,14 +51,36 @@ class AsyncClient:
         return await self._calls.get_snapshot(revision, page_size, page_token).run_async()
 
     async def list_member_offers(
-        self, member_id: int, *, page_size: int = 1000, page_token: str = ""
+        self,
+        member_id: int,
+        *,
+        status: StatusFilter = "open",
+        order: Order = "oldest",
+        page_size: int = 1000,
+        page_token: str = "",
     ) -> OfferPage:
-        return await self._calls.list_member_offers(member_id, page_size, page_token).run_async()
+        return await self._calls.list_member_offers(
+            member_id, status, order, page_size, page_token
+        ).run_async()
 
     async def list_member_fills(
-        self, member_id: int, *, page_size: int = 1000, page_token: str = ""
+        self,
+        member_id: int,
+        *,
+        order: Order = "oldest",
+        after_revision: int = 0,
+        start_time: datetime | None = None,
+        end_time: datetime | None = None,
+        page_size: int = 1000,
+        page_token: str = "",
     ) -> FillPage:
-        return await self._calls.list_member_fills(member_id, page_size, page_token).run_async()
+        call = self._calls.list_member_fills(
+            member_id, order, after_revision, start_time, end_time, page_size, page_token
+        )
+        return await call.run_async()
+
+    async def list_fills(self, *, page_size: int = 1000, page_token: str = "") -> FillPage:
+        return await self._calls.list_fills(page_size, page_token).run_async()
 
     async def get_proposal(self, proposal_id: str) -> WriteResult | None:
         return await self._calls.get_proposal(proposal_id).run_async()
@@ -61,6 +95,21 @@ class AsyncClient:
                 yield receipt
             after_revision = page.last_revision
 
+    async def follow_fills(self, after_revision: int = 0) -> AsyncIterator[FillStreamPage]:
+        while True:
+            page = await self._calls.wait_for_fills(after_revision).run_async()
+            yield page
+            after_revision = page.last_revision
+
+    async def follow_changes(self, after_revision: int | None = None) -> AsyncIterator[ChangeEvent]:
+        feed = self._calls.connection.open_feed(after_revision)
+        while True:
+            for event in await wait_for_events(feed).run_async():
+                yield event
+
     async def open_book(self) -> AsyncBook:
         replica = await await_call(self._calls.connection.open_replica())
         return AsyncBook(replica)
+
+    async def open_loop_finder(self, *, thread_count: int = 1) -> AsyncLoopFinder:
+        return AsyncLoopFinder(await await_call(self._calls.connection.open_finder(thread_count)))

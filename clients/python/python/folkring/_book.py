@@ -27,8 +27,15 @@ class _BookQueries:
         """Return the goods that some offer gives."""
         return self._replica.list_goods()
 
-    def list_offers(self, *, give_good: int | None = None, want_good: int | None = None) -> list[BookOffer]:
-        """Return the offers that match both filters, in no particular order."""
+    def list_offers(
+        self, *, give_good: int | None = None, want_good: int | None = None, limit: int | None = None
+    ) -> list[BookOffer]:
+        """Return the offers that match both filters: all in no particular order, or the best `limit`.
+
+        The best offer comes first. It has the highest `limit_give / limit_receive` in a matching alternative.
+        """
+        if limit is not None:
+            return self._replica.list_best_offers(give_good, want_good, limit)
         return self._replica.list_offers(give_good, want_good)
 
     def take_changed_offers(self, max_count: int = 1000) -> list[BookOffer]:

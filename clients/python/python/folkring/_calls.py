@@ -3,14 +3,25 @@
 import os
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Generic, TypedDict, TypeVar
 
 import msgspec
 
 from ._awaiting import await_call
-from ._models import FillPage, FleetStatistics, OfferPage, ReceiptPage, WriteResult
-from ._native import Call, Connection
+from ._models import (
+    ChangeEvent,
+    FillPage,
+    FillStreamPage,
+    FleetStatistics,
+    OfferPage,
+    Order,
+    ReceiptPage,
+    StatusFilter,
+    WriteResult,
+)
+from ._native import Call, ChangeFeed, Connection
 from ._operations import Operation
 
 T = TypeVar("T")
@@ -29,17 +40,20 @@ def prepare_connection(endpoints: str | Sequence[str] | None, options: ConnectOp
     endpoints = endpoints or os.environ.get("FOLKRING_ENDPOINT")
     if not endpoints:
         raise ValueError("pass endpoints or set FOLKRING_ENDPOINT; `folkring cluster status` lists them")
-    token = options.get("token")
+    token: str | Path | None = options.get("token")
     if token is None:
         token_file = options.get("token_file") or os.environ.get("FOLKRING_TOKEN_FILE")
         if not token_file:
             raise ValueError("pass token or token_file, or set FOLKRING_TOKEN_FILE")
-        token = Path(token_file).read_text()
+        token = Path(token_file)
     ca_file = options.get("ca_file") or os.environ.get("FOLKRING_CA_FILE")
+    for path in (token, Path(ca_file) if ca_file else None):
+        if isinstance(path, Path):
+            path.stat()  # Raises FileNotFoundError, which the native client would report as a FolkringError.
     return Connection.connect(
         endpoints.split(",") if isinstance(endpoints, str) else list(endpoints),
         token,
-        Path(ca_file).read_text() if ca_file else None,
+        Path(ca_file) if ca_file else None,
         options.get("request_timeout_s", 30.0),
     )
 
@@ -83,13 +97,30 @@ class CallFactory:
         request = {"revision": revision, "page_size": page_size, "page_token": page_token}
         return self._prepare_read("get_snapshot", request, OfferPage)
 
-    def list_member_offers(self, member_id: int, page_size: int, page_token: str) -> JsonCall[OfferPage]:
+    def list_member_offers(
+        self, member_id: int, status: StatusFilter, order: Order, page_size: int, page_token: str
+    ) -> JsonCall[OfferPage]:
         request = {"member_id": member_id, "page_size": page_size, "page_token": page_token}
-        return self._prepare_read("list_member_offers", request, OfferPage)
+        return self._prepare_read(
+            "list_member_offers", request | {"status": status, "order": order}, OfferPage
+        )
 
-    def list_member_fills(self, member_id: int, page_size: int, page_token: str) -> JsonCall[FillPage]:
-        request = {"member_id": member_id, "page_size": page_size, "page_token": page_token}
-        return self._prepare_read("list_member_fills", request, FillPage)
+    def list_member_fills(
+        self,
+        member_id: int,
+        order: Order,
+        after_revision: int,
+        start_time: datetime | None,
+        end_time: datetime | None,
+        page_size: int,
+        page_token: str,
+    ) -> JsonCall[FillPage]:
+        request = {"member_id": member_id, "order": order, "page_size": page_size, "page_token": page_token}
+        bounds = {"after_revision": after_revision, "start_time": start_time, "end_time": end_time}
+        return self._prepare_read("list_member_fills", request | bounds, FillPage)
+
+    def list_fills(self, page_size: int, page_token: str) -> JsonCall[FillPage]:
+        return self._prepare_read("list_fills", {"page_size": page_size, "page_token": page_token}, FillPage)
 
     def get_proposal(self, proposal_id: str) -> JsonCall[WriteResult | None]:
         return self._prepare_read("get_proposal", proposal_id, WriteResult | None)
@@ -99,3 +130,10 @@ class CallFactory:
 
     def wait_for_receipts(self, after_revision: int) -> JsonCall[ReceiptPage]:
         return self._prepare_read("wait_for_receipts", after_revision, ReceiptPage)
+
+    def wait_for_fills(self, after_revision: int) -> JsonCall[FillStreamPage]:
+        return self._prepare_read("wait_for_fills", after_revision, FillStreamPage)
+
+
+def wait_for_events(feed: ChangeFeed) -> JsonCall[list[ChangeEvent]]:
+    return JsonCall(feed.wait_for_events(), list[ChangeEvent])

@@ -1,11 +1,23 @@
 """The synchronous client."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import datetime
 from typing import Self, Unpack
 
 from ._book import Book
-from ._calls import CallFactory, ConnectOptions, prepare_connection
-from ._models import FillPage, FleetStatistics, OfferPage, Receipt, WriteResult
+from ._calls import CallFactory, ConnectOptions, prepare_connection, wait_for_events
+from ._finder import LoopFinder
+from ._models import (
+    ChangeEvent,
+    FillPage,
+    FillStreamPage,
+    FleetStatistics,
+    OfferPage,
+    Order,
+    Receipt,
+    StatusFilter,
+    WriteResult,
+)
 from ._operations import Operation
 
 
@@ -40,11 +52,38 @@ class Client:
         """Read one page of the open offers. All pages have the first page's revision."""
         return self._calls.get_snapshot(revision, page_size, page_token).run_blocking()
 
-    def list_member_offers(self, member_id: int, *, page_size: int = 1000, page_token: str = "") -> OfferPage:
-        return self._calls.list_member_offers(member_id, page_size, page_token).run_blocking()
+    def list_member_offers(
+        self,
+        member_id: int,
+        *,
+        status: StatusFilter = "open",
+        order: Order = "oldest",
+        page_size: int = 1000,
+        page_token: str = "",
+    ) -> OfferPage:
+        """Read one page of a member's offers, ordered by the time of their posts."""
+        return self._calls.list_member_offers(member_id, status, order, page_size, page_token).run_blocking()
 
-    def list_member_fills(self, member_id: int, *, page_size: int = 1000, page_token: str = "") -> FillPage:
-        return self._calls.list_member_fills(member_id, page_size, page_token).run_blocking()
+    def list_member_fills(
+        self,
+        member_id: int,
+        *,
+        order: Order = "oldest",
+        after_revision: int = 0,
+        start_time: datetime | None = None,
+        end_time: datetime | None = None,
+        page_size: int = 1000,
+        page_token: str = "",
+    ) -> FillPage:
+        """Read one page of a member's fills with `start_time <= committed_at < end_time`."""
+        call = self._calls.list_member_fills(
+            member_id, order, after_revision, start_time, end_time, page_size, page_token
+        )
+        return call.run_blocking()
+
+    def list_fills(self, *, page_size: int = 1000, page_token: str = "") -> FillPage:
+        """Read one page of all fills, grouped by member. All pages have the first page's revision."""
+        return self._calls.list_fills(page_size, page_token).run_blocking()
 
     def get_proposal(self, proposal_id: str) -> WriteResult | None:
         """Look up one of the caller's proposals. None means that nothing has committed so far."""
@@ -61,7 +100,24 @@ class Client:
             yield from page.receipts
             after_revision = page.last_revision
 
+    def follow_fills(self, after_revision: int = 0) -> Iterator[FillStreamPage]:
+        """Yield each fill after `after_revision` once, owners' fills included, waiting for new ones."""
+        while True:
+            page = self._calls.wait_for_fills(after_revision).run_blocking()
+            yield page
+            after_revision = page.last_revision
+
+    def follow_changes(self, after_revision: int | None = None) -> Iterator[ChangeEvent]:
+        """Yield each change after `after_revision` once. The default is the revision at the first `next`."""
+        feed = self._calls.connection.open_feed(after_revision)
+        while True:
+            yield from wait_for_events(feed).run_blocking()
+
     def open_book(self) -> Book:
         """Download the open offers and keep them current for as long as the result is referenced."""
         replica = self._calls.connection.open_replica().run_blocking()
         return Book(replica)
+
+    def open_loop_finder(self, *, thread_count: int = 1) -> LoopFinder:
+        """Start a loop search over a replica of its own, which searches on `thread_count` threads."""
+        return LoopFinder(self._calls.connection.open_finder(thread_count).run_blocking())

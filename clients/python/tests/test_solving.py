@@ -1,0 +1,49 @@
+"""Ranked replica queries and the bound loop search."""
+
+import asyncio
+
+import pytest
+from test_client import build_ring
+
+from folkring import AsyncClient, Cancel, Client, Leg, Post, Proposal, Want
+
+
+def test_limit_returns_the_best_rates_first(client: Client) -> None:
+    posts = [
+        Post(member_id=rate, give_good=1 + rate % 2, quantity=1, wants=[Want(9, rate, 10)])
+        for rate in (3, 8, 5, 7, 4)
+    ]
+    offers = [result.get_offer() for result in client.write_batch(posts)]
+    book = client.open_book()
+    assert [offer.member_id for offer in book.list_offers(want_good=9, limit=3)] == [8, 7, 5]
+    assert [offer.member_id for offer in book.list_offers(give_good=1, want_good=9, limit=3)] == [8, 4]
+    book.wait_for_revision(client.write(Cancel(member_id=7, offer_id=offers[3].offer_id)).revision)
+    assert [offer.member_id for offer in book.list_offers(want_good=9, limit=2)] == [8, 5]
+    with pytest.raises(ValueError, match="limit 1 needs give_good or want_good"):
+        book.list_offers(limit=1)
+
+
+def test_found_loop_stays_reserved_until_its_release(client: Client) -> None:
+    finder = client.open_loop_finder()
+    assert finder.find_loops(until_idle=True) == []
+    client.write_batch(build_ring(5))
+    [legs] = finder.find_loops(timeout_s=60)
+    assert finder.find_loops(timeout_s=0.3) == finder.find_loops(until_idle=True) == []
+    finder.release_loop(legs)
+    [repeated_legs] = finder.find_loops(until_idle=True)
+    assert set(repeated_legs) == set(legs)
+    finder.release_loop(legs, client.write(Proposal(legs)).raise_for_outcome())
+    assert finder.find_loops(until_idle=True) == []
+    with pytest.raises(ValueError, match="thread_count 0"):
+        client.open_loop_finder(thread_count=0)
+
+
+def test_async_finder_returns_at_most_max_count_loops(client: Client) -> None:
+    client.write_batch(post for _ in range(3) for post in build_ring(1))
+
+    async def find_twice() -> list[list[list[Leg]]]:
+        finder = await (await AsyncClient.connect()).open_loop_finder(thread_count=2)
+        return [await finder.find_loops(1), await finder.find_loops(1)]
+
+    [first], [second] = asyncio.run(find_twice())
+    assert len({*first, *second}) == 6
