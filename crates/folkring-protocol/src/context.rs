@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use folkring_book::UnixMillis;
 
@@ -130,12 +129,6 @@ impl Context {
     /// Costs a map lookup, so call it per batch rather than per request.
     pub fn add_to_counter(&mut self, name: &'static str, amount: u64) {
         *self.counters.entry(name).or_default() += amount;
-    }
-
-    /// Adds one sample to a pair of counters: total microseconds and sample count.
-    pub fn record_duration(&mut self, [sum_name, count_name]: [&'static str; 2], duration: Duration) {
-        self.add_to_counter(sum_name, duration.as_micros() as u64);
-        self.count_event(count_name);
     }
 
     pub fn set_gauge(&mut self, name: &'static str, value: u64) {

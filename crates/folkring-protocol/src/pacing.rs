@@ -52,9 +52,21 @@ impl TickPacer {
         }
     }
 
+    fn get_interval_us(&self, context: &Context) -> u64 {
+        context.settings.batch_interval_us.max(1) * (1 + self.extra_interval_count)
+    }
+
+    /// Returns the time until the next tick and a tick's length, or `None` while a batch would leave at once.
+    pub fn find_next_tick(&self, context: &Context) -> Option<(Duration, Duration)> {
+        let interval_us = self.get_interval_us(context);
+        let wait_us = interval_us - context.cluster_clock.read_us(context.now) % interval_us;
+        (context.now < self.busy_until)
+            .then(|| (Duration::from_micros(wait_us), Duration::from_micros(interval_us)))
+    }
+
     /// Returns the current tick if a batch may be sent now; otherwise requests a poll for the next tick.
     pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
-        let interval_us = context.settings.batch_interval_us.max(1) * (1 + self.extra_interval_count);
+        let interval_us = self.get_interval_us(context);
         let clock_us = context.cluster_clock.read_us(context.now);
         let tick = (clock_us / interval_us) | (self.extra_interval_count << EXTRA_INTERVAL_SHIFT);
         if !self.is_waiting && context.now < self.busy_until {

@@ -42,8 +42,6 @@ struct Statistics {
     /// Stale proposals that the filter let through.
     unfiltered_count: u64,
     overload_refusal_count: u64,
-    commit_count: u64,
-    commit_latency_sum: Duration,
 }
 
 pub struct Gateway {
@@ -116,6 +114,11 @@ impl Gateway {
         self.outputs.drain(..)
     }
 
+    /// Returns the time until writes next leave and a tick's length, or `None` while they leave at once.
+    pub fn find_next_tick(&self, context: &Context) -> Option<(Duration, Duration)> {
+        self.proxy_link.send_pacer.find_next_tick(context)
+    }
+
     pub fn is_ready(&self, context: &Context) -> bool {
         self.subscriber.is_current(context)
     }
@@ -170,8 +173,6 @@ impl Gateway {
         match &result {
             WriteResult::Committed(_) => {
                 self.admission.record_latency(context, latency, self.proxy_link.in_flight_weight());
-                self.statistics.commit_count += 1;
-                self.statistics.commit_latency_sum += latency;
             }
             WriteResult::Rejected(rejection) if rejection.leg_index.is_some() => {
                 let is_stale = matches!(
@@ -293,8 +294,6 @@ impl RoleMachine for Gateway {
         context.set_gauge("gateway_stale_filtered", self.statistics.filtered_count);
         context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
         context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
-        context.set_gauge("stage_gateway_count", self.statistics.commit_count);
-        context.set_gauge("stage_gateway_us_sum", self.statistics.commit_latency_sum.as_micros() as u64);
         context.set_gauge("gateway_admission_window", self.admission.window.get_limit() as u64);
         context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
     }

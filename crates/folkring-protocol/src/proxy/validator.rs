@@ -111,7 +111,6 @@ impl Validator {
             return None;
         }
         self.selector.record_latency(latency);
-        context.record_duration(["stage_validate_us_sum", "stage_validate_count"], latency);
         self.rounds.remove(&name).map(|round| round.tick)
     }
 

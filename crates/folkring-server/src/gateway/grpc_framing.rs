@@ -147,7 +147,16 @@ impl RepeatedFieldWriter {
             self.buffer.reserve(1024);
             self.buffer.extend(encode_header(0));
         }
-        prost::encoding::message::encode(self.field_number, element, &mut self.buffer);
+        self.append_field(self.field_number, element);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.buffer.is_empty()
+    }
+
+    /// Adds a field to the last message, which must exist.
+    pub fn append_field(&mut self, field_number: u32, value: &impl Message) {
+        prost::encoding::message::encode(field_number, value, &mut self.buffer);
         let (header, message) = self.buffer[self.header_offset..].split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&encode_header(message.len()));
     }

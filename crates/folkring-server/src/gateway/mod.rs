@@ -35,6 +35,7 @@ mod result_queue;
 mod scrape;
 mod snapshot;
 mod statistics;
+mod tick_feedback;
 mod timing;
 mod visibility;
 mod writes;

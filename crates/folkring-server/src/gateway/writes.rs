@@ -1,6 +1,7 @@
 //! Authorizes and prepares writes, one at a time or as a stream of batches.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_stream::try_stream;
 use bytes::Bytes;
@@ -22,6 +23,9 @@ use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
 use super::timing::encode_stage_times;
+
+/// The number of `WriteResultBatch.tick_feedback`.
+const TICK_FEEDBACK_FIELD_NUMBER: u32 = 2;
 
 /// Has the encoding of a `TaggedResult`.
 #[derive(Message)]
@@ -88,50 +92,58 @@ impl Service {
         mut reader: MessageReader,
     ) -> impl Stream<Item = ApiResult<Bytes>> {
         try_stream! {
-                    let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
-                    // Dropped after the last submission, so that the channel closes after the last pending result.
-                    let mut sender = Some(sender);
-                    // `None` until the input ends.
-                    let mut input_status = None;
-                    let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
-                    let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
-                    loop {
-                        tokio::select! {
-                            biased;
-                            is_open = receiver.receive_results(&mut results) => {
-                                if !is_open {
-                                    break;
-                                }
-                                for (tag, result, stage_times) in results.iter().flatten() {
-                                    let result = Some(encode_compact_result(result));
-                                    let stage_times = stage_times.as_deref().map(encode_stage_times).unwrap_or_default();
-        writer.push_element(&v1::TaggedResult { tag: *tag, result, stage_times });
-                                }
-                                results.clear();
-                            }
-                            message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
-                                input_status = match message {
-                                    Ok(Some(message)) => match self.check_stream_access(&caller) {
-                                        Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
-                                        denial => Some(denial),
-                                    },
-                                    end => Some(end.map(drop)),
-                                };
-                            }
-                            () = intake.wait_for_permit(), if !intake.is_empty() => {}
+            let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
+            // Dropped after the last submission, so that the channel closes after the last pending result.
+            let mut sender = Some(sender);
+            // `None` until the input ends.
+            let mut input_status = None;
+            let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
+            let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
+            let mut tick_feedback = None;
+            loop {
+                tokio::select! {
+                    biased;
+                    is_open = receiver.receive_results(&mut results) => {
+                        if !is_open {
+                            break;
                         }
-                        while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
-                            self.submit_group(&caller, permit, sender, &mut writer)?;
+                        for (tag, result, stage_times) in results.iter().flatten() {
+                            let result = Some(encode_compact_result(result));
+                            let stage_times = stage_times.as_deref().map(encode_stage_times).unwrap_or_default();
+                            writer.push_element(&v1::TaggedResult { tag: *tag, result, stage_times });
                         }
-                        if input_status.is_some() && intake.is_empty() {
-                            sender = None;
-                        }
-                        if let Some(messages) = writer.take_messages() {
-                            yield receiver.track_messages(messages);
-                        }
+                        results.clear();
                     }
-                    input_status.transpose()?;
+                    message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
+                        if let Ok(Some(batch)) = &message {
+                            tick_feedback = self.core.ticks.compute_feedback(batch, Instant::now());
+                        }
+                        input_status = match message {
+                            Ok(Some(message)) => match self.check_stream_access(&caller) {
+                                Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
+                                denial => Some(denial),
+                            },
+                            end => Some(end.map(drop)),
+                        };
+                    }
+                    () = intake.wait_for_permit(), if !intake.is_empty() => {}
                 }
+                while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
+                    self.submit_group(&caller, permit, sender, &mut writer)?;
+                }
+                if input_status.is_some() && intake.is_empty() {
+                    sender = None;
+                }
+                // The feedback waits for a result, so that it needs no packet of its own.
+                if let Some(feedback) = tick_feedback.take_if(|_| !writer.is_empty()) {
+                    writer.append_field(TICK_FEEDBACK_FIELD_NUMBER, &feedback);
+                }
+                if let Some(messages) = writer.take_messages() {
+                    yield receiver.track_messages(messages);
+                }
+            }
+            input_status.transpose()?;
+        }
     }
 
     fn check_stream_access(&self, caller: &Caller) -> ApiResult<()> {

@@ -19,6 +19,7 @@ use crate::gateway::overload::Overload;
 use crate::gateway::result_pacer::ResultPacer;
 use crate::gateway::result_queue::TaggedResult;
 use crate::gateway::statistics::StatisticsLink;
+use crate::gateway::tick_feedback::TickSchedule;
 use crate::gateway::timing::TimingSampler;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
@@ -48,6 +49,7 @@ pub struct FrontEnd {
     recorder: WriteRecorder,
     timing_sampler: TimingSampler,
     overload: Arc<Overload>,
+    ticks: Arc<TickSchedule>,
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
@@ -62,6 +64,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         view: view.subscribe(),
         log_time: log_time.subscribe(),
         overload: overload.clone(),
+        ticks: Arc::default(),
     };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
@@ -78,6 +81,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         recorder,
         timing_sampler: TimingSampler::default(),
         overload,
+        ticks: handle.ticks.clone(),
     };
     (front_end, handle, log_receiver)
 }
@@ -92,6 +96,8 @@ impl FrontEnd {
     ) {
         // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
         self.result_pacer.request_poll(context);
+        self.ticks
+            .set_tick(core.find_next_tick(context).map(|(wait, length)| (Instant::now() + wait, length)));
         let max_submission_count = if self.overload.is_active() {
             MAX_SUBMISSIONS_PER_OVERLOADED_POLL
         } else {

@@ -22,6 +22,7 @@ use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
 use super::overload::Overload;
 use super::result_queue::ResultSender;
+use super::tick_feedback::TickSchedule;
 
 /// What the core knows about the cluster.
 #[derive(Clone, Default)]
@@ -71,6 +72,7 @@ pub struct CoreHandle {
     /// The time of the last log entry, and when that entry arrived.
     log_time: watch::Receiver<Option<(UnixMillis, Instant)>>,
     pub overload: Arc<Overload>,
+    pub ticks: Arc<TickSchedule>,
 }
 
 /// The valid writes of one [`WriteGroup`].
