@@ -10,6 +10,7 @@ mod command_line;
 mod disks;
 mod elasticity;
 mod faults;
+mod health;
 mod hosts;
 mod import;
 mod lifecycle;
