@@ -2,6 +2,7 @@
 //!
 //! Any number of nodes may crash, pause or be cut off. Synced data is lost on only one machine until the
 //! cluster is healthy again, and only one machine's clock is wrong.
+//! [`FaultKind::LostLog`] goes beyond that, and includes the operator's response.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,9 @@ use crate::{
     queue::EventQueue,
     trace,
 };
+
+/// Each of these faults takes about as long as a whole run without it.
+const MAX_LOST_LOG_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultKind {
@@ -49,6 +53,8 @@ pub enum FaultKind {
     SlotMove,
     /// An operator adds, drains, resumes or removes a machine.
     MachineChange,
+    /// Most or all sequencers lose their logs, and the operator accepts the surviving disks.
+    LostLog,
     /// One machine sends and receives at most 0.05 to 5 Mbit/s.
     BandwidthLimit,
     /// Up to 100 additional offers expire within a short time.
@@ -73,6 +79,7 @@ pub struct FaultInjector {
     wrong_clock_machine: Option<MachineId>,
     disk_snapshots: BTreeMap<NodeId, MemoryDiskSnapshot>,
     added_machine_count: usize,
+    lost_log_count: usize,
 }
 
 impl FaultInjector {
@@ -169,6 +176,14 @@ impl FaultInjector {
                 };
                 trace!(cluster, "fault: {command:?}");
                 clients.submit_read(cluster, ReadRequest::Admin(command), None);
+            }
+            // Undetected corruption could be on the only replica that has a transaction.
+            FaultKind::LostLog if self.damaged_machine.is_some_and(|(_, time)| time == Microseconds::MAX) => {
+            }
+            FaultKind::LostLog if self.lost_log_count == MAX_LOST_LOG_COUNT => {}
+            FaultKind::LostLog => {
+                self.lost_log_count += 1;
+                simulation.lose_log_and_recover();
             }
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptDisk => {
                 self.damage_disks(cluster, kind, repair_time)

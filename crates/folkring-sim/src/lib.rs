@@ -12,6 +12,7 @@ mod config;
 mod failover;
 mod faults;
 mod history;
+mod lost_log;
 mod operator;
 mod queue;
 mod runner;

@@ -2,7 +2,7 @@
 
 use folkring_sim::{RunOptions, run_seed, run_seeds};
 
-const RECOVERY_BRANCHES: [&str; 19] = [
+const RECOVERY_BRANCHES: [&str; 20] = [
     "controller_map_changes",
     "gateway_overdue_resends",
     "gateway_proxy_switches",
@@ -11,6 +11,7 @@ const RECOVERY_BRANCHES: [&str; 19] = [
     "proxy_abandoned_batches",
     "proxy_lagging_validations",
     "sequencer_corrupt_log_erased",
+    "sequencer_log_generations_started",
     "sequencer_log_truncations",
     "sequencer_membership_changes",
     "sequencer_snapshots_installed",

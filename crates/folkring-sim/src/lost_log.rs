@@ -1,0 +1,101 @@
+//! The random fault that destroys the sequencers' log under load, and the operator's response to it.
+
+use folkring_protocol::{Message, NodeId, Role};
+use rand::{
+    RngExt,
+    seq::{IteratorRandom, SliceRandom},
+};
+
+use crate::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, trace};
+
+impl Simulation {
+    pub(crate) fn lose_log_and_recover(&mut self) {
+        self.cluster.clear_faults();
+        self.recover_sequencers();
+        self.wait_until_healthy();
+        let mut lost = self.cluster.list_nodes(Role::Sequencer);
+        lost.shuffle(&mut self.cluster.random);
+        let survivor = lost.pop_if(|_| self.cluster.random.random_bool(0.8));
+        trace!(self.cluster, "fault: sequencers {lost:?} lose their logs");
+        self.spread_positions(survivor);
+
+        let mut snapshots = Vec::new();
+        for &node_id in &lost {
+            self.cluster.crash_node(node_id, CrashKind::PowerLoss);
+            snapshots.push(self.cluster.hosts[&node_id].disk.take_snapshot());
+            self.cluster.get_damaged_disk(node_id).wipe_disk();
+        }
+        // The relays' buffers would let the shards catch up.
+        for node_id in Vec::from_iter(self.cluster.hosts.keys().copied()) {
+            if matches!(self.cluster.hosts[&node_id].role, Role::Relay(_))
+                && self.cluster.random.random_bool(0.9)
+            {
+                self.cluster.crash_node(node_id, CrashKind::Kill);
+            }
+        }
+        self.cluster.clear_faults();
+        self.run_for(3 * SECOND);
+        if !self.repeat_disk_acceptance() {
+            // A refusal has changed nothing, so the cluster must continue if the disks are found again.
+            self.cluster.count_event("simulated_refused_recoveries");
+            for (&node_id, snapshot) in lost.iter().zip(&snapshots) {
+                self.cluster.crash_node(node_id, CrashKind::PowerLoss);
+                self.cluster.get_damaged_disk(node_id).restore_snapshot(snapshot);
+            }
+        }
+        self.cluster.clear_faults();
+        self.wait_until_healthy();
+    }
+
+    /// Lets the survivor, and then some replicas, fall behind the log.
+    fn spread_positions(&mut self, survivor: Option<NodeId>) {
+        if let Some(survivor) = survivor.filter(|_| self.cluster.random.random_bool(0.7)) {
+            self.cluster.crash_node(survivor, CrashKind::PowerLoss);
+        }
+        self.run_workload(30, 30 * MILLISECOND);
+        let (mut lagging, probability) = (Vec::new(), self.cluster.random.random_range(0.0..0.7));
+        for _ in 0..3 {
+            let replicas = self.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
+            lagging.extend(replicas.filter(|_| self.cluster.random.random_bool(probability)));
+            let lagging = lagging.clone();
+            self.cluster.network.intercept_messages(MessageFate::Drop, move |envelope| {
+                matches!(envelope.message, Message::FromPublisher(_) | Message::FetchedLog { .. })
+                    && lagging.contains(&envelope.to)
+            });
+            self.run_workload(10, MILLISECOND);
+        }
+    }
+
+    /// Returns false if the command is refused because a surviving loop depends on a lost write.
+    fn repeat_disk_acceptance(&mut self) -> bool {
+        if self.cluster.random.random() {
+            self.interrupt_disk_acceptance();
+        }
+        let mut result = None;
+        for _ in 0..4 {
+            if self.cluster.find_leader().is_some() {
+                return true;
+            }
+            result = self.execute_disk_acceptance();
+            if matches!(&result, Some(Err(reason)) if reason.contains("no disk has version")) {
+                return false;
+            }
+            self.run_for(3 * SECOND);
+        }
+        panic!("accepting the disks gave {result:?} and no leader: {}", self.cluster.describe_nodes());
+    }
+
+    /// Starts the command on a lossy network, and cuts the power of one machine while it runs.
+    fn interrupt_disk_acceptance(&mut self) {
+        self.cluster.network.loss_probability = self.cluster.random.random_range(0.0..0.1);
+        self.cluster.accept_surviving_disks();
+        let delay = 1 << self.cluster.random.random_range(8..21);
+        self.run_for(delay);
+        let machine_id = self.cluster.map.machines.keys().copied().choose(&mut self.cluster.random);
+        for node_id in self.cluster.list_machine_nodes(machine_id.expect("the cluster has machines")) {
+            self.cluster.crash_node(node_id, CrashKind::PowerLoss);
+        }
+        self.cluster.clear_faults();
+        self.run_for(5 * SECOND);
+    }
+}
