@@ -92,12 +92,13 @@ pub(crate) fn unescape_text(cell: &str) -> &str {
 /// Gives one result for references that a person would take for the same: those that differ only in letter case,
 /// Unicode form, the kind and length of spaces, or final periods.
 pub(crate) fn normalize_reference(reference: &str) -> CompactString {
-    let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(reference);
-    let mut normalized = CompactString::default();
-    for word in composed.trim_end_matches('.').split_whitespace() {
-        normalized.extend([word, " "]);
+    if reference.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let mut normalized = CompactString::from(reference.trim_end_matches('.'));
+        normalized.make_ascii_lowercase();
+        return normalized;
     }
-    normalized.to_lowercase()
+    let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(reference).to_lowercase();
+    Vec::from_iter(composed.trim_end_matches('.').split_whitespace()).join(" ").into()
 }
 
 #[cfg(test)]
@@ -148,6 +149,15 @@ mod tests {
             for (text, separator) in [(text, ","), (&swapped_text, ".")] {
                 assert_eq!(parse_integer(text, b',', separator.parse().ok()).ok(), expected, "{text}");
             }
+        }
+    }
+
+    #[test]
+    fn normalizes_ascii_and_other_references_alike() {
+        for (reference, expected) in
+            [("Ab-1.", "ab-1"), ("Ａｂ-1.", "ab-1"), ("A\u{a0} b", "a b"), ("E\u{301}", "é")]
+        {
+            assert_eq!(normalize_reference(reference), expected);
         }
     }
 

@@ -1,10 +1,10 @@
 //! Validates a whole offer file, and combines the rows of each offer.
 
-use std::collections::HashMap;
 use std::io::Read;
 
-use folkring_book::OfferTerms;
 use folkring_book::limits::MAX_WANT_COUNT;
+use folkring_book::{CompactString, OfferTerms};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::cell::normalize_reference;
 use crate::header::Column;
@@ -23,16 +23,20 @@ pub struct OfferFile {
 
 impl OfferFile {
     pub fn read(input: impl Read, format: FileFormat) -> Result<Self> {
-        let (mut rows, mut keys) = (Spool::new(), OfferKeys::new());
-        let ignored_columns = read_rows(input, format, |row| {
-            let reference = normalize_reference(&row.terms.client_reference);
-            keys.insert_key(row.terms.member_id, &reference);
-            Ok(rows.push(&reference, &row)?)
-        })?;
-        let mut file = Self { rows, keys, offer_count: 0, ignored_columns };
+        let mut rows = Spool::new();
+        let add_row = |row: Row| Ok(rows.push(&normalize_reference(&row.terms.client_reference), &row)?);
+        let ignored_columns = read_rows(input, format, add_row)?;
+        let mut file = Self { rows, keys: OfferKeys::new(), offer_count: 0, ignored_columns };
         for index in 0..file.batch_count() {
             let offers = file.read_batch(index)?;
-            check_spellings(&offers)?;
+            let references: Vec<_> =
+                offers.iter().map(|row| normalize_reference(&row.terms.client_reference)).collect();
+            check_spellings(&offers, &references)?;
+            // In a loop of their own, the filter's cache misses overlap.
+            offers
+                .iter()
+                .zip(&references)
+                .for_each(|(row, reference)| file.keys.insert_key(row.terms.member_id, reference));
             file.offer_count += offers.len() as u64;
         }
         Ok(file)
@@ -56,7 +60,7 @@ impl OfferFile {
 
 /// Combines the rows of each offer, or reports one that conflicts with the offer's first row.
 fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<Row>> {
-    let mut first_indexes = HashMap::with_capacity(rows.len());
+    let mut first_indexes = FxHashMap::with_capacity_and_hasher(rows.len(), FxBuildHasher);
     let mut offers: Vec<Row> = Vec::with_capacity(rows.len());
     rows.sort_by_key(|row| row.number);
     for row in rows {
@@ -71,11 +75,11 @@ fn merge_rows(mut rows: Vec<Row>) -> Result<Vec<Row>> {
 }
 
 /// One offer whose rows spell `offer_ref` in two ways would become two offers, each with the whole quantity.
-fn check_spellings(offers: &[Row]) -> Result<()> {
-    let mut first_rows = HashMap::with_capacity(offers.len());
-    for row in offers {
-        let OfferTerms { member_id, give_good, quantity, client_reference: reference, .. } = &row.terms;
-        let key = (normalize_reference(reference), row.offer_id, member_id, give_good, quantity);
+fn check_spellings(offers: &[Row], normalized_references: &[CompactString]) -> Result<()> {
+    let mut first_rows = FxHashMap::with_capacity_and_hasher(offers.len(), FxBuildHasher);
+    for (row, reference) in offers.iter().zip(normalized_references) {
+        let OfferTerms { member_id, give_good, quantity, .. } = &row.terms;
+        let key = (reference, row.offer_id, member_id, give_good, quantity);
         if let Some(first) = first_rows.insert(key, row) {
             let other = format!("{:?} in row {}", first.terms.client_reference, first.number);
             return Err(build_spelling_error(row, &other));

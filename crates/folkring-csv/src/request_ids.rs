@@ -1,14 +1,13 @@
 //! Derives an offer's request id from its `offer_ref` and terms. The cluster remembers such ids forever, so
 //! repeating an import, or resuming an interrupted one, posts each offer once.
 
-use std::collections::HashMap;
-
 use folkring_book::{OfferTerms, RequestId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Offers that differ only in the column `offer_id` have one hash and are in one batch. Each gets its own id.
 pub(crate) fn assign_request_ids(batch: Vec<OfferTerms>) -> impl Iterator<Item = (RequestId, OfferTerms)> {
-    let mut occurrence_counts = HashMap::with_capacity(batch.len());
+    let mut occurrence_counts = FxHashMap::with_capacity_and_hasher(batch.len(), FxBuildHasher);
     batch.into_iter().map(move |terms| {
         let hash = hash_terms(&terms);
         let count = occurrence_counts.entry((terms.member_id, hash)).or_insert(0_u64);
