@@ -1,4 +1,4 @@
-//! Simulated clients. They use the client library's retry and feed state machines, and record a history.
+//! Simulated clients. They use the client library's write scheduler and feed cursor, and record a history.
 
 mod feed;
 mod reads;
@@ -20,8 +20,8 @@ use crate::{
 };
 
 enum Timer {
-    SendAttempt(RequestIndex),
-    AttemptTimeout { request_index: RequestIndex, ticket: u64 },
+    PollWriter(usize),
+    SingleAttemptTimeout(RequestIndex),
     CheckSubscriber(usize),
 }
 
@@ -48,6 +48,7 @@ pub struct Clients {
     pub(crate) events: Vec<Event>,
     pub(crate) requests: Vec<writes::Request>,
     pub(crate) reads: Vec<CompletedRead>,
+    writers: Vec<writes::Writer>,
     subscribers: Vec<feed::Subscriber>,
     timers: EventQueue<Timer>,
     calls: BTreeMap<u64, Call>,
@@ -61,10 +62,8 @@ impl Clients {
 
     pub(crate) fn run_next_timer(&mut self, cluster: &mut Cluster) {
         match self.timers.take_next_event() {
-            Some(Timer::SendAttempt(request_index)) => self.send_attempt(cluster, request_index),
-            Some(Timer::AttemptTimeout { request_index, ticket }) => {
-                self.end_attempt(cluster, request_index, ticket, None)
-            }
+            Some(Timer::PollWriter(writer_index)) => self.poll_writer(cluster, writer_index),
+            Some(Timer::SingleAttemptTimeout(request_index)) => self.expire_single_attempt(request_index),
             Some(Timer::CheckSubscriber(subscriber_index)) => {
                 self.check_subscriber(cluster, subscriber_index)
             }

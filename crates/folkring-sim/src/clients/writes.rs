@@ -1,18 +1,33 @@
-//! Writes, with retries under the same id.
+//! Writes. The client library's scheduler selects their gateways and retries them under the same id.
 
 use folkring_book::{Operation, UnknownCause, WriteRequest, WriteResult};
-use folkring_client_core::retry::{AttemptFailure, RetryDecision, RetryState};
-use folkring_protocol::{NodeId, gateway::PreparedWrite};
+use folkring_client_core::retry::{AttemptFailure, RetryDecision};
+use folkring_client_core::selection::GatewaySelector;
+use folkring_client_core::writes::{Route, WriteScheduler};
+use folkring_protocol::{NodeId, Role, gateway::PreparedWrite};
 use rand::RngExt;
 
 use super::{Clients, Purpose, Timer};
 use crate::{Cluster, Microseconds, cluster::Input, history::convert_attempt, trace};
+
+const TIMEOUT: WriteResult = WriteResult::Unknown(UnknownCause::Timeout);
+const MAX_BATCH_WRITE_COUNT: usize = 1024;
+
+/// One instance of the client library. There are as many as gateways.
+pub(super) struct Writer {
+    scheduler: WriteScheduler<RequestIndex>,
+    /// The time of the earliest timer that is set.
+    poll_time: Option<Microseconds>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestIndex(usize);
 
 pub struct Attempt {
     ticket: u64,
+    gateway: NodeId,
+    /// The writer's index and its tag. A request with a fixed gateway has no writer, and makes one attempt.
+    origin: Option<(usize, u64)>,
     pub sent_at: Microseconds,
     /// The gateway's result and its time, even if the client never received it.
     pub result: Option<(WriteResult, Microseconds)>,
@@ -23,14 +38,10 @@ pub struct Request {
     pub attempts: Vec<Attempt>,
     /// What the client reported to its caller.
     pub result: Option<WriteResult>,
-    /// A request with a fixed gateway makes one attempt.
-    fixed_gateway: Option<NodeId>,
-    retry_state: RetryState,
-    awaited_ticket: Option<u64>,
 }
 
 impl Clients {
-    /// Starts a write that is retried on random gateways, or attempted once on `fixed_gateway`.
+    /// Starts a write on a random writer, or attempts it once on `fixed_gateway`.
     pub fn submit_write(
         &mut self,
         cluster: &mut Cluster,
@@ -38,30 +49,108 @@ impl Clients {
         fixed_gateway: Option<NodeId>,
     ) -> RequestIndex {
         let request_index = RequestIndex(self.requests.len());
-        self.requests.push(Request {
-            request: request.clone(),
-            attempts: Vec::new(),
-            result: None,
-            fixed_gateway,
-            retry_state: RetryState::new(cluster.now),
-            awaited_ticket: None,
-        });
-        self.send_attempt(cluster, request_index);
+        let result = PreparedWrite::new(request.clone(), &mut Vec::new()).err().map(WriteResult::Rejected);
+        let is_valid = result.is_none();
+        self.requests.push(Request { request: request.clone(), attempts: Vec::new(), result });
+        match fixed_gateway {
+            _ if !is_valid => {}
+            Some(gateway) => {
+                self.send_attempt(cluster, request_index, gateway, None);
+                let deadline = cluster.now + self.retry_policy.attempt_timeout_us;
+                self.timers.schedule_event(deadline, Timer::SingleAttemptTimeout(request_index));
+            }
+            None => {
+                let writer_index = self.select_writer(cluster);
+                self.writers[writer_index].scheduler.submit_write(request_index, Route::Usual, cluster.now);
+                self.poll_writer(cluster, writer_index);
+            }
+        }
         request_index
+    }
+
+    /// Returns a random writer, which then knows the current gateways.
+    fn select_writer(&mut self, cluster: &mut Cluster) -> usize {
+        let gateways =
+            Vec::from_iter(cluster.list_nodes(Role::Gateway).iter().map(|gateway| gateway.0 as usize));
+        for index in self.writers.len()..gateways.len() {
+            let selector = GatewaySelector::new(index, gateways.clone(), Vec::new(), cluster.random.random());
+            // No interval exceeds this timer resolution, so nothing is paced: a simulated client has no packet cost.
+            let scheduler = WriteScheduler::new(
+                selector,
+                self.retry_policy,
+                MAX_BATCH_WRITE_COUNT,
+                u64::MAX,
+                cluster.random.random(),
+            );
+            self.writers.push(Writer { scheduler, poll_time: None });
+        }
+        let writer_index = cluster.random.random_range(0..gateways.len());
+        self.writers[writer_index].scheduler.selector.set_gateways(gateways, Vec::new(), cluster.now);
+        writer_index
+    }
+
+    pub(super) fn poll_writer(&mut self, cluster: &mut Cluster, writer_index: usize) {
+        let (scheduler, now) = (&mut self.writers[writer_index].scheduler, cluster.now);
+        scheduler.policy = self.retry_policy;
+        // A client notices a refused connection at once.
+        let is_running = |gateway: usize| cluster.is_running(NodeId(gateway as u32));
+        for _ in 0..cluster.hosts.len() {
+            let gateway = scheduler.selector.active();
+            if is_running(gateway) {
+                break;
+            }
+            scheduler.selector.handle_failure(gateway, now);
+        }
+        if !is_running(scheduler.selector.standby()) {
+            scheduler.selector.handle_failure(scheduler.selector.standby(), now);
+        }
+        for gateway in Vec::from_iter(scheduler.list_streams().filter(|&gateway| is_running(gateway))) {
+            scheduler.handle_open(gateway);
+        }
+        for (_, tag) in scheduler.poll_timeouts(now) {
+            self.fail_attempt(cluster, (writer_index, tag), AttemptFailure::Unknown, TIMEOUT);
+        }
+        while let Some(batch) = self.writers[writer_index].scheduler.poll_batch(now) {
+            for tag in batch.tags {
+                let request_index = *self.writers[writer_index]
+                    .scheduler
+                    .get_payload(tag)
+                    .expect("a batch holds pending writes");
+                self.send_attempt(
+                    cluster,
+                    request_index,
+                    NodeId(batch.gateway as u32),
+                    Some((writer_index, tag)),
+                );
+            }
+        }
+        let Writer { scheduler, poll_time } = &mut self.writers[writer_index];
+        if let Some(deadline) = scheduler.get_deadline_us()
+            && poll_time.is_none_or(|time| time <= now || deadline < time)
+        {
+            *poll_time = Some(deadline);
+            self.timers.schedule_event(deadline, Timer::PollWriter(writer_index));
+        }
+    }
+
+    pub(super) fn expire_single_attempt(&mut self, request_index: RequestIndex) {
+        self.requests[request_index.0].result.get_or_insert(TIMEOUT);
     }
 
     pub fn get_result(&self, request_index: RequestIndex) -> Option<&WriteResult> {
         self.requests[request_index.0].result.as_ref()
     }
 
-    pub(super) fn send_attempt(&mut self, cluster: &mut Cluster, request_index: RequestIndex) {
-        let state = &mut self.requests[request_index.0];
-        let write = match PreparedWrite::new(state.request.clone(), &mut Vec::new()) {
-            Ok(write) => write,
-            Err(rejection) => return state.result = Some(WriteResult::Rejected(rejection)),
-        };
-        let gateway = state.fixed_gateway;
-        let ticket = self.call_gateway(cluster, gateway, Purpose::Write(request_index), |ticket| {
+    fn send_attempt(
+        &mut self,
+        cluster: &mut Cluster,
+        request_index: RequestIndex,
+        gateway: NodeId,
+        origin: Option<(usize, u64)>,
+    ) {
+        let write = PreparedWrite::new(self.requests[request_index.0].request.clone(), &mut Vec::new())
+            .expect("an invalid request is not sent");
+        let ticket = self.call_gateway(cluster, Some(gateway), Purpose::Write(request_index), |ticket| {
             Input::Write(ticket, write)
         });
         let state = &mut self.requests[request_index.0];
@@ -72,10 +161,7 @@ impl Clients {
             state.request.request_id,
             state.request.operation
         );
-        state.attempts.push(Attempt { ticket, sent_at: cluster.now, result: None });
-        state.awaited_ticket = Some(ticket);
-        let deadline = cluster.now + self.retry_policy.attempt_timeout_us;
-        self.timers.schedule_event(deadline, Timer::AttemptTimeout { request_index, ticket });
+        state.attempts.push(Attempt { ticket, gateway, origin, sent_at: cluster.now, result: None });
     }
 
     pub(super) fn handle_write_result(
@@ -91,53 +177,54 @@ impl Clients {
             cluster.verify_acknowledgement(commit.revision);
         }
         let attempt = state.attempts.iter_mut().find(|attempt| attempt.ticket == ticket);
-        attempt.expect("the ticket belongs to this request").result = Some((result.clone(), cluster.now));
-        if !cluster.random.random_bool(self.response_loss_probability) {
-            self.end_attempt(cluster, request_index, ticket, Some(result));
-        }
-    }
-
-    /// `result` is `None` after a timeout.
-    pub(super) fn end_attempt(
-        &mut self,
-        cluster: &mut Cluster,
-        request_index: RequestIndex,
-        ticket: u64,
-        result: Option<WriteResult>,
-    ) {
-        let state = &mut self.requests[request_index.0];
-        if state.awaited_ticket.take_if(|awaited| *awaited == ticket).is_none() {
+        let attempt = attempt.expect("the ticket belongs to this request");
+        attempt.result = Some((result.clone(), cluster.now));
+        if cluster.random.random_bool(self.response_loss_probability) {
             return;
         }
-        let timeout = WriteResult::Unknown(UnknownCause::Timeout);
-        let result = result.unwrap_or(timeout.clone());
-        let failure = match result {
-            _ if state.fixed_gateway.is_some() => return state.result = Some(result),
-            WriteResult::Refused(_) => AttemptFailure::Refused,
-            WriteResult::Unknown(UnknownCause::Timeout) => AttemptFailure::Unknown,
-            _ => return state.result = Some(result),
+        let Some(origin @ (writer_index, tag)) = attempt.origin else {
+            state.result.get_or_insert(result);
+            return;
         };
-        cluster.count_event("simulated_failed_attempts");
-        match state.retry_state.handle_failure(
-            &self.retry_policy,
-            failure,
-            cluster.now,
-            cluster.random.random(),
-        ) {
-            RetryDecision::RetryAt(time) => {
-                self.timers.schedule_event(time, Timer::SendAttempt(request_index))
+        match result {
+            WriteResult::Refused(_) => self.fail_attempt(cluster, origin, AttemptFailure::Refused, result),
+            WriteResult::Unknown(UnknownCause::Timeout) => {
+                self.fail_attempt(cluster, origin, AttemptFailure::Unknown, result)
             }
-            RetryDecision::ReportRefused => {
-                // The client claims that none of its attempts had an effect.
-                let are_all_refused = state
-                    .attempts
-                    .iter()
-                    .all(|attempt| matches!(attempt.result, Some((WriteResult::Refused(_), _))));
-                assert!(are_all_refused, "the client reports a refusal after an unknown attempt");
-                state.result = Some(result);
+            _ => {
+                let (gateway, is_commit) =
+                    (attempt.gateway.0 as usize, matches!(result, WriteResult::Committed(_)));
+                if self.writers[writer_index]
+                    .scheduler
+                    .handle_verdict(gateway, tag, is_commit, cluster.now)
+                    .is_some()
+                {
+                    state.result = Some(result);
+                }
             }
-            RetryDecision::ReportUnknown => state.result = Some(timeout),
         }
+        self.poll_writer(cluster, writer_index);
+    }
+
+    fn fail_attempt(
+        &mut self,
+        cluster: &mut Cluster,
+        (writer_index, tag): (usize, u64),
+        failure: AttemptFailure,
+        result: WriteResult,
+    ) {
+        cluster.count_event("simulated_failed_attempts");
+        let scheduler = &mut self.writers[writer_index].scheduler;
+        let Some((write, decision)) = scheduler.handle_failure(tag, failure, cluster.now) else { return };
+        let state = &mut self.requests[write.payload.0];
+        if decision == RetryDecision::ReportUnknown {
+            return state.result = Some(TIMEOUT);
+        }
+        // The client claims that none of its attempts had an effect.
+        let are_all_refused =
+            state.attempts.iter().all(|attempt| matches!(attempt.result, Some((WriteResult::Refused(_), _))));
+        assert!(are_all_refused, "the client reports a refusal after an unknown attempt");
+        state.result = Some(result);
     }
 
     /// Adds all attempts to the history. A lost result counts too, since a client could have received it.
