@@ -82,6 +82,13 @@ fn list_read_gateways(gateways: &[Arc<Gateway>]) -> impl Iterator<Item = &Arc<Ga
 
 impl GatewayPool {
     pub async fn connect(options: &ClientOptions) -> Result<Arc<Self>> {
+        let pool = Self::create(options)?;
+        pool.discover_gateways().await?;
+        tokio::spawn(maintain_pool(Arc::downgrade(&pool)));
+        Ok(pool)
+    }
+
+    fn create(options: &ClientOptions) -> Result<Arc<Self>> {
         if options.endpoints.is_empty() {
             return Err(Error::new(Reason::InvalidArgument, "endpoints is empty; name at least one gateway"));
         }
@@ -100,8 +107,6 @@ impl GatewayPool {
             acknowledged_revision: AtomicU64::new(0),
         });
         options.endpoints.iter().try_for_each(|endpoint| pool.add_gateway(endpoint, true))?;
-        pool.discover_gateways().await?;
-        tokio::spawn(maintain_pool(Arc::downgrade(&pool)));
         Ok(pool)
     }
 
@@ -291,5 +296,38 @@ async fn maintain_pool(pool: Weak<GatewayPool>) {
         if discovered_at.elapsed() >= DISCOVERY_INTERVAL && pool.discover_gateways().await.is_ok() {
             discovered_at = Instant::now();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_endpoints(indexes: &[usize]) -> Vec<String> {
+        indexes.iter().map(|index| format!("http://127.0.0.1:{}", index + 1)).collect()
+    }
+
+    #[test]
+    fn writes_and_reads_follow_the_preferences_of_the_latest_list() {
+        let options = ClientOptions::new(format_endpoints(&[0]), "token".into(), None);
+        let pool = GatewayPool::create(&ClientOptions { client_index: Some(0), ..options }).unwrap();
+        let apply_list = |writers: &[usize], readers: &[usize]| {
+            let [endpoints, write_endpoints, read_endpoints] =
+                [&[0, 1, 2, 3], writers, readers].map(format_endpoints);
+            pool.apply_list(&v1::GatewayList {
+                endpoints,
+                write_endpoints,
+                read_endpoints,
+                ..Default::default()
+            });
+            (pool.get_list_version(), pool.list_write_gateways(), pool.get_feed_gateway().index)
+        };
+        assert_eq!(apply_list(&[], &[]), (1, (vec![0, 1, 2, 3], vec![]), 2));
+        assert_eq!(apply_list(&[0, 2], &[1, 3]), (2, (vec![0, 2], vec![1, 3]), 3));
+        assert_eq!(apply_list(&[0, 2], &[1, 3]).0, 2);
+        assert!((0..8).all(|_| [1, 3].contains(&pool.select_gateway().index)));
+        assert_eq!(pool.select_replacement(&[3]).unwrap().index, 1);
+        [1, 3].into_iter().for_each(|index| pool.mark_unhealthy(&pool.get_gateway(index)));
+        assert!([0, 2].contains(&pool.select_gateway().index));
     }
 }

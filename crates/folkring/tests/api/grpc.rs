@@ -277,3 +277,16 @@ async fn names_the_accepted_encoding_when_a_call_is_compressed() {
     assert_eq!(status.code(), tonic::Code::Unimplemented);
     assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
 }
+
+#[tokio::test]
+async fn only_a_batch_with_a_send_time_gets_tick_feedback() {
+    let api = Api::for_role(Role::Trader, None);
+    for send_time_us in [None, Some(7_000_000)] {
+        let batch = v1::WriteBatch { send_time_us, ..create_batch([create_post_operation(json!({}))]) };
+        let batches = api.create_stub().stream_writes(stream::iter([batch])).await.unwrap().into_inner();
+        let [batch] = &batches.try_collect::<Vec<_>>().await.unwrap()[..] else {
+            panic!("expected one batch")
+        };
+        assert_eq!((batch.results.len(), batch.tick_feedback.is_some()), (1, send_time_us.is_some()));
+    }
+}
