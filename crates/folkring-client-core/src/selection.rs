@@ -5,9 +5,9 @@
 //! over when the active one fails.
 //!
 //! Latency alone does not tell a slow gateway from a slow cluster. So a *trial* alternates a few batches between
-//! the two gateways, and the client moves if the standby commits clearly faster. A trial starts when latency rises,
-//! and otherwise every few seconds. A client that has moved tries its assigned gateway, and returns unless that is
-//! clearly slower.
+//! the two gateways, and the client moves if the standby commits clearly faster twice in a row. A trial starts when
+//! latency rises, and otherwise every few seconds. A client that has moved tries its assigned gateway, and returns
+//! unless that is clearly slower.
 //!
 //! Only commits count, because a gateway that is cut off from its cluster still rejects stale proposals quickly.
 //! Hundreds of clients see the same events, so each draws its standby at random. See `journal/one-client.md`.
@@ -65,6 +65,8 @@ struct Trial {
     active: Samples,
     standby: Samples,
     was_standby_selected: bool,
+    /// Whether the active gateway has lost the previous trial. One stall can cause that.
+    is_repetition: bool,
 }
 
 /// The state of the client's write stream to the standby gateway.
@@ -194,7 +196,7 @@ impl GatewaySelector {
 
     /// Reports the time from a batch's transmission to its first commit.
     pub fn record_latency(&mut self, gateway: usize, latency_us: u64, now_us: u64) {
-        let latency_us = latency_us as f64;
+        let (sent_us, latency_us) = (now_us.saturating_sub(latency_us), latency_us as f64);
         if gateway == self.active {
             let recent_us = self.recent_latency_us.get_or_insert(latency_us);
             *recent_us += (latency_us - *recent_us) / 4.0;
@@ -203,6 +205,8 @@ impl GatewaySelector {
             }
         }
         let samples = match &mut self.trial {
+            // The backlog of the stall that started the trial says nothing about the time after it.
+            Some(trial) if sent_us < trial.started_us => return,
             Some(trial) if gateway == self.active => &mut trial.active,
             Some(trial) if gateway == self.standby => &mut trial.standby,
             _ => return,
@@ -244,7 +248,7 @@ impl GatewaySelector {
     }
 
     fn evaluate_trial(&mut self, now_us: u64) {
-        let Some(Trial { active, standby, .. }) = self.trial else { return };
+        let Some(Trial { active, standby, is_repetition, .. }) = self.trial else { return };
         let (active_us, standby_us) = (active.get_latency_us(), standby.get_latency_us());
         let sample_count = active.count.min(standby.count);
         let is_slower = |latency_us, reference_us| {
@@ -260,7 +264,12 @@ impl GatewaySelector {
         self.failure_times_us.retain(|&gateway, failed_us| {
             gateway != self.standby && now_us < *failed_us + FAILURE_RETENTION_US
         });
-        if is_active_slower || !is_standby_slower && self.standby == self.get_assigned_gateway() {
+        let can_return = !is_standby_slower && self.standby == self.get_assigned_gateway();
+        if is_active_slower && !is_repetition && !can_return {
+            self.trial = Some(Trial { started_us: now_us, is_repetition: true, ..Trial::default() });
+            return;
+        }
+        if is_active_slower || can_return {
             (self.usual_latency_us, self.recent_latency_us) = (standby_us, Some(standby_us));
             return self.move_to_standby(now_us);
         }

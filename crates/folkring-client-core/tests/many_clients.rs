@@ -44,6 +44,8 @@ struct Model {
     conditions: [Condition; GATEWAY_COUNT],
     /// By arrival time: the client, the gateway, the tag, and whether the write committed, or `None` for a refusal.
     results: BTreeMap<u64, Vec<ModelResult>>,
+    /// Whether each gateway stalls for 80 ms every 3 s, at a time of its own.
+    has_stalls: bool,
     now_ms: u64,
     random: SmallRng,
 }
@@ -64,6 +66,7 @@ impl Model {
             clients: clients.collect(),
             conditions: [HEALTHY; GATEWAY_COUNT],
             results: BTreeMap::new(),
+            has_stalls: false,
             now_ms: 0,
             random: SmallRng::seed_from_u64(1),
         };
@@ -107,7 +110,8 @@ impl Model {
             observations.message_counts[batch.gateway] += 1;
             observations.transmitted_count += batch.tags.len() as u64;
             client.pacer.handle_feedback(TICK_MS * 1_000, now_us.next_multiple_of(TICK_MS * 1_000));
-            let commit_latency_ms = self.random.random_range(15..35);
+            let stall_ms = 80_u64.saturating_sub((self.now_ms + 187 * batch.gateway as u64) % 3_000);
+            let commit_latency_ms = self.random.random_range(15..35) + stall_ms * u64::from(self.has_stalls);
             for tag in batch.tags {
                 let (latency_ms, is_commit) =
                     match (self.conditions[batch.gateway], client.get_payload(tag).unwrap()) {
@@ -178,6 +182,15 @@ fn clients_leave_a_slow_or_overloaded_gateway_for_different_ones() {
         assert!((0..GATEWAY_COUNT).all(|gateway| model.count_clients(gateway) <= CLIENTS_PER_GATEWAY + 3));
         assert!(model.run_for(10).get_latency_ms(0.998) <= 35 + TICK_MS);
     }
+}
+
+#[test]
+fn short_stalls_of_all_gateways_move_few_clients() {
+    let mut model = Model::start();
+    model.has_stalls = true;
+    model.run_for(40);
+    let move_count: u64 = model.clients.iter().map(|client| client.selector.move_count()).sum();
+    assert!(move_count <= 10, "{move_count} moves");
 }
 
 #[test]
