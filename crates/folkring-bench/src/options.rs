@@ -46,7 +46,7 @@ pub struct RunOptions {
     #[arg(long, help_heading = "Generator")]
     pub worker_count: Option<usize>,
     /// Each worker passes the due requests to its clients once per interval
-    #[arg(long, default_value_t = 1000, help_heading = "Generator")]
+    #[arg(long, default_value_t = 500, help_heading = "Generator")]
     pub send_interval_us: u64,
     /// The most non-hot offers that this generator retains; it samples a larger share of the book
     #[arg(long, default_value_t = 100_000_000, help_heading = "Generator")]

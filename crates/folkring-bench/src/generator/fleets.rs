@@ -162,8 +162,8 @@ impl Fleets {
         }
     }
 
-    /// Builds the proposals of every read until `now_us`, and releases those that are due.
-    pub fn advance_time(&mut self, now_us: u64, replica: &Replica, dispatcher: &mut Dispatcher) {
+    /// Builds the proposals of every read until `now_us`.
+    pub fn build_proposals(&mut self, now_us: u64, replica: &Replica, dispatcher: &mut Dispatcher) {
         let mut processes = std::mem::take(&mut self.processes);
         processes.retain_mut(|process| {
             while process.next_us < process.end_us && process.get_build_time_us() <= now_us as f64 {
@@ -175,7 +175,9 @@ impl Fleets {
             process.next_us < process.end_us
         });
         self.processes = processes;
+    }
 
+    pub fn release_due_proposals(&mut self, now_us: u64, dispatcher: &mut Dispatcher) {
         while let Some((due_us, (buffer_index, handle))) = self.timers.pop_due(now_us) {
             let buffer = &mut self.buffers[buffer_index as usize];
             buffer.handles.extend(handle);

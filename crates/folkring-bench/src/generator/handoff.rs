@@ -5,9 +5,12 @@
 //! classifies the verdict against its replica, and its generator's history receives the attempts, because only
 //! that history has the offers.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use folkring_checker::event::{Attempt, Operation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use super::efficiency::Verdict;
 use super::request::ProposalAttributes;
@@ -48,6 +51,10 @@ pub(crate) struct Mailboxes {
     inboxes: Vec<Mutex<Vec<Handoff>>>,
     /// By generator.
     outboxes: Vec<Mutex<Outbox>>,
+    /// No outbox is due earlier.
+    earliest_due_us: AtomicU64,
+    /// Notified when the time that [`Self::flush_outboxes`] returned is too late.
+    pub due_time_changed: Notify,
 }
 
 impl Mailboxes {
@@ -55,6 +62,8 @@ impl Mailboxes {
         Self {
             generator_index,
             inboxes: (0..worker_count / generator_count).map(|_| Mutex::default()).collect(),
+            earliest_due_us: AtomicU64::new(u64::MAX),
+            due_time_changed: Notify::new(),
             outboxes: (0..generator_count).map(|_| Mutex::default()).collect(),
         }
     }
@@ -76,6 +85,9 @@ impl Mailboxes {
         outbox.due_us = if outbox.bytes.is_empty() { due_us } else { outbox.due_us.min(due_us) };
         outbox.bytes = postcard::to_extend(&(worker_index, handoff), std::mem::take(&mut outbox.bytes))
             .expect("a handoff can be encoded");
+        if due_us < self.earliest_due_us.fetch_min(due_us, Ordering::SeqCst) {
+            self.due_time_changed.notify_one();
+        }
     }
 
     /// Exchanges the inbox of a local worker with the empty `handoffs`, so that both keep their capacity.
@@ -83,9 +95,18 @@ impl Mailboxes {
         std::mem::swap(&mut *self.inboxes[worker_index % self.inboxes.len()].lock(), handoffs);
     }
 
-    /// Returns everything that waits for another generator, if any of it is due at `time_us`.
-    pub fn take_due_bytes(&self, generator_index: usize, time_us: u64) -> Option<Vec<u8>> {
-        let mut outbox = self.outboxes[generator_index].lock();
-        (!outbox.bytes.is_empty() && outbox.due_us <= time_us).then(|| std::mem::take(&mut outbox.bytes))
+    /// Passes each outbox that is due at `time_us` to `send_bytes`, with its generator's index. Returns the next due time.
+    pub fn flush_outboxes(&self, time_us: u64, mut send_bytes: impl FnMut(usize, Vec<u8>)) -> u64 {
+        self.earliest_due_us.store(u64::MAX, Ordering::SeqCst);
+        for (generator_index, mut outbox) in self.outboxes.iter().map(Mutex::lock).enumerate() {
+            if outbox.bytes.is_empty() {
+                continue;
+            } else if outbox.due_us <= time_us {
+                send_bytes(generator_index, std::mem::take(&mut outbox.bytes));
+            } else {
+                self.earliest_due_us.fetch_min(outbox.due_us, Ordering::SeqCst);
+            }
+        }
+        self.earliest_due_us.load(Ordering::SeqCst)
     }
 }

@@ -135,7 +135,13 @@ impl Worker {
         self.generate_requests(self.context.clock.get_time_us());
         let Self { context, schedule, replica, records, dispatcher, .. } = self;
         let mut recorder = Recorder { context, schedule, replica, records };
-        dispatcher.send_due_requests(context.clock.get_time_us(), &mut recorder)
+        let has_sent = dispatcher.send_due_requests(context.clock.get_time_us(), &mut recorder);
+        // These proposals are due one snapshot age later, so they must not delay the others.
+        if let Some(sources) = &mut self.sources {
+            sources.fleets.build_proposals(self.generated_until_us, replica, dispatcher);
+            self.receive_handoffs();
+        }
+        has_sent
     }
 
     /// Handles the responses that have arrived, and the timeouts.
@@ -179,9 +185,6 @@ impl Worker {
     }
 
     fn generate_requests(&mut self, now_us: u64) {
-        if self.sources.is_some() {
-            self.receive_handoffs();
-        }
         let Self { context, replica, records, dispatcher, .. } = self;
         let Some(RequestSources { traders, fleets, bulk_changes }) = &mut self.sources else {
             if let Some(loader) = &mut self.loader {
@@ -203,7 +206,7 @@ impl Worker {
             repost_count += change.count_pending_reposts();
         }
         traders.advance_time(now_us, repost_count, replica, dispatcher);
-        fleets.advance_time(now_us, replica, dispatcher);
+        fleets.release_due_proposals(now_us, dispatcher);
         self.generated_until_us = now_us;
     }
 

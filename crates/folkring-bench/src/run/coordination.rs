@@ -132,8 +132,9 @@ impl Generators {
             }
         };
         let first_address = stream.peer_addr()?;
+        let own_address = SocketAddr::new(stream.local_addr()?.ip(), first_address.port());
         let exchange_port =
-            self.exchange_listener.insert(bind_exchange_listener(first_address)?).local_addr()?.port();
+            self.exchange_listener.insert(bind_exchange_listener(own_address)?).local_addr()?.port();
         write_value(&stream, &Handshake { generator_id, fingerprint: self.fingerprint, exchange_port })?;
         ensure!(
             read_value::<bool>(&stream, 1)?,

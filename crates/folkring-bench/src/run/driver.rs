@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::host::set_real_time_priority;
+use super::host::{Priority, set_thread_priority};
 use crate::generator::{ChangeBatch, Context, EfficiencyTracker, Worker};
 use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
@@ -48,6 +48,7 @@ pub(super) struct Driver {
     inputs: Arc<InputQueue>,
     stage_results: mpsc::Sender<Result<()>>,
     stage: Stage,
+    has_several_cores: bool,
     is_real_time: bool,
     /// The worker has real-time priority only while it keeps its schedule.
     is_demoted_when_late: bool,
@@ -67,6 +68,7 @@ impl Driver {
             inputs,
             stage_results,
             stage: Stage::Waiting,
+            has_several_cores: super::count_cores() > 1,
             is_real_time: false,
             is_demoted_when_late: false,
             busy_time: Duration::ZERO,
@@ -113,8 +115,10 @@ impl Driver {
         let (is_running, core_count) = (matches!(stage, Stage::Running(_)), super::count_cores());
         let is_small_machine = core_count <= MAX_SMALL_MACHINE_CORE_COUNT;
         let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len();
-        Handle::current().spawn(async move { set_real_time_priority(is_running && is_small_machine) });
-        self.is_real_time = set_real_time_priority(is_running && (is_small_machine || is_busy));
+        let network_priority =
+            if is_running && is_small_machine { Priority::Network } else { Priority::Ordinary };
+        Handle::current().spawn(async move { set_thread_priority(network_priority) });
+        self.set_real_time(is_running && (is_small_machine || is_busy));
         self.is_demoted_when_late = self.is_real_time && !is_small_machine;
         self.stage = stage;
     }
@@ -127,8 +131,14 @@ impl Driver {
     /// to its core for that long.
     fn update_priority(&mut self, is_late: bool) {
         if self.is_demoted_when_late && self.is_real_time == is_late {
-            self.is_real_time = set_real_time_priority(!is_late);
+            self.set_real_time(!is_late);
         }
+    }
+
+    fn set_real_time(&mut self, is_real_time: bool) {
+        // On one core the worker must be able to yield to its clients. `RLIMIT_RTPRIO` may also allow only one level.
+        self.is_real_time = (is_real_time && self.has_several_cores && set_thread_priority(Priority::Worker))
+            || set_thread_priority(if is_real_time { Priority::Network } else { Priority::Ordinary });
     }
 
     fn apply_inputs(&mut self, deadline: Instant) -> ControlFlow<()> {
@@ -160,8 +170,8 @@ impl Driver {
 
     /// Returns whether the stage is complete.
     fn run_step(&mut self) -> Result<bool> {
-        if self.worker.send_requests() && self.is_real_time {
-            // The link thread has the same priority. If it shares this core, it writes the batch now.
+        if self.worker.send_requests() && self.is_real_time && !self.has_several_cores {
+            // The link thread has the same priority, and writes the batch now.
             std::thread::yield_now();
         }
         self.worker.handle_responses()?;

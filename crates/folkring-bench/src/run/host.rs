@@ -4,25 +4,34 @@ use folkring_server::host_usage::CpuTimes;
 use folkring_server::process_usage::read_process_usage;
 use serde::{Deserialize, Serialize};
 
-/// Lets the calling thread preempt all ordinary threads, or makes it ordinary again. Returns whether it now has
-/// real-time priority, which needs `CAP_SYS_NICE` or an `RLIMIT_RTPRIO` of at least 1.
+/// A thread preempts those with an earlier variant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Priority {
+    Ordinary,
+    Network,
+    Worker,
+}
+
+/// Returns whether the calling thread now has real-time priority, which needs `CAP_SYS_NICE` or an
+/// `RLIMIT_RTPRIO` of at least 1.
 ///
 /// On a machine with one core, an ordinary thread that wakes up to send can wait several milliseconds for the
 /// thread that decodes the feed. Threads that share data with a real-time thread must not make it spin.
 #[cfg(target_os = "linux")]
-pub(super) fn set_real_time_priority(is_real_time: bool) -> bool {
+pub(super) fn set_thread_priority(priority: Priority) -> bool {
+    let is_real_time = priority != Priority::Ordinary;
     let policy = if is_real_time { libc::SCHED_RR } else { libc::SCHED_OTHER } | libc::SCHED_RESET_ON_FORK;
     // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
     let status = unsafe {
         let mut parameters: libc::sched_param = std::mem::zeroed();
-        parameters.sched_priority = is_real_time.into();
+        parameters.sched_priority = priority as i32;
         libc::sched_setscheduler(0, policy, &parameters)
     };
     is_real_time && status == 0
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn set_real_time_priority(_is_real_time: bool) -> bool {
+pub(super) fn set_thread_priority(_priority: Priority) -> bool {
     false
 }
 

@@ -1,8 +1,8 @@
 //! Connects every pair of generators during a run, for the handoffs between their workers.
 
+use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -12,10 +12,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::connection::{MAX_VALUE_BYTES, PEER_TIMEOUT};
-use super::host::set_real_time_priority;
+use super::host::{Priority, set_thread_priority};
 use crate::generator::{Context, Handoff};
 
-const FLUSH_INTERVAL: Duration = Duration::from_millis(1);
+/// One wake-up also sends what is due within this time.
+const FLUSH_WINDOW_US: u64 = 5_000;
 
 pub(super) struct Mesh {
     tasks: JoinSet<Result<()>>,
@@ -32,31 +33,31 @@ impl Mesh {
         max_clock_offset_us: u64,
     ) -> Result<Self> {
         let runtime = super::create_runtime("bench-mesh", 1)?;
-        let (guard, mut tasks, mut senders) = (runtime.enter(), JoinSet::new(), Vec::new());
+        let (guard, mut tasks, mut senders) = (runtime.enter(), JoinSet::new(), BTreeMap::new());
         for (generator_index, stream) in streams {
             stream.set_nonblocking(true)?;
             let (reader, writer) = tokio::net::TcpStream::from_std(stream)?.into_split();
             let (sender, frames) = mpsc::unbounded_channel();
-            senders.push((generator_index, sender));
+            senders.insert(generator_index, sender);
             tasks.spawn(write_frames(writer, frames));
             tasks.spawn(read_frames(reader, Arc::clone(context), max_clock_offset_us));
         }
         let ((stop_sender, mut stop), context) = (oneshot::channel::<()>(), Arc::clone(context));
         tokio::spawn(async move {
             // A proposal that waits here for a core is sent late.
-            set_real_time_priority(true);
-            let mut is_stopped = false;
-            while !is_stopped {
-                is_stopped = tokio::time::timeout(FLUSH_INTERVAL, &mut stop).await.is_ok();
-                let time_us = if is_stopped { u64::MAX } else { context.clock.get_time_us() };
-                for (generator_index, sender) in &senders {
-                    // The task that writes to a lost generator reports the error.
-                    let _ = context
-                        .mailboxes
-                        .take_due_bytes(*generator_index, time_us)
-                        .map(|bytes| sender.send(bytes));
+            set_thread_priority(Priority::Network);
+            let Context { mailboxes, clock, .. } = &*context;
+            // The task that writes to a lost generator reports the error.
+            let send_bytes = |generator_index, bytes| _ = senders[&generator_index].send(bytes);
+            loop {
+                let due_us = mailboxes.flush_outboxes(clock.get_time_us() + FLUSH_WINDOW_US, send_bytes);
+                tokio::select! {
+                    () = tokio::time::sleep(clock.get_duration_until(due_us).min(PEER_TIMEOUT)) => {}
+                    () = mailboxes.due_time_changed.notified() => {}
+                    _ = &mut stop => break,
                 }
             }
+            mailboxes.flush_outboxes(u64::MAX, send_bytes);
         });
         drop(guard);
         Ok(Self { tasks, stop_sender, runtime })
