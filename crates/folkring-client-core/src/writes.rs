@@ -134,6 +134,11 @@ impl<W> WriteScheduler<W> {
         self.pending.is_empty()
     }
 
+    /// Whether writes are waiting for their send time.
+    pub fn has_planned_batch(&self) -> bool {
+        self.send_time_us.is_some()
+    }
+
     /// The gateways to which the client needs a stream.
     pub fn list_streams(&self) -> impl Iterator<Item = usize> {
         self.streams.iter().map(|stream| stream.gateway)

@@ -90,7 +90,7 @@ impl Client {
         let pool = GatewayPool::connect(&options).await?;
         let [write_permits, cancel_permits] =
             std::array::from_fn(|_| Arc::new(Semaphore::new(options.max_pending_write_count.max(1))));
-        Ok(Self { submissions: spawn_writer(pool.clone(), &options), pool, write_permits, cancel_permits })
+        Ok(Self { submissions: spawn_writer(pool.clone(), &options)?, pool, write_permits, cancel_permits })
     }
 
     /// Sends a write and retries it under the same id until it has a verdict or the request timeout passes.
@@ -116,6 +116,7 @@ impl Client {
         let _ = self.submissions.send(vec![Submission {
             operation,
             route: Route::Usual,
+            submitted_us: self.pool.get_time_us(),
             reply: Reply::Channel(reply),
             _permit: permit,
         }]);
@@ -144,13 +145,15 @@ impl Client {
                 None,
             )
         };
-        let writes = writes.into_iter();
+        let (writes, submitted_us) = (writes.into_iter(), self.pool.get_time_us());
         let mut submissions = Vec::with_capacity(writes.size_hint().0);
         for (tag, mut operation, route) in writes {
             fill_request_id(&mut operation);
             let reply = Reply::Handler(handle_result.clone(), tag);
             match self.get_permits(&operation).try_acquire_owned() {
-                Ok(permit) => submissions.push(Submission { operation, route, reply, _permit: permit }),
+                Ok(permit) => {
+                    submissions.push(Submission { operation, route, submitted_us, reply, _permit: permit })
+                }
                 Err(_) => {
                     refuse_write(reply, Reason::Overloaded, "max_pending_write_count writes have no result")
                 }

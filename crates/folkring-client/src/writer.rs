@@ -1,7 +1,6 @@
 //! The task that owns a client's pending writes and write streams. [`WriteScheduler`] makes its decisions.
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
@@ -12,6 +11,7 @@ use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
 use folkring_book::Refusal;
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Batch, FinishedWrite, Route, WriteScheduler};
+use folkring_timer::DeadlineTimer;
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -19,13 +19,13 @@ use crate::client::{get_request_id, is_cancel};
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision};
 use crate::write_stream::{StreamEvent, WriteStream};
-use crate::{ClientOptions, Error, Operation, ResultHandler, WriteObserver};
+use crate::{ClientOptions, Error, Operation, Result, ResultHandler, WriteObserver};
 
 pub(crate) const BATCH_WRITE_COUNT: usize = MAX_BATCH_WRITE_COUNT / 4;
 /// A message closes on reaching this size, and no valid write is as large, so it fits in a request.
 const BATCH_BYTES: usize = MAX_REQUEST_BYTES / 4;
-/// That of Tokio.
-const TIMER_RESOLUTION_US: u64 = 1_000;
+/// About the time that a thread needs to wake up.
+const TIMER_RESOLUTION_US: u64 = if cfg!(target_os = "linux") { 200 } else { 1_000 };
 
 pub(crate) enum Reply {
     Channel(oneshot::Sender<v1::WriteResult>),
@@ -51,6 +51,7 @@ impl Reply {
 pub(crate) struct Submission {
     pub operation: Operation,
     pub route: Route,
+    pub submitted_us: u64,
     pub reply: Reply,
     pub _permit: OwnedSemaphorePermit,
 }
@@ -69,7 +70,9 @@ struct Writer {
 pub(crate) fn spawn_writer(
     pool: Arc<GatewayPool>,
     options: &ClientOptions,
-) -> mpsc::UnboundedSender<Vec<Submission>> {
+) -> Result<mpsc::UnboundedSender<Vec<Submission>>> {
+    let timer = DeadlineTimer::new()
+        .map_err(|error| Error::new(Reason::Unavailable, format!("cannot create a timer: {error}")))?;
     let (sender, submissions) = mpsc::unbounded_channel();
     let (list_version, (preferred, others)) = (pool.get_list_version(), pool.list_write_gateways());
     let selector = GatewaySelector::new(pool.client_index, preferred, others, rand::random());
@@ -87,8 +90,8 @@ pub(crate) fn spawn_writer(
         max_message_write_count: options.max_message_write_count.clamp(1, MAX_BATCH_WRITE_COUNT),
         streams: Vec::new(),
     };
-    tokio::spawn(writer.run(submissions));
-    sender
+    tokio::spawn(writer.run(submissions, timer));
+    Ok(sender)
 }
 
 pub(crate) fn build_failure_result(outcome: Outcome, error: Error) -> v1::WriteResult {
@@ -137,24 +140,33 @@ fn classify_failure(result: &v1::WriteResult) -> Option<AttemptFailure> {
 }
 
 impl Writer {
-    async fn run(mut self, mut submissions: mpsc::UnboundedReceiver<Vec<Submission>>) {
-        let mut timer = pin!(tokio::time::sleep_until(self.pool.created_at));
+    async fn run(
+        mut self,
+        mut submissions: mpsc::UnboundedReceiver<Vec<Submission>>,
+        mut timer: DeadlineTimer,
+    ) {
         let (mut received, mut is_open) = (Vec::new(), true);
         while is_open || !self.scheduler.is_empty() {
             let deadline = (self.scheduler.get_deadline_us())
-                .map(|deadline_us| self.pool.created_at + Duration::from_micros(deadline_us));
-            if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
-                timer.as_mut().reset(deadline);
-            }
+                .map(|deadline_us| self.pool.created_at.into_std() + Duration::from_micros(deadline_us));
+            let poll_timer = |context: &mut Context| {
+                deadline.map_or(Poll::Pending, |deadline| timer.poll_deadline(context, deadline))
+            };
+            // Further writes join a message that is planned already, so they need not wake this task.
+            let awaits_write = is_open && !self.scheduler.has_planned_batch();
             tokio::select! {
-                count = submissions.recv_many(&mut received, BATCH_WRITE_COUNT), if is_open => {
-                    is_open = count > 0;
-                    let now_us = self.pool.get_time_us();
-                    received.drain(..).flatten().for_each(|submission| self.add_write(submission, now_us));
+                count = submissions.recv_many(&mut received, 1), if awaits_write => is_open = count > 0,
+                (gateway, event) = poll_fn(|context| self.poll_streams(context)) => {
+                    self.handle_event(&gateway, event)
                 }
-                (gateway, event) = poll_fn(|context| self.poll_streams(context)) => self.handle_event(&gateway, event),
-                () = &mut timer, if deadline.is_some() => {}
+                result = poll_fn(poll_timer) => if result.is_err() {
+                    // The runtime is shutting down.
+                    return;
+                },
             }
+            received.extend(std::iter::from_fn(|| submissions.try_recv().ok()).take(BATCH_WRITE_COUNT));
+            let now_us = self.pool.get_time_us();
+            received.drain(..).flatten().for_each(|submission| self.add_write(submission, now_us));
             self.run_scheduler();
         }
     }
@@ -212,13 +224,16 @@ impl Writer {
             Some(failure) => self.scheduler.handle_failure(tag, failure, now_us).unzip(),
             None => (self.scheduler.handle_verdict(gateway.index, tag, is_commit, now_us), None),
         };
-        let Some(FinishedWrite { payload: Submission { mut operation, reply, .. }, started_us, sent_us }) =
-            finished
+        let Some(FinishedWrite {
+            payload: Submission { mut operation, reply, submitted_us, .. },
+            started_us,
+            sent_us,
+        }) = finished
         else {
             return;
         };
         if !stage_times.is_empty() {
-            add_client_stages(&mut stage_times, sent_us - started_us, now_us - sent_us);
+            add_client_stages(&mut stage_times, sent_us - submitted_us, now_us - sent_us);
         }
         if is_commit {
             self.pool.acknowledged_revision.fetch_max(result.revision, Relaxed);

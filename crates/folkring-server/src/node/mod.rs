@@ -7,7 +7,6 @@ mod event_loop;
 mod faults;
 mod machine_monitor;
 mod time_slice;
-mod timer;
 
 use std::ffi::CString;
 use std::fs::File;

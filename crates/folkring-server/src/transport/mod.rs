@@ -33,7 +33,6 @@ use self::handshake::{HandshakeEvent, Handshaker};
 use self::impairment::{Impairments, Transmission};
 use self::link::Link;
 use self::shaping::Route;
-pub(crate) use self::socket::register_descriptor;
 pub use self::socket::{Address, Listener, bind_tcp, select_congestion_control};
 use crate::tls::MachineCredentials;
 

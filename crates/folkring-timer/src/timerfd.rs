@@ -15,8 +15,6 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::transport::register_descriptor;
-
 const MAX_EARLY_WAKEUP: Duration = Duration::from_millis(20);
 
 pub struct DeadlineTimer {
@@ -28,7 +26,9 @@ impl DeadlineTimer {
     pub fn new() -> io::Result<Self> {
         let descriptor =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self { descriptor: register_descriptor(descriptor, Interest::READABLE)?, armed_deadline: None })
+        // SAFETY: an `OwnedFd` keeps the same descriptor open until it is dropped, and nothing replaces it.
+        let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        Ok(Self { descriptor, armed_deadline: None })
     }
 
     /// Is ready if `deadline` has passed. Otherwise wakes `task` at `deadline`, or at an earlier deadline of
