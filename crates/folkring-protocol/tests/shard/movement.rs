@@ -194,3 +194,32 @@ fn restores_a_revision_inside_a_batch_to_another_shard_count() {
         Some(vec![Answer::IdExpired])
     );
 }
+
+#[test]
+fn backup_of_format_2_whose_id_horizon_is_a_year_ahead_accepts_only_ids_from_the_present_on() {
+    let mut cluster = Cluster::new(3, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
+    let future_time = cluster.generator.log_time + 365 * 86_400_000;
+    // The record's variant index, log time, id and fill horizons, receipt revision and count of restores.
+    let chunk = folkring_protocol::codec::encode_value(&[2, future_time, future_time, 0, 0, 0]);
+    for replica in cluster.map.shards[0].replicas {
+        let disks = vec![cluster.disks[&replica].clone() as Arc<dyn FileSystem>];
+        let mut restore = ClusterRestore::new(cluster.map.clone(), &cluster.settings, disks).unwrap();
+        restore.import_chunk(Slot(0), &chunk).unwrap();
+        restore.write_checkpoints(Revision(0)).unwrap();
+    }
+    cluster.generator.position = Position::from_epoch(1);
+    cluster.start_log();
+    let current_time = std::mem::replace(&mut cluster.generator.log_time, future_time);
+    cluster.commit_batch(0, Some(Control::IdHorizon(current_time - cluster.settings.id_retention_ms)));
+    cluster.run_for(1_000);
+    for (time, expected) in [(current_time - 1_000, Answer::IdExpired), (current_time, Answer::IdAbsent)] {
+        let key = folkring_book::RequestKey {
+            time_s: Some(time / 1_000),
+            ..cluster.generator.generate_key(Slot(0))
+        };
+        assert_eq!(
+            cluster.validate_checks(cluster.get_first_replica(), &[Check::Id(key)]),
+            Some(vec![expected])
+        );
+    }
+}

@@ -111,8 +111,9 @@ impl Leader {
 
     /// Commands take an entry even if they change nothing, because a deposed leader's map may be outdated.
     fn execute_commands(&mut self, context: &Context, map: &ClusterMap) -> EntryHeader {
-        // Log time stays ahead after the clocks were set back.
-        let now = self.log_time.min(context.wall_clock);
+        // This time deletes revocations, so like the id horizon it must not follow a jump of the clocks.
+        let horizon_time = self.horizons.id.time.saturating_add(context.settings.id_retention_ms);
+        let now = self.log_time.min(context.wall_clock).min(horizon_time);
         let mut next = map.clone();
         let commands = self.maintenance.commands.drain(..);
         let results: Vec<_> = commands
