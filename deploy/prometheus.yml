@@ -7,7 +7,7 @@ rule_files: [prometheus-alerts.yml]
 scrape_configs:
   - job_name: folkring-gateways
     tls_config: &tls { ca_file: ca.pem }
-    authorization: &token { credentials_file: monitor.token }
+    authorization: &token { type: Bearer, credentials_file: monitor.token }
     http_sd_configs:
       - { url: "https://gateway-1.example:7400/metrics/targets", tls_config: *tls, authorization: *token }
       - { url: "https://gateway-2.example:7400/metrics/targets", tls_config: *tls, authorization: *token }

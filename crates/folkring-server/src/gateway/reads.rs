@@ -86,12 +86,15 @@ impl Service {
             return Err(ApiError::invalid_argument(message));
         }
         self.confirm_caller(caller).await?;
-        let request = ReadRequest::Proposal { subject, proposal_id: proposal_id.as_str().into() };
+        let request =
+            ReadRequest::Proposal { subject: subject.clone(), proposal_id: proposal_id.as_str().into() };
         read_core!(let ReadResponse::Proposal(result) = self, request);
         result.map(|result| (&*result).into()).ok_or_else(|| {
             ApiError::new(
                 Reason::NotFound,
-                format!("nothing has committed under proposal_id {proposal_id:?} so far"),
+                format!(
+                    "nothing has committed under proposal_id {proposal_id:?} of solver {subject:?} so far"
+                ),
             )
         })
     }

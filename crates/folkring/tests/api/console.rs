@@ -229,3 +229,33 @@ fn pauses_and_opens_rings_whose_labels_never_overlap() {
     browser.click_element("#pause");
     wait_until(|| browser.get_text("#loops") != paused_text);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn pages_the_offers_and_fills_of_a_member_newest_first() {
+    let (admin, member_id) = (Api::for_admin(), allocate_id());
+    let post_filled_offer = |_| {
+        let offer = admin.post_offer(json!({ "member_id": member_id, "lot_size": 5, "minimum_fill": 10 }));
+        admin.change_offer(&offer, "fill", json!({ "quantity": 20 })).expect_success();
+        offer["offer_id"].clone()
+    };
+    let mut offer_ids = Vec::from_iter((0..60).map(post_filled_offer));
+    offer_ids.reverse();
+    let browser = Browser::open_console(&Api::for_role(Role::Trader, Some(member_id)));
+    browser.look_up("member", &json!(member_id.to_string()));
+    assert!(
+        browser.wait_for_text("#member-offers", "Filled\tLot size\tMinimum fill").contains("\t20\t5\t10\t")
+    );
+    for (listing, column_number) in [("#member-offers", 1), ("#member-fills", 3)] {
+        let script = "return [...document.querySelectorAll(arguments[0])].map(cell => cell.textContent)";
+        let list_offer_ids =
+            || browser.run_script(script, json!([format!("{listing} td:nth-child({column_number})")]));
+        assert_eq!(list_offer_ids(), json!(offer_ids[..50]));
+        browser.click_element(&format!("{listing} .older"));
+        browser.wait_for_text(listing, "page 2");
+        assert_eq!(list_offer_ids(), json!(offer_ids[50..]));
+    }
+    browser.save_screenshot("member");
+    browser.click_element("#member-fills .newer");
+    browser.wait_for_text("#member-fills", "page 1");
+}

@@ -57,6 +57,8 @@ struct Round {
 
 pub struct Collector {
     pub ledger: Arc<Ledger>,
+    /// The ledger after the last round of any collector. Saving `ledger` would copy it after every report.
+    pub completed_ledger: Arc<Ledger>,
     pub gateways: Gateways,
     feeds: BTreeMap<NodeId, FeedStates>,
     /// Gateways that missed a round. No round waits for them until they report again.
@@ -71,8 +73,10 @@ pub struct Collector {
 
 impl Collector {
     pub fn new(now: Instant, ledger: Ledger) -> Self {
+        let ledger = Arc::new(ledger);
         Self {
-            ledger: Arc::new(ledger),
+            completed_ledger: ledger.clone(),
+            ledger,
             gateways: Gateways::default(),
             feeds: BTreeMap::new(),
             silent_gateways: BTreeSet::new(),
@@ -112,7 +116,7 @@ impl Collector {
         if ledger.event_count <= initial_event_count.unwrap_or(self.ledger.event_count) {
             return;
         }
-        self.ledger = ledger;
+        (self.completed_ledger, self.ledger) = (ledger.clone(), ledger);
         // The round's reports were added to the discarded ledger, so it begins again, once.
         if let Some(Round { queries, .. }) = self.round.take_if(|_| initial_event_count.is_some()) {
             self.begin_round(None, queries);
@@ -169,7 +173,7 @@ impl Collector {
     }
 
     fn finish_round(&mut self, round: Round, outbox: &mut Outbox) {
-        self.silent_gateways = round.unanswered;
+        (self.silent_gateways, self.completed_ledger) = (round.unanswered, self.ledger.clone());
         let gateways = BTreeSet::from_iter(&self.gateways.all);
         self.feeds.retain(|gateway, _| gateways.contains(gateway) && !self.silent_gateways.contains(gateway));
         if self.copied_event_count != self.ledger.event_count {

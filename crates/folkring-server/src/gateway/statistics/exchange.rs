@@ -67,7 +67,7 @@ impl Exchange {
     }
 
     pub fn ledger(&self) -> &Arc<Ledger> {
-        &self.collector.ledger
+        &self.collector.completed_ledger
     }
 
     pub fn update_map(&mut self, map: &ClusterMap) {
