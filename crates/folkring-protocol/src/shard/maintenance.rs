@@ -4,9 +4,10 @@
 //! A checkpoint's history manifest must cover exactly the state at its revision. So the checkpoint starts
 //! with a flush, and no compaction, which could drop slots or ids of a later state, starts until then.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use folkring_book::Revision;
+use folkring_book::{Revision, UnixMillis};
 use folkring_storage::{FileSystem, HistoryManifest, HistoryOptions, Log, LogPosition, Result, RunFamily};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
@@ -59,6 +60,8 @@ pub struct Maintenance {
     newest_manifest: HistoryManifest,
     sweep: Sweep,
     durable_log_position: LogPosition,
+    /// The log time and log position of each committed checkpoint, until the log before it is truncated.
+    pending_truncations: VecDeque<(UnixMillis, LogPosition)>,
     checkpoint_bytes: u64,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
     pub needs_immediate_checkpoint: bool,
@@ -97,6 +100,7 @@ impl Maintenance {
             newest_manifest: durable.manifest.clone(),
             sweep: Sweep::default(),
             durable_log_position: durable.log_position,
+            pending_truncations: VecDeque::new(),
             checkpoint_bytes: 0,
             needs_immediate_checkpoint: false,
             is_maintaining_log: false,
@@ -104,6 +108,10 @@ impl Maintenance {
             retry_at: Instant::default(),
             next_tick_at: Instant::default(),
         }
+    }
+
+    pub fn get_checkpoint_index(&self) -> Option<u64> {
+        Some(self.checkpoint.as_ref()?.scan.summary.metadata.position.index)
     }
 
     pub fn get_pinned_revision(&self) -> Option<Revision> {
@@ -146,6 +154,7 @@ impl Maintenance {
             });
         }
         self.advance_checkpoint(context, state);
+        self.truncate_log(context, state);
         self.advance_history_tasks(context, state);
         if is_tick && let Some(name) = self.disk_space.take_removable_name() {
             let file_system = self.file_system.clone();
@@ -189,6 +198,18 @@ impl Maintenance {
             context.count_event("shard_history_evictions");
             state.ledger.coverage.record_eviction(Revision(run.revisions().end - 1), run.key_times_s());
             self.disk_space.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
+        }
+    }
+
+    /// A recovery of the sequencers' log needs the last slices. So they age with the log time, which stands still
+    /// while the cluster waits for its operator.
+    fn truncate_log(&mut self, context: &Context, state: &ShardState) {
+        let is_due = |&mut (log_time, _): &mut (UnixMillis, _)| {
+            self.disk_space.is_full
+                || state.metadata.log_time.abs_diff(log_time) >= context.settings.revision_retention_ms
+        };
+        while let Some((_, position)) = self.pending_truncations.pop_front_if(is_due) {
+            self.log.truncate_before(position);
         }
     }
 
@@ -451,7 +472,8 @@ impl Maintenance {
         self.needs_immediate_checkpoint &= summary.metadata.slots.copy_count != state.slots().copy_count;
         state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
         self.durable_log_position = summary.log_position;
-        self.log.truncate_before(summary.log_position);
+        self.pending_truncations.push_back((summary.metadata.log_time, summary.log_position));
+        self.truncate_log(context, state);
         self.disk_space
             .obsolete_names
             .extend(std::mem::take(&mut self.is_upgrading).then(|| PROGRESS_NAME.to_owned()));

@@ -76,6 +76,10 @@ impl Replica {
             self.maintenance.yield_to_log(context, &self.state);
         }
         self.maintenance.poll(context, &mut self.state);
+        // A restart continues at the checkpoint, and a gap in the log before it could hide any transaction.
+        if self.maintenance.get_checkpoint_index() == Some(self.state.position().index) {
+            self.log_writer.append_position(&self.state);
+        }
         self.retention.poll(context, &mut self.state, self.maintenance.get_pinned_revision());
     }
 }

@@ -149,6 +149,9 @@ fn rebuilds_after_a_corrupt_or_lost_checkpoint() {
         let mut cluster = Cluster::with_history(6, create_settings());
         cluster.commit_transactions(400);
         cluster.run_for(3 * RETENTION_MS);
+        // The slices before the checkpoint are truncated only once the log time has advanced.
+        cluster.commit_transactions(5);
+        cluster.run_for(RETENTION_MS);
         let replica = cluster.get_first_replica();
         cluster.cut_power(replica);
         cluster.truncate_log();
