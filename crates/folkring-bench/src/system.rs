@@ -25,6 +25,11 @@ pub trait System: Send + Sync + 'static {
     /// delivers every result to `responses`. Only this method may block.
     fn open_link(&self, senders: &[Sender], responses: ResponseSender) -> Result<Box<dyn Link>>;
 
+    /// Whether every sender has connections of its own, which costs the generator more threads.
+    fn has_client_per_sender(&self) -> bool {
+        false
+    }
+
     fn read_client_counters(&self) -> ClientCounters {
         ClientCounters::default()
     }

@@ -183,6 +183,10 @@ impl System for ClusterSystem {
         Ok(Box::new(HttpLink::open(endpoints, tokens.collect::<Result<_>>()?, link, responses)?))
     }
 
+    fn has_client_per_sender(&self) -> bool {
+        !self.api_options.shared_clients
+    }
+
     fn read_client_counters(&self) -> ClientCounters {
         let mut counters = ClientCounters::default();
         for statistics in self.clients.connected.lock().values().map(Client::statistics) {

@@ -43,8 +43,12 @@ use crate::system::System;
 use crate::workload::Workload;
 
 /// One worker thread is started for each of these base and peak request rates.
-const BASE_REQUESTS_PER_WORKER_S: f64 = 20_000.0;
-const PEAK_REQUESTS_PER_WORKER_S: f64 = 40_000.0;
+const BASE_REQUESTS_PER_WORKER_S: f64 = 45_000.0;
+const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
+/// A client's message costs the generator as much as this many requests.
+const REQUESTS_PER_MESSAGE: f64 = 5.0;
+/// An estimate for the mean fleet of a busy run.
+const MESSAGES_PER_FLEET_S: f64 = 150.0;
 /// Up to this many servers, the number of workers is a multiple of their number.
 const MAX_BALANCED_ENDPOINT_COUNT: usize = 4;
 /// A reference run of a larger book uses this size, and its result is extrapolated.
@@ -72,7 +76,7 @@ pub fn run_benchmark(
         run_data.ignored_keys.push("faults".into());
     }
 
-    let local_worker_count = choose_worker_count(&resolved, options, system.get_endpoint_count());
+    let local_worker_count = choose_worker_count(&resolved, options, &*system);
     let worker_count = generators.agree_on_maximum(local_worker_count as u64)? as usize * generator_count;
     let context = Context::new(resolved, options.clone(), generators.clock.clone(), worker_count);
     let (history_path, _temporary_file) = select_history_path(options)?;
@@ -167,9 +171,14 @@ fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn choose_worker_count(workload: &Workload, options: &RunOptions, endpoint_count: usize) -> usize {
-    let base_rate = workload.get_requests_per_s() / options.generator_count as f64;
-    let peak_rate = workload.find_peak_requests_per_s() / options.generator_count as f64;
+fn choose_worker_count(workload: &Workload, options: &RunOptions, system: &dyn System) -> usize {
+    let endpoint_count = system.get_endpoint_count();
+    let messages_per_s =
+        workload.get_requests_per_s().min(workload.count_fleets() as f64 * MESSAGES_PER_FLEET_S);
+    let message_cost =
+        if system.has_client_per_sender() { messages_per_s * REQUESTS_PER_MESSAGE } else { 0.0 };
+    let base_rate = (workload.get_requests_per_s() + message_cost) / options.generator_count as f64;
+    let peak_rate = (workload.find_peak_requests_per_s() + message_cost) / options.generator_count as f64;
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
     let count = (required_count as usize).clamp(1, count_cores().div_ceil(3));
