@@ -43,6 +43,11 @@ groups:
         for: 3m
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} nodes of machine {{ $labels.machine_id }} are down or catching up." }
+      - alert: FolkringArchiveFailing
+        expr: max(folkring_role_value{role="shard",name="shard_archive_failing"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} shard replicas cannot use the history archive. Their logs say why." }
       - alert: FolkringGatewayUnavailable
         expr: up{job="folkring-gateways"} == 0 or folkring_ready == 0
         for: 1m

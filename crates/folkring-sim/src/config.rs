@@ -20,6 +20,8 @@ pub struct SimulationConfig {
     pub encodes_messages: bool,
     pub counts_traffic: bool,
     pub is_traced: bool,
+    /// Shards move their history to [`crate::Cluster::archive`].
+    pub has_archive: bool,
 }
 
 fn select_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
@@ -52,6 +54,7 @@ impl SimulationConfig {
             encodes_messages: false,
             counts_traffic: false,
             is_traced: false,
+            has_archive: false,
         }
     }
 

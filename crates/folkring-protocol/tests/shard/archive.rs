@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use folkring_book::{Revision, Slot};
+use folkring_book::Revision;
 use folkring_protocol::batch::Position;
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
@@ -134,8 +134,9 @@ fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
         cluster.validate_checks(replica, &[Check::Id(old_key)]),
         Some(vec![Answer::ArchiveUnavailable])
     );
-    let query = ShardQuery::Scan(Scan::new(ScanTable::Fills, 1));
-    let reply = cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query);
+    let member_id = cluster.get_model().fills[0].fill.member_id;
+    let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id), 1));
+    let reply = cluster.query_replica(cluster.find_replica(member_id.slot(), 0), revision, query);
     assert!(
         matches!(&reply, ShardReply::ArchiveUnavailable(reason) if reason.contains("refused")),
         "{reply:?}"

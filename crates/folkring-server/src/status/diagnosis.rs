@@ -22,7 +22,7 @@ pub(super) fn list_problems(
     map: &ClusterMap,
     machines: &[MachineStatus],
     reports: &MachineReports,
-) -> [(&'static str, Vec<String>); 7] {
+) -> [(&'static str, Vec<String>); 8] {
     let is_down = |machine: &MachineStatus| {
         !reports.contains_key(&MachineId(machine.machine_id))
             && machine.nodes.iter().all(|node| !node.healthy)
@@ -45,12 +45,22 @@ pub(super) fn list_problems(
             Some(format!("the disk of {} {condition}", format_machines(map, [machine_id])))
         }))
     };
+    let unarchived_machines = (machines.iter()).filter(|machine| {
+        machine.nodes.iter().any(|node| node.counters.get("shard_archive_failing") == Some(&1))
+    });
     let versions = describe_difference(map, reports, "the version", |report| &report.version);
     [
         ("machines down", describe_group("no node reports from", down_machines)),
         ("unhealthy nodes", describe_group("nodes are unhealthy on", impaired_machines)),
         ("full disks", describe_disks(describe_full_disk)),
         ("low disk space", describe_disks(describe_low_space)),
+        (
+            "a failing archive",
+            describe_group(
+                "the history archive fails, so history accumulates on",
+                unarchived_machines.collect(),
+            ),
+        ),
         ("a majority in one failure domain", list_shared_domains(map)),
         ("different settings", list_setting_differences(map, reports)),
         ("different versions", Vec::from_iter(versions)),

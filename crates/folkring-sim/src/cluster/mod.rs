@@ -20,7 +20,7 @@ use folkring_protocol::{
     map::MachineAddress,
     topology::plan_cluster,
 };
-use folkring_storage::MemoryFileSystem;
+use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
 use rand::SeedableRng;
 
 pub use self::inspection::add_counters;
@@ -104,6 +104,7 @@ pub struct Cluster {
     /// What each machine reports to the controller. Its nodes do not run more slowly.
     pub contention_percents: BTreeMap<MachineId, u64>,
     pub log: CommittedLog,
+    pub archive: Arc<MemoryObjectStore>,
     pub event_count: u64,
     pub last_active_node: NodeId,
     pub(crate) random: Random,
@@ -141,6 +142,7 @@ impl Cluster {
             clock_offsets_ms: BTreeMap::new(),
             contention_percents: BTreeMap::new(),
             log: CommittedLog::default(),
+            archive: Arc::default(),
             event_count: 0,
             last_active_node: PROBE_NODE_ID,
             gateway_outputs: VecDeque::new(),

@@ -70,6 +70,7 @@ impl Cluster {
     pub fn clear_faults(&mut self) {
         trace!(self, "fault: all cleared");
         self.network.clear_faults();
+        *self.archive.is_unreachable.lock() = false;
         self.release_held_messages();
         self.clock_offsets_ms.clear();
         self.contention_percents.values_mut().for_each(|percent| *percent = 0);
@@ -183,6 +184,11 @@ impl Cluster {
         };
         if let Some((mark, (sequencer, context))) = self.hosts[&node_id].durable_mark.zip(node.as_role()) {
             Sequencer::verify_durable_mark(sequencer, context, mark);
+        }
+        if let Some((shard, _)) =
+            node.as_role::<folkring_protocol::shard::Shard>().filter(|_| self.config.has_archive)
+        {
+            shard.set_archive(self.archive.clone());
         }
         self.get_host(node_id).process = Some(Process {
             node,

@@ -1,6 +1,7 @@
 //! Scripted faults. Each scenario targets one way in which a distributed database can break a promise,
 //! and ends with the recovery and history checks of a random run.
 
+mod archive;
 mod budget;
 mod cancels;
 mod catch_up;

@@ -44,7 +44,7 @@ fn wait_until_archived(cluster: &LocalCluster, location: &str) -> Vec<Value> {
 }
 
 /// Stops `cluster` and empties its directory, whose cleanup guard then also covers a restored cluster.
-fn destroy_cluster(cluster: &LocalCluster) {
+pub fn destroy_cluster(cluster: &LocalCluster) {
     cluster.stop().unwrap();
     let paths = cluster.directory().path().read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.is_dir()).for_each(|path| std::fs::remove_dir_all(path).unwrap());

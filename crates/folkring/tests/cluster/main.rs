@@ -3,6 +3,7 @@
 #[allow(dead_code, reason = "these tests use only a part of the API tests' helpers")]
 #[path = "../api/support.rs"]
 mod api;
+mod archive;
 mod backup;
 mod bench;
 mod clocks;

@@ -82,7 +82,13 @@ pub fn read_member_fills(
 /// each page, so a slot that has left the local disk is listed by revision and then member instead.
 pub fn read_all_fills(history: &HistoryReader, revision: Revision, scan: Scan) -> ReadResult<ShardReply> {
     let ScanCursor { slot: first_slot, key: (high, low) } = scan.cursor;
-    let is_evicted = |slot| history.coverage.find_evicted_slot(slot, 0).is_some();
+    // Fills are hashed, so a slot without hashes has none in the archive.
+    let is_evicted = |slot| {
+        history
+            .coverage
+            .find_evicted_slot(slot, 0)
+            .is_some_and(|archived| archived.hashes != Default::default())
+    };
     if low & REVISION_ORDER_FLAG != 0 || (high, low) == (0, 0) && is_evicted(first_slot) {
         return read_fills_by_revision(history, revision, scan);
     }
@@ -94,7 +100,10 @@ pub fn read_all_fills(history: &HistoryReader, revision: Revision, scan: Scan) -
         Table::Fills.build_key(slot, member_id, first_revision)
             ..=Table::Fills.build_key(slot, u64::MAX, u64::MAX)
     };
-    let view = history.select_revisions(&slots.iter().copied().collect(), &(0..=revision.0))?;
+    let view = history.select_revisions(
+        &slots.iter().copied().filter(|&slot| is_evicted(slot)).collect(),
+        &(0..=revision.0),
+    )?;
     let (mut fills, mut visited_count) = (Vec::new(), 0);
     let next_cursor = view.scan_ranges(&Vec::from_iter(slots.iter().map(build_range)), |entry| {
         if visited_count == scan.limit {

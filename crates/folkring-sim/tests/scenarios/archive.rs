@@ -1,0 +1,58 @@
+//! History that has moved to the archive, through the whole write and read path.
+
+use folkring_book::{Refusal, Revision, WriteResult};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_sim::{MILLISECOND, SECOND, SimulationConfig};
+
+use crate::fixture::{Fixture, run_configured_scenario};
+
+fn configure_archive(config: &mut SimulationConfig) {
+    config.shrink_retention();
+    (config.has_archive, config.settings.local_history_bytes) = (true, 1);
+}
+
+/// Clears the fixture's loop, and returns its result once only the archive has it.
+fn archive_loop(fixture: &mut Fixture) -> WriteResult {
+    let result = fixture.execute_proposal(None);
+    fixture.run_workload(300, 10 * MILLISECOND);
+    fixture.run_for(20 * SECOND);
+    fixture.assert_branch_reached("shard_history_evictions");
+    // A replica keeps the results that it has recently read in memory.
+    fixture.cycle_cluster_power();
+    fixture.wait_until_healthy();
+    result
+}
+
+#[test]
+fn replicas_that_were_rebuilt_in_turn_answer_a_retry_from_the_archive() {
+    run_configured_scenario(configure_archive, |fixture| {
+        let expected = archive_loop(fixture);
+        for rank in 0..3 {
+            for shard in fixture.cluster.map.clone().shards.iter() {
+                fixture.cycle_power([shard.replicas[rank]]);
+                fixture.cluster.get_damaged_disk(shard.replicas[rank]).wipe_disk();
+            }
+            fixture.wait_until_healthy();
+        }
+        assert_eq!(fixture.execute_proposal(None), expected);
+        fixture.assert_branch_reached("shard_rebuilds");
+        fixture.assert_branch_reached("shard_archive_reads");
+    });
+}
+
+#[test]
+fn outage_of_the_archive_refuses_an_old_retry_and_an_old_read_but_no_new_write() {
+    run_configured_scenario(configure_archive, |fixture| {
+        let expected = archive_loop(fixture);
+        *fixture.cluster.archive.is_unreachable.lock() = true;
+        let read = ReadRequest::Receipts { after_revision: Revision(0), limit: 1 };
+        assert!(matches!(fixture.execute_read(read.clone(), None), Err(ReadError::ArchiveUnavailable(_))));
+        assert_eq!(fixture.execute_proposal(None), WriteResult::Refused(Refusal::ArchiveUnavailable));
+        fixture.post_offers(3);
+
+        *fixture.cluster.archive.is_unreachable.lock() = false;
+        assert_eq!(fixture.execute_proposal(None), expected);
+        let response = fixture.execute_read(read, None);
+        assert!(matches!(response, Ok(ReadResponse::Receipts { receipts, .. }) if receipts.len() == 1));
+    });
+}

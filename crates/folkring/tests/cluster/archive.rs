@@ -1,0 +1,190 @@
+//! A cluster that moves its history to a directory or to a MinIO server, through the command line and HTTP.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use folkring_protocol::MachineId;
+use folkring_server::local::LocalCluster;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::api::{Api, create_post, create_proposal, parse_u64, wait_until};
+use crate::support::*;
+
+/// All history leaves the local disks within seconds.
+const ARCHIVE_SETTINGS: &[&str] = &[
+    "revision_retention_ms=2000",
+    "shard_tick_ms=20",
+    "shard_memtable_bytes=8192",
+    "shard_segment_bytes=8192",
+    "shard_checkpoint_log_bytes=4096",
+    "sequencer_segment_bytes=8192",
+    "replica_log_bytes=8192",
+    "local_history_bytes=1",
+];
+
+struct ArchivedCluster {
+    cluster: LocalCluster,
+    /// For the commands, from which the nodes inherit it.
+    environment: Vec<(&'static str, String)>,
+    /// The path, body and result of each write, and the path, field and value of each read.
+    writes: Vec<(String, Value, Value)>,
+    reads: Vec<(String, &'static str, Value)>,
+}
+
+impl ArchivedCluster {
+    /// Starts without an archive, clears a loop and cancels one of its offers.
+    fn start(environment: Vec<(&'static str, String)>) -> Self {
+        let cluster = start_custom_cluster(3, ARCHIVE_SETTINGS);
+        let api = Api::for_gateway(&cluster, 0);
+        let offers = api.post_ring(3, json!({}));
+        let [offer_id, member_id] = ["offer_id", "member_id"].map(|field| parse_u64(&offers[0][field]));
+        let writes = [
+            ("/v1/offers".to_owned(), create_post(json!({}))),
+            ("/v1/proposals".to_owned(), create_proposal(&offers, 10)),
+            (
+                format!("/v1/offers/{offer_id}/cancel"),
+                json!({ "request_id": "cancel", "member_id": member_id }),
+            ),
+        ];
+        let writes =
+            writes.map(|(path, body)| (path.clone(), body.clone(), api.post(&path, body).expect_success()));
+        let reads = [
+            ("/v1/receipts?after_revision=0".to_owned(), "receipts"),
+            (format!("/v1/members/{member_id}/fills"), "fills"),
+            (format!("/v1/offers?offer_ids={offer_id}"), "offers"),
+        ];
+        let reads =
+            reads.map(|(path, field)| (path.clone(), field, api.get(&path).expect_success()[field].take()));
+        assert!(reads.iter().all(|(_, _, items)| items.as_array().is_some_and(|items| items.len() == 1)));
+        Self { cluster, environment, writes: writes.into(), reads: reads.into() }
+    }
+
+    /// Returns the error message if the command fails.
+    fn run_command(&self, arguments: &str) -> Result<(), String> {
+        let mut command = build_command(arguments);
+        command.envs(self.environment.clone()).arg("--directory").arg(self.cluster.directory().path());
+        let output = command.output().unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    }
+
+    fn add_archive(&self, location: &str) {
+        let api = Api::for_gateway(&self.cluster, 0);
+        // These posts flush the first writes, so that those are in the first runs.
+        (0..200).for_each(|_| drop(api.post_offer(json!({}))));
+        self.cluster.stop().unwrap();
+        wait_until(|| self.run_command(&format!("cluster start --archive {location}")).is_ok());
+        let has_small_history = |counters: &std::collections::BTreeMap<String, u64>| {
+            counters.contains_key("shard_history_evictions")
+                && counters["shard_history_bytes"] == counters["shard_id_index_bytes"]
+        };
+        wait_for_status(self.cluster.directory(), |status| {
+            status
+                .list_nodes()
+                .filter(|node| node.shard_id.is_some())
+                .all(|node| has_small_history(&node.counters))
+        });
+    }
+
+    /// A request that needs the archive can fail for a second after an outage, so each is repeated until it succeeds.
+    fn assert_same_answers(&self) {
+        let api = Api::for_gateway(&self.cluster, 0);
+        for (path, body, expected) in &self.writes {
+            wait_until(|| api.post(path, body).status == 200);
+            assert_eq!(&api.post(path, body).expect_success(), expected);
+        }
+        for (path, field, expected) in &self.reads {
+            wait_until(|| api.get(path).status == 200);
+            assert_eq!(&api.get(path).expect_success()[field], expected);
+        }
+    }
+
+    fn assert_only_old_history_is_unavailable(&self) {
+        let api = Api::for_gateway(&self.cluster, 0);
+        let is_refused = |reply: crate::api::Reply| {
+            reply.status == 503 && reply.body.to_string().contains("archive is unavailable")
+        };
+        wait_until(|| is_refused(api.get(&self.reads[1].0)));
+        wait_until(|| is_refused(api.post(&self.writes[1].0, &self.writes[1].1)));
+        api.change_offer(&api.post_offer(json!({})), "cancel", json!({})).expect_success();
+    }
+
+    fn assert_rebuild_and_restore_keep_the_answers(&self, location: &str, backup_directory: &Path) {
+        let directory = self.cluster.directory();
+        self.cluster.stop().unwrap();
+        std::fs::remove_dir_all(directory.get_machine(MachineId(1)).data_directory).unwrap();
+        self.run_command("cluster start").unwrap();
+        wait_until_healthy(directory);
+        self.assert_same_answers();
+
+        self.run_command(&format!("backup {}", backup_directory.display())).unwrap();
+        assert_no_panic(directory.path());
+        crate::backup::destroy_cluster(&self.cluster);
+        let restore = format!("restore {} --shards 3", backup_directory.display());
+        assert!(self.run_command(&restore).unwrap_err().contains("--archive"));
+        self.run_command(&format!("{restore} --archive {location}")).unwrap();
+        self.run_command("cluster start").unwrap();
+        self.assert_same_answers();
+        assert_no_panic(directory.path());
+    }
+}
+
+#[test]
+fn history_in_a_directory_gives_the_same_answers() {
+    let (cluster, temporary) = (ArchivedCluster::start(Vec::new()), tempfile::tempdir().unwrap());
+    let [archive, moved, backup] = ["archive", "moved", "backup"].map(|name| temporary.path().join(name));
+    cluster.add_archive(archive.to_str().unwrap());
+    cluster.assert_same_answers();
+    let error =
+        cluster.run_command(&format!("cluster settings --archive {}-2", archive.display())).unwrap_err();
+    assert!(error.contains("is archived in"), "{error}");
+    assert!(
+        cluster.run_command("cluster settings --archive ftp://archive").unwrap_err().contains("s3://BUCKET")
+    );
+
+    std::fs::rename(&archive, &moved).unwrap();
+    std::fs::write(&archive, "not a directory").unwrap();
+    cluster.assert_only_old_history_is_unavailable();
+    std::fs::remove_file(&archive).and_then(|()| std::fs::rename(&moved, &archive)).unwrap();
+    cluster.assert_rebuild_and_restore_keep_the_answers(archive.to_str().unwrap(), &backup);
+}
+
+struct MinioProcess(Child);
+
+impl Drop for MinioProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs minio"]
+fn history_in_minio_gives_the_same_answers() {
+    let temporary = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(temporary.path().join("data/bucket")).unwrap();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let mut command = Command::new("minio");
+    command.args(["server", "--quiet", "--certs-dir", "certificates", "--address", &address, "data"]);
+    command
+        .env_clear()
+        .envs(std::env::var_os("PATH").map(|path| ("PATH", path)))
+        .env("HOME", temporary.path());
+    command.envs([("MINIO_ROOT_USER", "test-key"), ("MINIO_ROOT_PASSWORD", "test-secret")]);
+    command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]);
+    let minio = MinioProcess(command.current_dir(&temporary).stdout(Stdio::null()).spawn().unwrap());
+    let cluster = ArchivedCluster::start(vec![
+        ("AWS_ENDPOINT", format!("http://{address}")),
+        ("AWS_ALLOW_HTTP", "true".into()),
+        ("AWS_ACCESS_KEY_ID", "test-key".into()),
+        ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
+    ]);
+    cluster.add_archive("s3://bucket/history");
+    cluster.assert_same_answers();
+
+    kill_process(Pid::from_child(&minio.0), Signal::STOP).unwrap();
+    cluster.assert_only_old_history_is_unavailable();
+    kill_process(Pid::from_child(&minio.0), Signal::CONT).unwrap();
+    cluster
+        .assert_rebuild_and_restore_keep_the_answers("s3://bucket/history", &temporary.path().join("backup"));
+}
