@@ -48,3 +48,23 @@ holds one partition of each.
 posts the offer again once it has been filled. The edit therefore takes the id that the post would have had. Correcting a
 row back finds that id taken, either as `ID_CONFLICT` or, worse, as the earlier edit's `COMMITTED`; a result no newer than
 the offer's version reveals the second case, and the edit is repeated under an id that includes that version.
+
+**Two spellings of one reference.** I had counted variants that change a reference's text as correct differences. They
+were not: `VEGETABLES` in one row and `vegetables` in the next became two offers with the whole quantity each, and a file
+saved again in decomposed Unicode duplicated its open offers. Merging them would have changed the request ids of earlier
+imports and joined ids that differ only in case, so they are errors. Of 78 variants of a sample, 40 now give the clean
+offers, 23 an error with its cause, and 15 differ because the text or the rows do.
+
+**Cost.** `folkring import` of the file of `benchmarks/commands.py` into a new local cluster of the first release, old and
+new client alternately. The 32 cores had a load average of 70 to 105 from other work, so these times are noisy.
+
+| Offers | First release | With the comparison |
+|---|---|---|
+| 600,000 | 2.8, 2.7, 3.0 s; 77-87 MiB | 4.2, 3.6, 5.2 s; 94-97 MiB |
+| 6 million | 29.3, 26.0, 24.4 s; 122-125 MiB | 37.0, 28.4, 29.9 s; 111-119 MiB |
+| 6 million, repeated (one run) | 18.6 s | 16.7 s, without any write |
+
+So a first import of 6 million costs about a fifth more. The first version used 55% more CPU time at 600,000 offers:
+lowercasing was 15% of a dry run and the filter's cache misses 7%. An ASCII path, a separate loop for the filter and a
+cheaper hash, measured only together, left 28%. With that first version, `--update` of every row took 7.8 s and 122 MiB
+for 600,000 offers, and 69 s and 161 MiB for 6 million.

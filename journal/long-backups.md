@@ -26,3 +26,10 @@ object would be lost the same way.
 slots already state their log time, so a binary search reads about log2(n) objects, 16 for a day of log, and works on old
 archives. A time inside a gap or after the archive's end is an error: the nearest earlier revision would be the silent
 stop again.
+
+The binary search first assumed that log time never decreases, but it is set back after clocks were ahead. Such an error
+cannot have lasted longer than from the transaction found to the requested time, so the search reads that much further.
+
+**Check under load.** A backup of 150,000 offers of 300 members was suspended repeatedly while edits and 13,000 loops
+committed, with a pin of 1 s. It spanned four revisions. Its restore into 3 shards had the same state hash as a replay of
+the whole log to that revision.
