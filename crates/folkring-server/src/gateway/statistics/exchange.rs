@@ -66,7 +66,7 @@ impl Exchange {
         }
     }
 
-    pub fn ledger(&self) -> &Arc<Ledger> {
+    pub fn completed_ledger(&self) -> &Arc<Ledger> {
         &self.collector.completed_ledger
     }
 
@@ -92,8 +92,8 @@ impl Exchange {
             StatisticsMessage::Poll { round_number, position, event_count } => {
                 self.active_collector = Some(sender);
                 self.round_end = now + self.collector.gateways.estimate_round_duration();
-                if self.ledger().event_count > event_count && sender != self.node_id {
-                    self.outbox.push((sender, StatisticsMessage::Ledger(self.ledger().clone())));
+                if self.completed_ledger().event_count > event_count && sender != self.node_id {
+                    self.outbox.push((sender, StatisticsMessage::Ledger(self.completed_ledger().clone())));
                 }
                 let Statistics { totals, feeds } = self.fleets.read_statistics();
                 let increase = self.samples.compute_increase(position, totals);

@@ -76,14 +76,14 @@ pub fn create_task(
     let task = async move {
         let path = node_directory.join(LEDGER_FILE_NAME);
         let mut exchange = Exchange::new(Instant::now(), node_id, rand::random(), fleets, read_ledger(&path));
-        let saved_ledger = watch::Sender::new(exchange.ledger().clone());
+        let saved_ledger = watch::Sender::new(exchange.completed_ledger().clone());
         tokio::spawn(save_ledgers(path.into(), saved_ledger.subscribe()));
         while !output_sender.is_closed() {
             exchange.update_map(&view.borrow().map);
             let (outbox, deadline) = exchange.poll(Instant::now());
             outbox.into_iter().for_each(|output| drop(output_sender.try_send(output)));
-            if saved_ledger.borrow().event_count != exchange.ledger().event_count {
-                saved_ledger.send_replace(exchange.ledger().clone());
+            if saved_ledger.borrow().event_count != exchange.completed_ledger().event_count {
+                saved_ledger.send_replace(exchange.completed_ledger().clone());
             }
             match tokio::time::timeout_at(deadline.into(), input_receiver.recv()).await {
                 Ok(Some(Input::Message(sender, message))) => {

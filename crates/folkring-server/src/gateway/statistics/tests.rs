@@ -120,7 +120,7 @@ fn counts_each_proposal_once_despite_lost_late_and_repeated_messages() {
             cluster.count_proposal(node_id, "fleet");
             cluster.gateways.get_mut(&node_id).unwrap().0.submit_query(None, oneshot::channel().0);
             cluster.run_for(STEP * 10);
-            let mut ledgers = cluster.gateways.values().map(|(exchange, _)| exchange.ledger());
+            let mut ledgers = cluster.gateways.values().map(|(exchange, _)| exchange.completed_ledger());
             assert!(ledgers.all(|ledger| ledger.event_count <= proposal_count), "seed {seed}");
         }
         cluster.has_network_faults = false;
