@@ -73,7 +73,7 @@ impl Generator {
 fn main() -> Result<(), std::num::ParseIntError> {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
-    let window_entries = parse_argument(1, Settings::for_network(1_000).window_entries)?;
+    let window_entries = parse_argument(1, Settings::for_network().window_entries)?;
     let lag_ms = parse_argument(2, 30)? as u64;
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
     let conditions = Conditions {

@@ -118,7 +118,7 @@ fn main() {
     measure_stage("decoding", &batches, |batch| {
         batch.visit_transactions(|transaction| _ = black_box(transaction))
     });
-    let mut filter = StaleFilter::new(Settings::for_network(1000).stale_filter_entries, Revision(START));
+    let mut filter = StaleFilter::new(Settings::for_network().stale_filter_entries, Revision(START));
     measure_stage("decoding and stale filter", &batches, |batch| _ = black_box(filter.apply_batch(batch)));
     let mut slot_sets = vec![SlotSet::default(); SLICE_COUNT];
     (0..SLOT_COUNT).for_each(|slot| slot_sets[slot % SLICE_COUNT].insert(Slot(slot as u16)));

@@ -171,8 +171,13 @@ impl Benchmark {
         *self.byte_counts.entry("submissions").or_default() += submissions.len();
         self.context.now = self.context.now + TICK;
         let (origin, submissions) = (Origin { gateway: PEER, incarnation: 1 }, submissions.into());
-        let submit =
-            Message::Submit { origin, sequence: tick, tick, proxy_incarnation: Some(1), submissions };
+        let submit = Message::Submit {
+            origin,
+            sequence: tick,
+            tick: folkring_protocol::Tick { number: tick, load_percent: 0 },
+            proxy_incarnation: Some(1),
+            submissions,
+        };
         let mut messages = vec![Message::Leader { term: 1, leader: PEER }, submit];
         for name in ["submissions", "answers", "verdicts"] {
             assert!(!messages.is_empty(), "the proxy has no {name} to receive in tick {tick}");
@@ -184,7 +189,7 @@ impl Benchmark {
 fn main() {
     let map = plan_cluster(vec![Default::default(); 1_000], &Default::default()).expect("the size is valid");
     let node_id = map.list_nodes(Role::Proxy).next().expect("a cluster has a proxy");
-    let settings = Settings::for_network(1_000);
+    let settings = Settings::for_network();
     let mut benchmark = Benchmark {
         proxy: Proxy::default(),
         certifier: Certifier::new(settings.window_entries, Revision(OFFER_COUNT)),

@@ -104,7 +104,7 @@ impl Driver {
                 end,
                 map_version: 1,
                 depth: 1,
-                clock_us: 0,
+                clock: Default::default(),
             };
             self.send_message(Message::FromPublisher(message));
         }

@@ -3,11 +3,12 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use folkring_book::UnixMillis;
 
 use crate::map::NodeSpec;
-use crate::time::RemoteClock;
+use crate::pacing::TickClock;
 use crate::{ClusterMap, Instant, Message, NodeId, Settings};
 
 /// Jobs on one lane run in submission order. Lanes run concurrently.
@@ -53,8 +54,9 @@ pub struct Context {
     /// May jump in either direction.
     pub wall_clock: UnixMillis,
     pub settings: Arc<Settings>,
-    /// The clock of the ticks. It spreads from the leader with the log.
-    pub(crate) cluster_clock: RemoteClock,
+    /// The recent busy share of this node's thread, or of its machine if that is higher. The driver sets it.
+    pub load_percent: u8,
+    pub(crate) tick_clock: TickClock,
     map: Arc<ClusterMap>,
     counters: BTreeMap<&'static str, u64>,
     pub(crate) actions: Vec<Action>,
@@ -69,8 +71,9 @@ impl Context {
             now: Instant::default(),
             boot_clock: Instant::default(),
             wall_clock: 0,
+            load_percent: 0,
+            tick_clock: TickClock::new(&settings),
             settings,
-            cluster_clock: RemoteClock::default(),
             map,
             counters: BTreeMap::new(),
             actions: Vec::new(),
@@ -81,6 +84,20 @@ impl Context {
     /// The newest committed map that this node has seen. It can be ahead of the node's log position.
     pub fn map(&self) -> &Arc<ClusterMap> {
         &self.map
+    }
+
+    /// Under load, each link carries one batch and the log gains one entry in this time.
+    pub fn get_tick_length(&self) -> Duration {
+        self.tick_clock.get_tick_length()
+    }
+
+    /// How long a node waits for its slowest source of requests, replies or reports.
+    pub fn get_gather_timeout(&self) -> Duration {
+        self.get_tick_length() / 2
+    }
+
+    pub fn get_min_hedge_delay(&self) -> Duration {
+        self.settings.hedge_delay().max(self.get_tick_length() * 2)
     }
 
     /// `None` once this node has been removed from the map.

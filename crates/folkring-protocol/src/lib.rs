@@ -33,6 +33,7 @@ pub use context::{Action, Context, DiskCompletion, DiskJob, DiskLane};
 pub use map::{ClusterMap, MachineId, NodeId, Role, ShardId};
 pub use message::{Channel, Message};
 pub use node::{Node, NodeConfig, RoleMachine};
+pub use pacing::{ClockSample, MAX_DERIVED_TICK_US, Tick};
 pub use settings::Settings;
 pub use stage_times::{Stage, StageTimes};
 pub use time::{Instant, Pacer};

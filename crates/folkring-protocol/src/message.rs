@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminCommand, AdminResult};
 use crate::batch::Position;
 use crate::certification::VerdictBatch;
+use crate::pacing::Tick;
 use crate::query::{ShardQuery, ShardReply};
 use crate::sequencer::{CommitNotice, SequencerMessage};
 use crate::shard::ShardMessage;
@@ -41,7 +42,7 @@ pub enum Message {
     Submit {
         origin: Origin,
         sequence: u64,
-        tick: u64,
+        tick: Tick,
         /// Only this process executes the submissions, since no other can recognize a duplicate.
         proxy_incarnation: Option<u64>,
         submissions: Bytes,
@@ -66,7 +67,7 @@ pub enum Message {
     Certify {
         name: BatchName,
         term: u64,
-        tick: u64,
+        tick: Tick,
         map_version: u64,
         /// Of the replicas that validated `candidates`. The leader requires that they are on its log.
         positions: Vec<Position>,

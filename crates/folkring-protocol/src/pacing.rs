@@ -1,25 +1,37 @@
 //! Paces a request once, at its gateway, instead of with a timer at every stage.
 //!
-//! Time is divided into ticks of `batch_interval` on a clock that the log stream spreads from the leader. All
+//! Time is divided into ticks on a clock that the log stream spreads from the leader. All
 //! gateways send at the start of a tick, and label the batch with it. A later stage has no timer: its
 //! [`TickBarrier`] releases as soon as each regular source has delivered the tick. Ticks affect only
 //! latency and message counts, never a result. See `journal/batch-ticks.md`.
 
+mod clock;
+
 use std::time::Duration;
 
-use folkring_book::Revision;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
+pub use self::clock::{ClockSample, MAX_DERIVED_TICK_US};
+pub(crate) use self::clock::{TickClock, TickController};
 use crate::batch::CommittedBatch;
 use crate::{Context, Instant, NodeId, Pacer};
 
 /// A tick up to this far behind the last released one is late. Any other difference is a clock change.
 const MAX_LATE_TICKS: u64 = 8;
-/// A barrier waits the whole `gather_timeout` only for a source that has delivered this many consecutive ticks, and a
+/// A barrier waits half a tick only for a source that has delivered this many consecutive ticks, and a
 /// quarter of it for another recent one. Among many sources that send now and then, one is missing in nearly every tick.
 const MIN_CONSECUTIVE_TICKS: u64 = 10;
-/// A tick's high bits count its extra intervals, because proxies do not see the log from which its length derives.
-const EXTRA_INTERVAL_SHIFT: u32 = 56;
+/// A gateway follows the ticks for this many after a log entry with several transactions.
+const BUSY_TICK_COUNT: u32 = 8;
+
+/// The label of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tick {
+    pub number: u64,
+    /// The CPU load of the busiest role that the batch has passed, from which the leader derives the tick's length.
+    pub load_percent: u8,
+}
 
 /// Allows a gateway one batch per tick.
 #[derive(Default)]
@@ -28,55 +40,33 @@ pub struct TickPacer {
     blocked_tick: Option<u64>,
     is_waiting: bool,
     busy_until: Instant,
-    /// The current second of log time, and the revision at its start.
-    rate_period: (u64, Revision),
-    /// A tick lasts this many `batch_interval`s longer than one.
-    extra_interval_count: u64,
 }
 
 impl TickPacer {
     /// While log entries hold several transactions, a batch waits for the next tick. Otherwise it leaves at once.
-    /// The length of a tick depends only on the log, so all gateways change it together.
     pub fn observe_entry(&mut self, context: &Context, batch: &CommittedBatch) {
-        let ((period_s, start_revision), revision) = (self.rate_period, batch.position.revision);
-        if batch.log_time / 1_000 != period_s {
-            self.rate_period = (batch.log_time / 1_000, revision);
-            let is_consecutive = self.rate_period.0 == period_s + 1;
-            let rate = if is_consecutive { revision.0.saturating_sub(start_revision.0) } else { 0 };
-            let step_count = rate / context.settings.tick_step_transactions_per_s.max(1);
-            self.extra_interval_count = step_count.min(context.settings.max_tick_multiple.saturating_sub(1));
+        if batch.position.revision.0 > batch.previous.revision.0 + 1 {
+            self.busy_until = context.now + context.get_tick_length() * BUSY_TICK_COUNT;
         }
-        if revision.0 > batch.previous.revision.0 + 1 {
-            self.busy_until =
-                context.now + context.settings.batch_interval() * (6 + 2 * self.extra_interval_count as u32);
-        }
-    }
-
-    fn get_interval_us(&self, context: &Context) -> u64 {
-        context.settings.batch_interval_us.max(1) * (1 + self.extra_interval_count)
     }
 
     /// Returns the time until the next tick and a tick's length, or `None` while a batch would leave at once.
     pub fn find_next_tick(&self, context: &Context) -> Option<(Duration, Duration)> {
-        let interval_us = self.get_interval_us(context);
-        let wait_us = interval_us - context.cluster_clock.read_us(context.now) % interval_us;
         (context.now < self.busy_until)
-            .then(|| (Duration::from_micros(wait_us), Duration::from_micros(interval_us)))
+            .then(|| (context.tick_clock.find_tick(context.now).1, context.get_tick_length()))
     }
 
     /// Returns the current tick if a batch may be sent now; otherwise requests a poll for the next tick.
-    pub fn try_acquire(&mut self, context: &mut Context) -> Option<u64> {
-        let interval_us = self.get_interval_us(context);
-        let clock_us = context.cluster_clock.read_us(context.now);
-        let tick = (clock_us / interval_us) | (self.extra_interval_count << EXTRA_INTERVAL_SHIFT);
+    pub fn try_acquire(&mut self, context: &mut Context) -> Option<Tick> {
+        let (number, wait) = context.tick_clock.find_tick(context.now);
         if !self.is_waiting && context.now < self.busy_until {
-            self.blocked_tick = Some(tick);
+            self.blocked_tick = Some(number);
         }
-        self.is_waiting = self.blocked_tick.replace(tick) == Some(tick);
+        self.is_waiting = self.blocked_tick.replace(number) == Some(number);
         if self.is_waiting {
-            context.request_poll(context.now + Duration::from_micros(interval_us - clock_us % interval_us));
+            context.request_poll(context.now + wait);
         }
-        (!self.is_waiting).then_some(tick)
+        (!self.is_waiting).then_some(Tick { number, load_percent: context.load_percent })
     }
 }
 
@@ -99,14 +89,23 @@ pub struct TickBarrier {
     /// Bounds the rate while the sources' clocks disagree.
     tick_pacer: Pacer,
     late_pacer: Pacer,
+    /// A moving average over the sources' batches. One slow machine is avoided rather than given a longer tick.
+    source_load_percent: f32,
 }
 
 impl TickBarrier {
-    pub fn tick(&self) -> u64 {
-        self.tick
+    /// The label for the collected work.
+    pub fn get_tick(&self, context: &Context) -> Tick {
+        Tick { number: self.tick, load_percent: context.load_percent.max(self.source_load_percent as u8) }
     }
 
-    pub fn record_arrival(&mut self, context: &Context, source: NodeId, tick: u64) {
+    pub fn record_arrival(
+        &mut self,
+        context: &Context,
+        source: NodeId,
+        Tick { number: tick, load_percent }: Tick,
+    ) {
+        self.source_load_percent += (f32::from(load_percent) - self.source_load_percent) / 16.0;
         let is_collecting = self.opened_at.is_some() && !self.is_late(self.tick);
         let source = self.sources.entry(source).or_default();
         if source.consecutive_count > 0 && source.last_tick == tick {
@@ -122,11 +121,6 @@ impl TickBarrier {
         if !is_collecting {
             self.opened_at = Some(context.now);
         }
-    }
-
-    fn compute_tick_duration(&self, context: &Context) -> Duration {
-        let extra_count = (self.tick >> EXTRA_INTERVAL_SHIFT).min(context.settings.max_tick_multiple);
-        context.settings.batch_interval() * (1 + extra_count as u32)
     }
 
     fn is_late(&self, tick: u64) -> bool {
@@ -145,9 +139,9 @@ impl TickBarrier {
     fn is_complete(&self, context: &mut Context) -> bool {
         // Work that no tick brought, such as a repeated validation, joins the next tick if one is expected.
         let Some(opened_at) = self.opened_at else {
-            return context.is_due(self.advanced_at + self.compute_tick_duration(context) * 5 / 2);
+            return context.is_due(self.advanced_at + context.get_tick_length() * 5 / 2);
         };
-        let timeout = context.settings.gather_timeout();
+        let timeout = context.get_gather_timeout();
         let compute_timeout = |source: &TickSource| match self.tick.wrapping_sub(source.last_tick) {
             1 if source.consecutive_count >= MIN_CONSECUTIVE_TICKS => timeout,
             1..=MAX_LATE_TICKS => timeout / 4,
@@ -158,7 +152,7 @@ impl TickBarrier {
 
     /// A late source gets a release of its own, but not in every tick: that would double the messages.
     fn try_acquire(&mut self, context: &mut Context) -> bool {
-        let interval = self.compute_tick_duration(context);
+        let interval = context.get_tick_length();
         if self.is_late(self.tick) {
             return self.late_pacer.try_acquire(context, interval * 3 / 2);
         }
@@ -177,13 +171,15 @@ mod tests {
     use crate::{Role, Settings};
 
     fn build_network_context() -> Context {
-        let settings = Settings { batch_interval_us: 8_000, gather_timeout_us: 3_000, ..Settings::default() };
+        let settings = Settings { batch_interval_us: 8_000, ..Settings::default() };
         build_context(Role::Gateway, settings)
     }
 
     fn build_batch(log_time: u64, previous_revision: u64, revision: u64) -> CommittedBatch {
-        let [previous, position] = [previous_revision, revision]
-            .map(|value| crate::batch::Position { revision: Revision(value), ..Default::default() });
+        let [previous, position] = [previous_revision, revision].map(|value| crate::batch::Position {
+            revision: folkring_book::Revision(value),
+            ..Default::default()
+        });
         CommittedBatch { previous, position, log_time, control: None, transactions: Default::default() }
     }
 
@@ -194,7 +190,7 @@ mod tests {
         let is_release_time = |&time_ms: &u64| {
             context.now = Instant(time_ms * 1_000);
             for &(_, source, tick) in arrivals.iter().filter(|arrival| arrival.0 == time_ms) {
-                barrier.record_arrival(context, NodeId(source), tick);
+                barrier.record_arrival(context, NodeId(source), Tick { number: tick, load_percent: 0 });
                 if matches!(source, 1 | 2) {
                     barrier.sources.get_mut(&NodeId(source)).unwrap().consecutive_count +=
                         MIN_CONSECUTIVE_TICKS;
@@ -215,12 +211,12 @@ mod tests {
 
     #[test]
     fn barrier_waits_the_whole_timeout_for_a_silent_source_only_once() {
-        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 11, 17]);
+        assert_eq!(list_release_times(&[(0, 1, 100), (0, 2, 100), (8, 1, 101), (16, 1, 102)]), [0, 12, 17]);
     }
 
     #[test]
     fn barrier_waits_briefly_for_an_irregular_source() {
-        for (tick_count, expected_ms) in [(9, 73), (10, 83)] {
+        for (tick_count, expected_ms) in [(9, 73), (10, 84)] {
             let mut arrivals: Vec<_> = (0..=tick_count).map(|index| (8 * index, 1, 100 + index)).collect();
             arrivals.extend((0..tick_count).map(|index| (8 * index, 3, 100 + index)));
             assert_eq!(list_release_times(&arrivals).last(), Some(&expected_ms));
@@ -228,16 +224,10 @@ mod tests {
     }
 
     #[test]
-    fn timeouts_follow_the_length_of_the_tick() {
-        let tick = 100 | (1 << EXTRA_INTERVAL_SHIFT);
-        assert_eq!(list_release_times(&[(0, 1, tick), (2, 1, tick)]), [0, 40]);
-    }
-
-    #[test]
     fn late_source_gets_its_own_release_but_not_in_consecutive_ticks() {
         let arrivals =
             [(0, 1, 100), (0, 2, 100), (8, 1, 101), (13, 2, 101), (16, 1, 102), (21, 2, 102), (24, 1, 103)];
-        assert_eq!(list_release_times(&arrivals), [0, 11, 13, 19, 27]);
+        assert_eq!(list_release_times(&arrivals), [0, 12, 13, 20, 28]);
     }
 
     #[test]
@@ -254,26 +244,16 @@ mod tests {
     #[test]
     fn pacer_sends_at_once_when_idle_and_at_the_next_tick_when_busy() {
         let (context, mut pacer) = (&mut build_network_context(), TickPacer::default());
-        context.cluster_clock.record_sample(context.now, 83_000);
-        assert_eq!(pacer.try_acquire(context), Some(10));
+        let sample = context.tick_clock.create_sample(Instant(83_000));
+        context.tick_clock.record_sample(context.now, sample);
+        let build_tick = |number| Some(Tick { number, load_percent: 0 });
+        assert_eq!(pacer.try_acquire(context), build_tick(10));
         assert_eq!(pacer.try_acquire(context), None);
         context.now = std::mem::replace(&mut context.next_poll, Instant::NEVER);
-        assert_eq!((context.now, pacer.try_acquire(context)), (Instant(5_000), Some(11)));
+        assert_eq!((context.now, pacer.try_acquire(context)), (Instant(5_000), build_tick(11)));
 
         context.now = Instant(30_000);
         pacer.observe_entry(context, &build_batch(0, 0, 50));
         assert_eq!((pacer.try_acquire(context), context.next_poll), (None, Instant(37_000)));
-    }
-
-    #[test]
-    fn tick_doubles_only_after_a_second_with_many_transactions() {
-        let (context, mut pacer) = (&mut build_network_context(), TickPacer::default());
-        context.now = Instant(160_000);
-        let ticks =
-            [(5_000, 9_000_000), (6_000, 9_900_000), (7_000, 9_901_000)].map(|(log_time, revision)| {
-                pacer.observe_entry(context, &build_batch(log_time, revision, revision));
-                pacer.try_acquire(context)
-            });
-        assert_eq!(ticks, [Some(20), Some(10 | (1 << EXTRA_INTERVAL_SHIFT)), Some(20)]);
     }
 }

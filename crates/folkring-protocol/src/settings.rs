@@ -29,17 +29,8 @@ macro_rules! define_settings {
 
 define_settings! {
     // All roles.
-    /// Under load, each link carries one batch and the log gains one entry per interval.
-    batch_interval_us: u64 = 500 => batch_interval(from_micros);
-    /// A tick grows by one `batch_interval` for each multiple of this rate, which leaves more of each core and
-    /// disk for the larger batches.
-    tick_step_transactions_per_s: u64 = 250_000;
-    /// The longest tick, in `batch_interval`s.
-    max_tick_multiple: u64 = 2;
-    /// How long a relay waits for the durable reports of its slowest child.
-    report_timeout_us: u64 = 1_000 => report_timeout(from_micros);
-    /// How long a node waits for its slowest source of requests or replies.
-    gather_timeout_us: u64 = 1_000 => gather_timeout(from_micros);
+    /// Fixes the length of a tick. With 0, the leader derives it from the latency and the CPU load that it observes.
+    batch_interval_us: u64 = 0;
     health_interval_ms: u64 = 500 => health_interval(from_millis);
     /// A node whose last report is older than this is not healthy.
     health_timeout_ms: u64 = 2_000 => health_timeout(from_millis);
@@ -87,7 +78,7 @@ define_settings! {
     revocation_timeout_ms: u64 = 10_000 => revocation_timeout(from_millis);
 
     // Proxy.
-    /// After this time a shard's part of a round is also sent to another replica.
+    /// After this time a shard's part of a round is also sent to another replica. It is at least two ticks.
     hedge_delay_us: u64 = 5_000 => hedge_delay(from_micros);
     /// After this time without verdicts the proxy validates and submits the candidates again.
     certify_timeout_ms: u64 = 1_000 => certify_timeout(from_millis);
@@ -107,7 +98,7 @@ define_settings! {
     /// Above this log rate, the leader sends each entry only once, to a chain of followers.
     single_chain_bytes_per_s: u64 = 1 << 30;
     /// Recently written offers that the certifier remembers.
-    window_entries: usize = 1 << 18;
+    window_entries: usize = 1 << 19;
     /// Beyond this much uncommitted or unsynced log, new writes are refused.
     max_uncommitted_bytes: usize = 64 << 20;
     sequencer_segment_bytes: usize = 8 << 20;
@@ -159,40 +150,17 @@ define_settings! {
 }
 
 impl Settings {
-    /// Defaults for a cluster on one host. Every replica syncs each log entry, and all share one disk, so more
-    /// shards need fewer entries; see `journal/one-large-machine.md`.
-    pub fn for_local_cluster(shard_count: usize) -> Self {
-        let batch_interval_us = (shard_count as u64 * 250).clamp(1_000, 8_000);
-        Self {
-            batch_interval_us,
-            tick_step_transactions_per_s: 100_000,
-            max_tick_multiple: 8_000 / batch_interval_us,
-            ..Self::default()
-        }
-    }
-
-    /// Defaults for a cluster of separate machines, where a message costs far more than on loopback.
-    pub fn for_network(machine_count: usize) -> Self {
-        // A shorter interval saturates one-core machines with messages; see `journal/hundred-machines.md`.
-        let is_large = machine_count >= crate::topology::LARGE_MACHINE_COUNT;
-        let interval_us = if is_large { 14_000 } else { 10_000 };
+    /// Defaults for a cluster of separate machines, whose links are slower and less reliable than loopback.
+    pub fn for_network() -> Self {
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
-            batch_interval_us: interval_us,
-            tick_step_transactions_per_s: 55_000,
-            verdict_hold_timeout_ms: if is_large { 100 } else { 60 },
-            single_chain_bytes_per_s: if is_large { 13 << 20 } else { 1 << 30 },
-            window_entries: if is_large { 1 << 19 } else { 1 << 18 },
-            gather_timeout_us: interval_us / 2,
-            report_timeout_us: 5_000,
-            hedge_delay_us: 2 * interval_us,
-            min_in_flight_requests: if is_large { 256 } else { 64 },
-            // Solvers' snapshots are seconds old, and at scale 10 the default covers only 2 s of changes.
-            stale_filter_entries: if is_large { 1 << 22 } else { 1 << 20 },
+            single_chain_bytes_per_s: 13 << 20,
+            verdict_hold_timeout_ms: 60,
+            min_in_flight_requests: 64,
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
-            target_latency_ms: if is_large { 120 } else { 70 },
+            target_latency_ms: 70,
             ..Self::default()
         }
     }

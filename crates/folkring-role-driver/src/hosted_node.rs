@@ -266,7 +266,7 @@ impl HostedNode {
             }
         });
         // With a request in its queue, the gateway also polls at its tick, and so sends everything that is due by then.
-        context.request_poll(context.now + context.settings.batch_interval() * 3 / 4);
+        context.request_poll(context.now + context.get_tick_length() * 3 / 4);
     }
 
     fn collect_results(&mut self) {

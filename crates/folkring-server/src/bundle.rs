@@ -21,7 +21,13 @@ use crate::tls::MachineCredentials;
 use crate::transport::frame::{FrameWriter, decode_frames};
 
 /// The `cluster.json` of an earlier release may name these. They are ignored.
-const REMOVED_SETTINGS: &[&str] = &["permanent_ids_per_shard"];
+const REMOVED_SETTINGS: &[&str] = &[
+    "gather_timeout_us",
+    "max_tick_multiple",
+    "report_timeout_us",
+    "tick_step_transactions_per_s",
+    "permanent_ids_per_shard",
+];
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -71,11 +77,7 @@ impl ClusterConfig {
     }
 
     pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
-        let defaults = if map.is_local {
-            Settings::for_local_cluster(map.shards.len())
-        } else {
-            Settings::for_network(map.machines.len())
-        };
+        let defaults = if map.is_local { Settings::default() } else { Settings::for_network() };
         let mut settings = serde_json::to_value(defaults)?;
         for (name, value) in
             self.settings.iter().filter(|(name, _)| !REMOVED_SETTINGS.contains(&name.as_str()))

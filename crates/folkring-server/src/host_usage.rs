@@ -1,8 +1,9 @@
 //! How busy the machine is, and how much time its hypervisor withholds, from `/proc`.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 const AVERAGING_TIME_S: f64 = 10.0;
@@ -64,6 +65,34 @@ impl HostUsage {
                 .filter_map(parse_interface)
                 .collect(),
         })
+    }
+}
+
+/// Measures the busy share of the calling thread or of the whole machine, whichever is higher. On a small machine,
+/// the kernel's work for a node takes more of the core than the node itself.
+#[derive(Default)]
+pub(crate) struct LoadMeter {
+    previous: Option<(Instant, Duration, CpuTimes)>,
+    load_percent: u8,
+}
+
+impl LoadMeter {
+    /// Returns the load in percent since the previous sample.
+    pub fn add_sample(&mut self, now: Instant, times: CpuTimes) -> u8 {
+        // `/proc/stat` counts in steps of 10 ms.
+        const MIN_INTERVAL: Duration = Duration::from_millis(400);
+        let thread_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (previous_time, previous_thread_time, previous) =
+            *self.previous.get_or_insert((now, thread_time, times));
+        if now - previous_time >= MIN_INTERVAL {
+            let thread_share =
+                (thread_time.saturating_sub(previous_thread_time)).div_duration_f64(now - previous_time);
+            let total_ticks = times.total - previous.total;
+            let busy_ticks = total_ticks - (times.idle - previous.idle) - (times.stolen - previous.stolen);
+            self.load_percent = (100.0 * thread_share.max(busy_ticks / total_ticks.max(1.0))) as u8;
+            self.previous = Some((now, thread_time, times));
+        }
+        self.load_percent
     }
 }
 

@@ -4,7 +4,7 @@
 //! prevents a start.
 
 use anyhow::{Result, ensure};
-use folkring_protocol::Settings;
+use folkring_protocol::{MAX_DERIVED_TICK_US, Settings};
 
 /// Scheduling and a sync take this long now and then on any machine.
 const MIN_EXCHANGE_MS: u64 = 50;
@@ -33,14 +33,14 @@ const MULTIPLES: [(&str, u64, &str); 4] = [
 pub fn check_settings(settings: &Settings) -> Result<()> {
     let values = serde_json::json!(settings);
     let get_value = |name: &str| values[name].as_u64().unwrap_or_else(|| panic!("{name} is not a setting"));
-    let Settings { batch_interval_us, max_tick_multiple, .. } = *settings;
-    let exchange_ms = (batch_interval_us.saturating_mul(max_tick_multiple) / 1000 * 2).max(MIN_EXCHANGE_MS);
+    let batch_interval_us = settings.batch_interval_us;
+    let exchange_ms = (batch_interval_us.max(MAX_DERIVED_TICK_US) / 1000 * 2).max(MIN_EXCHANGE_MS);
     for name in EXCHANGE_DURATIONS {
         let value = get_value(name);
         ensure!(
             value >= exchange_ms,
             "setting {name}={value} cannot work: it must be at least {exchange_ms}, the time that an exchange of \
-             messages can take with batch_interval_us={batch_interval_us} and max_tick_multiple={max_tick_multiple}"
+             messages can take with batch_interval_us={batch_interval_us}"
         );
     }
     for (name, multiple, other_name) in MULTIPLES {
@@ -60,10 +60,8 @@ mod tests {
 
     #[test]
     fn accepts_the_defaults_of_every_cluster() {
-        for count in [1, 3, 8, 100, 1000] {
-            check_settings(&Settings::for_local_cluster(count)).unwrap();
-            check_settings(&Settings::for_network(count)).unwrap();
-        }
+        check_settings(&Settings::default()).unwrap();
+        check_settings(&Settings::for_network()).unwrap();
     }
 
     #[test]

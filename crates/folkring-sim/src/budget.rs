@@ -50,7 +50,12 @@ impl BudgetRun {
     pub fn build_config(machine_count: usize) -> SimulationConfig {
         SimulationConfig {
             topology: TopologyOptions::default(),
-            settings: Settings { stale_filter_entries: 0, ..Settings::for_network(machine_count) },
+            // The simulator has no CPU load, from which the leader would derive a tick of about this length.
+            settings: Settings {
+                stale_filter_entries: 0,
+                batch_interval_us: if machine_count < 300 { 10_000 } else { 14_000 },
+                ..Settings::for_network()
+            },
             counts_traffic: true,
             ..SimulationConfig::new(0, machine_count, 1)
         }

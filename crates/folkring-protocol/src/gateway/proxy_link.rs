@@ -68,7 +68,7 @@ pub(super) struct ProxyLink {
     targets: FxHashMap<NodeId, Target>,
     pub(super) send_pacer: TickPacer,
     /// The tick of the last paced batch.
-    tick: u64,
+    tick: crate::Tick,
     timeout_pacer: Pacer,
 }
 

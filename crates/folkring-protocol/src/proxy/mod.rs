@@ -307,7 +307,7 @@ impl RoleMachine for Proxy {
             self.submitter.open_batch(context);
         }
         if self.validator.is_idle() {
-            self.submitter.tick = self.validator.barrier.tick();
+            self.submitter.tick = self.validator.barrier.get_tick(context);
         }
         self.submitter.poll(context);
         for batch in std::mem::take(&mut self.submitter.abandoned) {

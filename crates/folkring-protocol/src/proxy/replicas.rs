@@ -52,7 +52,7 @@ impl ReplicaSelector {
                 && map.get_zone(hop) != zone
         };
         let is_responsive = |hop: &NodeId| {
-            self.reply_times.get(hop).is_some_and(|&time| context.now < time + context.settings.hedge_delay())
+            self.reply_times.get(hop).is_some_and(|&time| context.now < time + context.get_min_hedge_delay())
         };
         for (foreign_hop, parts) in parts_by_hop.extract_if(.., is_foreign).collect::<Vec<_>>() {
             for part in parts {
@@ -93,7 +93,7 @@ impl ReplicaSelector {
     pub(super) fn get_hedge_delay(&self, context: &Context) -> Duration {
         (self.mean_latency * 3)
             .min(context.settings.validation_timeout() / 8)
-            .max(context.settings.hedge_delay())
+            .max(context.get_min_hedge_delay())
     }
 
     /// Asks each suspect for an empty answer at `commit_revision`.

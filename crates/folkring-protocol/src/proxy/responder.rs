@@ -43,7 +43,7 @@ impl Responder {
     /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
     pub(super) fn compute_durability_poll_interval(&self, context: &Context) -> Duration {
         let waited = context.now.duration_since(self.waiting_since.unwrap_or(context.now));
-        (waited / 8).min(context.settings.stream_heartbeat()).max(context.settings.hedge_delay())
+        (waited / 8).min(context.settings.stream_heartbeat()).max(context.get_min_hedge_delay())
     }
 
     pub(super) fn update_durability(&mut self, context: &mut Context, durability: Durability) {
@@ -100,7 +100,7 @@ impl Responder {
         }
         self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };
-        self.send_at.get_or_insert(context.now + context.settings.batch_interval());
+        self.send_at.get_or_insert(context.now + context.get_tick_length());
         let (buffer, last_times) =
             self.buffers.entry(route).or_insert_with(|| (Vec::with_capacity(4096), StageTimes::default()));
         let mut stage_times = request.stage_times;

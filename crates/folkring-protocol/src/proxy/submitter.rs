@@ -40,7 +40,7 @@ pub(super) struct Submitter {
     sent_batches: BTreeMap<BatchName, Batch>,
     last_sequence: u64,
     /// The last tick of which no request is still being validated.
-    pub(super) tick: u64,
+    pub(super) tick: crate::Tick,
     /// Batches that will get no verdict. Their requests start again.
     pub(super) abandoned: Vec<Batch>,
 }
@@ -154,7 +154,7 @@ impl Submitter {
         // A complete validation round sends the batch at once. This covers reads and rounds with a slow shard.
         let delay = match &self.open_batch {
             Some(batch) if batch.writers.is_empty() && self.sent_batches.is_empty() => Default::default(),
-            _ => context.settings.gather_timeout(),
+            _ => context.get_gather_timeout(),
         };
         if self.open_batch.as_ref().is_some_and(|batch| context.is_due(batch.time + delay)) {
             self.send_batch(context);

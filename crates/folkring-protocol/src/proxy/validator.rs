@@ -41,7 +41,7 @@ struct Round {
     requests: Vec<Option<(Request, usize)>>,
     parts: Vec<Part>,
     started_at: Instant,
-    tick: u64,
+    tick: crate::Tick,
 }
 
 #[derive(Default)]
@@ -83,7 +83,7 @@ impl Validator {
         name: BatchName,
         replies: Vec<ValidationReply>,
         lag_limit: Revision,
-    ) -> Option<u64> {
+    ) -> Option<crate::Tick> {
         let Some(round) = self.rounds.get_mut(&name) else {
             self.selector.handle_probe_replies(context, name, &replies);
             return None;
@@ -177,8 +177,12 @@ impl Validator {
             attempt_count: 0,
             next_attempt_at: context.now,
         });
-        let round =
-            Round { parts: parts.collect(), requests, started_at: context.now, tick: self.barrier.tick() };
+        let round = Round {
+            parts: parts.collect(),
+            requests,
+            started_at: context.now,
+            tick: self.barrier.get_tick(context),
+        };
         context.add_to_counter("proxy_validated_requests", round.requests.len() as u64);
         self.rounds.insert(allocate_batch_name(context, &mut self.last_sequence), round);
     }

@@ -32,16 +32,12 @@ impl ReportAggregator {
             is_repetition &= self.replica_indexes.insert(report.replica, report.durable_index)
                 == Some(report.durable_index);
         }
-        let delay = if is_repetition {
-            context.settings.batch_interval() * 2
-        } else {
-            context.settings.report_timeout()
-        };
+        let delay = if is_repetition { context.get_tick_length() * 2 } else { context.get_gather_timeout() };
         self.deadline = Some(self.deadline.unwrap_or(Instant::NEVER).min(context.now + delay));
         self.pending.extend(reports.into_iter().map(|report| (report.replica, report)));
     }
 
-    /// Reports are due when the slowest child has advanced, or after `report_timeout`.
+    /// Reports are due when the slowest child has advanced, or after half a tick.
     pub(super) fn take_due_reports(&mut self, context: &mut Context) -> Option<Vec<DurableReport>> {
         let deadline = self.deadline?;
         self.children

@@ -11,9 +11,9 @@ use crate::{Context, Instant, Message, NodeId, Role};
 
 /// Messages to children for the proxies of other zones. A failed relay causes six per tick, a failed machine two.
 const MAX_FOREIGN_MESSAGES_PER_INTERVAL: u32 = 5;
-/// They are counted over this many `batch_interval`s.
+/// They are counted over this many ticks.
 const PERIOD_INTERVAL_COUNT: u32 = 8;
-/// Above that limit, a round waits for others for `gather_timeout` divided by this.
+/// Above that limit, a round waits for others for half a tick divided by this.
 const DELAY_DIVISOR: u32 = 8;
 
 pub(crate) type PartsByHop = BTreeMap<NodeId, Vec<ValidationPart>>;
@@ -72,7 +72,7 @@ impl ValidationScatter {
         });
         gather.missing_count += parts.len();
         if self.is_paced {
-            self.send_at.get_or_insert(context.now + context.settings.gather_timeout() / DELAY_DIVISOR);
+            self.send_at.get_or_insert(context.now + context.get_gather_timeout() / DELAY_DIVISOR);
             self.unsent_rounds.push((round, parts))
         } else {
             self.send_round(context, round, parts)
@@ -87,7 +87,7 @@ impl ValidationScatter {
             return;
         }
         if context.now >= self.period_end {
-            self.period_end = context.now + context.settings.batch_interval() * PERIOD_INTERVAL_COUNT;
+            self.period_end = context.now + context.get_tick_length() * PERIOD_INTERVAL_COUNT;
             self.is_paced = std::mem::take(&mut self.foreign_message_count)
                 > MAX_FOREIGN_MESSAGES_PER_INTERVAL * PERIOD_INTERVAL_COUNT;
             if self.is_paced {
@@ -103,7 +103,7 @@ impl ValidationScatter {
         let Some(gather) = self.gathers.get_mut(&round) else { return };
         gather.missing_count = gather.missing_count.saturating_sub(replies.len());
         gather.replies.extend(replies);
-        gather.flush_at = gather.flush_at.min(context.now + context.settings.gather_timeout());
+        gather.flush_at = gather.flush_at.min(context.now + context.get_gather_timeout());
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {

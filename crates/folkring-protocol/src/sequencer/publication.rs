@@ -19,8 +19,7 @@ pub struct CommitNotice {
     epoch: u32,
     term: u64,
     index: u64,
-    /// The leader's cluster clock.
-    clock_us: u64,
+    clock: crate::ClockSample,
 }
 
 #[derive(Default)]
@@ -70,7 +69,7 @@ impl Publication {
         let is_from_leader =
             (notice.epoch, notice.term) == (consensus.applied().position.revision.epoch(), consensus.term());
         if is_from_leader {
-            context.cluster_clock.record_sample(context.now, notice.clock_us);
+            context.tick_clock.record_sample(context.now, notice.clock);
             self.pending_notice = Some(notice);
         }
     }
@@ -94,7 +93,7 @@ impl Publication {
             epoch: state.position.revision.epoch(),
             term: state.term,
             index: state.index(),
-            clock_us: context.cluster_clock.read_us(context.now),
+            clock: context.tick_clock.create_sample(context.now),
         };
         let expiry = context.settings.stream_timeout() * 4;
         self.notice_requests.retain(|_, requested_at| context.now < *requested_at + expiry);

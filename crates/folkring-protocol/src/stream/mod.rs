@@ -48,8 +48,7 @@ pub enum PublisherMessage {
         sent_index: u64,
         end: Position,
         depth: u8,
-        /// The publisher's estimate of the leader's clock.
-        clock_us: u64,
+        clock: crate::ClockSample,
         map_version: u64,
     },
     /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription.

@@ -281,7 +281,7 @@ impl Subscription {
             batches,
             sent_index: *sent_index,
             depth,
-            clock_us: context.cluster_clock.read_us(context.now),
+            clock: context.tick_clock.create_sample(context.now),
             end,
             map_version: context.map().version,
         })

@@ -217,8 +217,7 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
-        let PublisherMessage::Batches { batches, sent_index, end, depth, clock_us, map_version, .. } =
-            message
+        let PublisherMessage::Batches { batches, sent_index, end, depth, clock, map_version, .. } = message
         else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
@@ -232,7 +231,7 @@ impl Subscriber {
         };
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
-        context.cluster_clock.record_sample(context.now, clock_us);
+        context.tick_clock.record_sample(context.now, clock);
         self.source_monitor.depth = depth;
         self.catch_up_upstream = None;
         if self.position.is_none() {
@@ -456,7 +455,7 @@ mod tests {
                 sent_index: position.index,
                 end,
                 depth: 0,
-                clock_us: 0,
+                clock: Default::default(),
                 map_version: 1,
             };
             subscriber.handle_publisher_message(context, NodeId(1), heartbeat);

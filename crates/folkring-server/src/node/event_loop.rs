@@ -25,7 +25,7 @@ use super::machine_monitor::MachineMonitor;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
 use crate::gateway::FrontEnd;
-use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage};
+use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter};
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::mark_file::MarkFile;
 use crate::operator::{Envelope, NodeReport};
@@ -50,6 +50,7 @@ pub struct EventLoop {
     own_messages: Vec<Message>,
     turn_count: u64,
     contention: ContentionMeter,
+    load: LoadMeter,
     machine_monitor: MachineMonitor,
     next_counter_update_at: Instant,
 }
@@ -79,6 +80,7 @@ impl EventLoop {
             own_messages: Vec::new(),
             turn_count: 0,
             contention: ContentionMeter::default(),
+            load: LoadMeter::default(),
             machine_monitor: MachineMonitor::default(),
             next_counter_update_at: Instant::now(),
         })
@@ -212,10 +214,11 @@ impl EventLoop {
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);
         context.set_gauge("link_sent_bytes", traffic.sent_bytes);
-        if !context.map().is_local
-            && let Some(times) = CpuTimes::read()
-        {
-            context.set_gauge(CONTENTION_GAUGE, self.contention.add_sample(Instant::now(), times));
+        if let Some(times) = CpuTimes::read() {
+            context.load_percent = self.load.add_sample(Instant::now(), times);
+            if !context.map().is_local {
+                context.set_gauge(CONTENTION_GAUGE, self.contention.add_sample(Instant::now(), times));
+            }
         }
         if let Some(usage) = read_process_usage(std::process::id()) {
             context.set_gauge("cpu_us", usage.cpu_us);

@@ -101,8 +101,8 @@ fn new_leader_continues_the_clock_of_the_ticks() {
             let last_clock_us = Rc::new(Cell::new(0));
             let observed_clock_us = last_clock_us.clone();
             fixture.cluster.network.set_filter(move |envelope| {
-                if let Message::FromPublisher(PublisherMessage::Batches { clock_us, .. }) = envelope.message {
-                    observed_clock_us.set(clock_us);
+                if let Message::FromPublisher(PublisherMessage::Batches { clock, .. }) = envelope.message {
+                    observed_clock_us.set(clock.clock_us);
                 }
                 MessageFate::Deliver
             });

@@ -330,7 +330,7 @@ impl Consensus {
                 log_end: self.get_log_end(),
                 bounded_clock,
                 wall_clock_lead_ms: context.wall_clock - bounded_clock,
-                cluster_clock_us: context.cluster_clock.read_us(context.now),
+                tick_clock: context.tick_clock.create_sample(context.now),
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             route: Route::default(),

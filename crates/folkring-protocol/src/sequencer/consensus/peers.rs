@@ -33,7 +33,7 @@ impl Consensus {
     pub(super) fn observe_peer(&mut self, context: &mut Context, sender: Sender) {
         let heard_tick = self.timers.tick_count;
         if self.raft.leader_id == sender.raft_id.0 {
-            context.cluster_clock.record_sample(context.now, sender.cluster_clock_us);
+            context.tick_clock.record_sample(context.now, sender.tick_clock);
         }
         let bounded_clock_us = sender.bounded_clock.saturating_mul(1_000);
         let known = self.peers.get_mut(&sender.raft_id.node_id());

@@ -73,7 +73,7 @@ pub(super) struct Sender {
     /// How far the wall clock is ahead of `bounded_clock`.
     pub wall_clock_lead_ms: u64,
     /// Followers adopt the leader's, so that the ticks continue after an election.
-    pub cluster_clock_us: u64,
+    pub tick_clock: crate::ClockSample,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use super::health::HealthTable;
 use crate::batch::{Position, TransactionWriter};
 use crate::certification::{CandidateReader, Verdict, VerdictWriter};
 use crate::map::LogSource;
-use crate::pacing::TickBarrier;
+use crate::pacing::{TickBarrier, TickController};
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Role};
 
@@ -43,6 +43,7 @@ pub(super) struct Leader {
     clocks_behind_since: Option<Instant>,
     horizons: Horizons,
     entry_barrier: TickBarrier,
+    tick_controller: TickController,
 }
 
 impl Leader {
@@ -73,6 +74,7 @@ impl Leader {
             clocks_behind_since: None,
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
+            tick_controller: TickController::default(),
         }
     }
 
@@ -171,6 +173,7 @@ impl Leader {
             log_time: self.log_time,
             queued_at: context.now,
             arrived_at: context.now,
+            proposed_at: context.now,
             stage_times: Default::default(),
         });
     }
@@ -217,7 +220,12 @@ impl Leader {
             }
             self.run_maintenance(context, consensus);
         }
-        self.verdicts.release_verdicts(context, consensus.applied(), &mut self.durability);
+        if let Some(latency) =
+            self.verdicts.release_verdicts(context, consensus.applied(), &mut self.durability)
+        {
+            let load_percent = self.entry_barrier.get_tick(context).load_percent;
+            self.tick_controller.record_entry(context, latency, load_percent);
+        }
     }
 }
 

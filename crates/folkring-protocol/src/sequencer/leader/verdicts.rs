@@ -1,6 +1,7 @@
 //! Holds verdicts until their entry commits, and then briefly until their shards are durable.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use folkring_book::{Revision, UnixMillis};
@@ -37,6 +38,7 @@ pub(super) struct PendingVerdicts {
     /// When the batch entered its current queue.
     pub queued_at: Instant,
     pub arrived_at: Instant,
+    pub proposed_at: Instant,
     pub stage_times: StageTimes,
 }
 
@@ -69,15 +71,20 @@ impl VerdictQueue {
     pub fn record_proposal(&mut self, context: &Context, entry_index: u64) {
         let batches =
             self.uncommitted.iter_mut().rev().take_while(|pending| pending.entry_index == entry_index);
-        batches.for_each(|pending| pending.finish_stage(context, Stage::Ordering));
+        for pending in batches {
+            pending.finish_stage(context, Stage::Ordering);
+            pending.proposed_at = context.now;
+        }
     }
 
+    /// Returns the time since the proposal of the last entry whose verdicts it has released.
     pub fn release_verdicts(
         &mut self,
         context: &mut Context,
         state: &AppliedState,
         tracker: &mut DurabilityTracker,
-    ) {
+    ) -> Option<Duration> {
+        let mut entry_latency = None;
         while let Some(mut pending) =
             self.uncommitted.pop_front_if(|first| first.entry_index <= state.index())
         {
@@ -93,6 +100,7 @@ impl VerdictQueue {
                 context.count_event("sequencer_verdict_hold_timeouts");
             }
             pending.finish_stage(context, Stage::Durability);
+            entry_latency = Some(context.now.duration_since(pending.proposed_at));
             let batch = VerdictBatch {
                 name: pending.name,
                 term: state.term,
@@ -105,5 +113,6 @@ impl VerdictQueue {
             context.send_message(pending.name.proxy, Message::Verdicts(batch));
             false
         });
+        entry_latency
     }
 }

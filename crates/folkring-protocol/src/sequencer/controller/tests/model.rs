@@ -39,12 +39,7 @@ impl Model {
         let map = build_map(machine_count);
         let voters = map.list_nodes(Role::Sequencer).map(|node_id| RaftId::new(node_id, 0)).collect();
         let mut model = Self {
-            context: Context::new(
-                NodeId(1),
-                0,
-                Arc::default(),
-                Arc::new(Settings::for_network(machine_count)),
-            ),
+            context: Context::new(NodeId(1), 0, Arc::default(), Arc::new(Settings::for_network())),
             controller: Controller::default(),
             state: AppliedState::new(0, Membership { voters, ..Membership::default() }),
             health: HealthTable::default(),
