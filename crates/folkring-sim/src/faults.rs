@@ -1,7 +1,7 @@
 //! Random faults, within the assumptions under which the cluster promises unattended recovery.
 //!
 //! Any number of nodes may crash, pause or be cut off. Synced data is lost on only one machine until the
-//! cluster is healthy again, and only one machine's clock is wrong.
+//! cluster is healthy again, and only one machine's clock differs from the shared time source.
 //! [`FaultKind::LostLog`] goes beyond that, and includes the operator's response.
 
 use std::collections::BTreeMap;
@@ -38,7 +38,10 @@ pub enum FaultKind {
     /// Every message from one machine is delayed by up to 400 ms.
     #[value(alias = "delay")]
     SlowMachine,
+    /// One machine's wall clock is wrong until the run ends.
     ClockJump,
+    /// All wall clocks are wrong by the same offset for a short time.
+    ClockStep,
     /// A machine reports CPU contention, so the controller may move its nodes.
     Contention,
     Crash,
@@ -65,6 +68,7 @@ pub enum FaultKind {
 enum Repair {
     Network,
     Connections,
+    Clocks,
     MachineDelay(MachineId),
     BandwidthLimit(MachineId),
     Links(Vec<(MachineId, MachineId)>),
@@ -89,6 +93,7 @@ impl FaultInjector {
             trace!(cluster, "fault: repair {repair:?}");
             match repair {
                 Repair::Network => cluster.network.loss_probability = 0.0,
+                Repair::Clocks => cluster.step_all_clocks(0),
                 Repair::Connections => cluster.network.blocked_connections.clear(),
                 Repair::MachineDelay(machine_id) => _ = cluster.network.machine_delays.remove(&machine_id),
                 Repair::BandwidthLimit(machine_id) => cluster.network.remove_bandwidth_limit(machine_id),
@@ -158,10 +163,14 @@ impl FaultInjector {
             }
             FaultKind::ClockJump => {
                 let machine_id = *self.wrong_clock_machine.get_or_insert_with(|| select_machine(cluster));
-                let maximum_offset_ms = 10_i64.pow(cluster.random.random_range(1..11));
-                let offset_ms = cluster.random.random_range(-maximum_offset_ms..maximum_offset_ms);
+                let offset_ms = generate_clock_offset_ms(cluster);
                 trace!(cluster, "fault: clock of machine {machine_id} has offset {offset_ms} ms");
                 cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            }
+            FaultKind::ClockStep => {
+                let offset_ms = generate_clock_offset_ms(cluster);
+                cluster.step_all_clocks(offset_ms);
+                self.repairs.schedule_event(repair_time, Repair::Clocks);
             }
             FaultKind::Contention => {
                 let (machine_id, percent) = (select_machine(cluster), cluster.random.random_range(0..60));
@@ -325,6 +334,11 @@ fn select_node(cluster: &mut Cluster) -> NodeId {
     preferred
         .or_else(|| cluster.hosts.keys().copied().choose(&mut cluster.random))
         .expect("the cluster has nodes")
+}
+
+fn generate_clock_offset_ms(cluster: &mut Cluster) -> i64 {
+    let maximum_offset_ms = 10_i64.pow(cluster.random.random_range(1..11));
+    cluster.random.random_range(-maximum_offset_ms..maximum_offset_ms)
 }
 
 fn select_machine(cluster: &mut Cluster) -> MachineId {

@@ -17,6 +17,7 @@ mod operator;
 mod queue;
 mod runner;
 mod simulation;
+mod time_source;
 mod verification;
 mod workload;
 

@@ -55,6 +55,7 @@ type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
 
 #[derive(Default)]
 pub struct Network {
+    pub(crate) time_source: crate::time_source::TimeSource,
     pub loss_probability: f64,
     pub duplication_probability: f64,
     /// The probability that a message is delayed by up to 4 s, so that later ones overtake it.
@@ -97,6 +98,7 @@ impl Network {
     }
 
     pub fn clear_faults(&mut self) {
+        self.time_source.offset_ms = 0;
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
         self.machine_delays.clear();
         self.interfaces.clear();

@@ -118,7 +118,7 @@ impl Simulation {
             && closing.is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= received_at)
     }
 
-    /// The workload keeps a majority of the sequencers' clocks correct, so no offer may expire early.
+    /// Only a step of all clocks may expire an offer early, and only by a bounded time.
     fn verify_expiries(&self) {
         let log = &self.cluster.log;
         let start_time_ms = self.cluster.get_true_time() - self.cluster.now / MILLISECOND;
@@ -127,7 +127,8 @@ impl Simulation {
             for change in &transaction.changes {
                 if let OfferChange::Progress { offer_id, status: OfferStatus::Expired, .. } = *change {
                     let expires_at = log.find_offer(offer_id).and_then(|offer| offer.expires_at);
-                    let is_due = expires_at.is_some_and(|time_ms| time_ms <= true_time_ms);
+                    let is_due = expires_at
+                        .is_some_and(|time_ms| time_ms <= true_time_ms + self.cluster.get_max_time_lead_ms());
                     assert!(
                         is_due,
                         "offer {offer_id} expired at {true_time_ms}, before expires_at {expires_at:?}"

@@ -1,10 +1,173 @@
 //! The time of log entries, by which offers expire.
 
-use folkring_book::Effect;
+use folkring_book::{
+    Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, RejectionReason, UnknownCause, WriteRequest,
+    WriteResult,
+};
 use folkring_protocol::Message;
-use folkring_sim::{MILLISECOND, MessageFate};
+use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
 
-use crate::fixture::{Fixture, expect_commit, run_scenario};
+use crate::fixture::{Fixture, expect_commit, expect_rejection, run_configured_scenario, run_scenario};
+
+const DAY_MS: u64 = 86_400_000;
+const YEAR_MS: i64 = 365 * DAY_MS as i64;
+
+fn post_expiring_offer(fixture: &mut Fixture, lifetime_ms: u64) -> Offer {
+    let expires_at = Some(fixture.cluster.get_true_time() + lifetime_ms);
+    let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
+    match fixture.commit_operation(Operation::Post(terms)) {
+        Effect::Offer(offer) => offer,
+        effect => panic!("a post returned {effect:?}"),
+    }
+}
+
+fn get_offer_status(fixture: &Fixture, offer: &Offer) -> OfferStatus {
+    fixture.cluster.log.find_offer(offer.offer_id).unwrap().status
+}
+
+/// A post whose UUIDv7 id has the true time.
+fn create_timed_post(fixture: &mut Fixture) -> WriteRequest {
+    let uuid =
+        uuid::Builder::from_unix_timestamp_millis(fixture.cluster.get_true_time(), &[0; 10]).into_uuid();
+    let request = fixture.workload.create_request(Operation::Post(Workload::create_terms(MemberId(998), 1)));
+    WriteRequest { request_id: uuid.into(), ..request }
+}
+
+#[track_caller]
+fn commit_timed_post(fixture: &mut Fixture) -> WriteRequest {
+    let request = create_timed_post(fixture);
+    expect_commit(fixture.execute_write(&request, None));
+    request
+}
+
+fn count_clock_problems(fixture: &mut Fixture) -> usize {
+    match fixture.execute_read(ReadRequest::ClusterStatus, None) {
+        Ok(ReadResponse::ClusterStatus(status)) => {
+            status.problems.iter().filter(|problem| problem.contains("the clock of machine")).count()
+        }
+        result => panic!("the status request returned {result:?}"),
+    }
+}
+
+fn restart_with_clock_offset(fixture: &mut Fixture, offset_ms: i64) {
+    fixture.cluster.step_all_clocks(offset_ms);
+    fixture.cycle_cluster_power();
+    fixture.wait_until_healthy();
+    fixture.run_for(3 * SECOND);
+}
+
+#[test]
+fn step_of_all_clocks_is_reported_and_expires_no_offer_and_no_id() {
+    for offset_ms in [YEAR_MS, -YEAR_MS] {
+        run_scenario(|fixture| {
+            let (offer, request) = (post_expiring_offer(fixture, 60_000), commit_timed_post(fixture));
+            let expected = fixture.execute_write(&request, None);
+            fixture.cluster.step_all_clocks(offset_ms);
+            fixture.run_for(3 * SECOND);
+            assert_eq!(count_clock_problems(fixture), 3);
+            // The previous leader restarts with the wrong time, and is outvoted.
+            fixture.change_leader();
+            commit_timed_post(fixture);
+            fixture.cluster.step_all_clocks(0);
+            fixture.run_for(3 * SECOND);
+            commit_timed_post(fixture);
+            assert_eq!(fixture.execute_write(&request, None), expected);
+            assert_eq!(
+                (get_offer_status(fixture, &offer), count_clock_problems(fixture)),
+                (OfferStatus::Open, 0)
+            );
+            let offer = post_expiring_offer(fixture, 1_000);
+            fixture.run_for(2 * SECOND);
+            assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Expired);
+        });
+    }
+}
+
+#[test]
+fn log_time_approaches_clocks_that_stay_ahead() {
+    run_scenario(|fixture| {
+        let offer = post_expiring_offer(fixture, 22_000);
+        fixture.cluster.step_all_clocks(2_000);
+        fixture.run_for(21 * SECOND);
+        assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Expired);
+    });
+}
+
+#[test]
+fn step_across_a_restart_deletes_no_history_and_disables_no_id() {
+    run_configured_scenario(
+        |config| config.settings.fill_retention_ms = 30 * DAY_MS,
+        |fixture| {
+            let request = commit_timed_post(fixture);
+            let expected = fixture.execute_write(&request, None);
+            let cancelled = fixture.cancel_first_offer();
+            fixture.run_for(SECOND);
+            restart_with_clock_offset(fixture, YEAR_MS);
+            fixture.cluster.step_all_clocks(0);
+            commit_timed_post(fixture);
+            assert_eq!(fixture.execute_write(&request, None), expected);
+            assert_eq!(fixture.cancel_first_offer(), cancelled);
+        },
+    );
+}
+
+#[test]
+fn id_horizon_that_is_a_year_ahead_recovers_and_no_deleted_id_is_executed_again() {
+    run_configured_scenario(
+        |config| (config.settings.id_retention_ms, config.settings.shard_memtable_bytes) = (4_000, 2_048),
+        |fixture| {
+            let request = commit_timed_post(fixture);
+            let posted_at = fixture.cluster.get_true_time();
+            fixture.post_offers(150);
+            restart_with_clock_offset(fixture, YEAR_MS);
+            fixture.run_for(6 * SECOND);
+            let expired = WriteResult::Unknown(UnknownCause::IdExpired);
+            let early_request = create_timed_post(fixture);
+            assert_eq!(fixture.execute_write(&early_request, None), expired);
+            fixture.cluster.step_all_clocks(0);
+            fixture.run_for(2 * SECOND);
+            commit_timed_post(fixture);
+            // The clocks return to the time at which the deleted id was new.
+            let elapsed_ms = fixture.cluster.get_true_time() - posted_at;
+            fixture.cluster.step_all_clocks(-2_000 - elapsed_ms as i64);
+            fixture.run_for(2 * SECOND);
+            assert_eq!(fixture.execute_write(&request, None), expired);
+        },
+    );
+}
+
+#[test]
+fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
+    run_scenario(|fixture| {
+        restart_with_clock_offset(fixture, YEAR_MS);
+        fixture.cluster.step_all_clocks(0);
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::ExpiryDue(_))
+        });
+        let due_offer = post_expiring_offer(fixture, 30 * DAY_MS);
+        let Offer { member_id, offer_id, .. } = due_offer;
+        let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
+        assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        fixture.run_for(3 * SECOND);
+        assert_eq!(count_clock_problems(fixture), 3);
+
+        fixture.run_for(60 * SECOND);
+        assert_eq!(
+            (get_offer_status(fixture, &due_offer), count_clock_problems(fixture)),
+            (OfferStatus::Open, 0)
+        );
+        assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        fixture.change_leader();
+        assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        let new_offer = post_expiring_offer(fixture, 30 * DAY_MS);
+        fixture.cluster.clear_faults();
+        fixture.run_for(3 * SECOND);
+        let statuses = [&due_offer, &new_offer].map(|offer| get_offer_status(fixture, offer));
+        assert_eq!(statuses, [OfferStatus::Expired, OfferStatus::Open]);
+    });
+}
 
 #[test]
 fn delayed_messages_of_followers_do_not_delay_the_log_time() {
@@ -30,5 +193,19 @@ fn delayed_messages_of_followers_do_not_delay_the_log_time() {
             "committed_at {}, sent_at {sent_at}",
             receipt.committed_at
         );
+    });
+}
+
+#[test]
+fn step_across_a_restart_deletes_no_revocation() {
+    run_scenario(|fixture| {
+        let expires_at = fixture.cluster.get_true_time() + 30 * DAY_MS;
+        for token_id in ["1", "2"] {
+            let command = AdminCommand::RevokeToken { token_id: token_id.into(), expires_at };
+            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+            fixture.run_for(SECOND);
+            restart_with_clock_offset(fixture, YEAR_MS);
+        }
+        assert_eq!(Vec::from_iter(fixture.cluster.map.revocations.tokens.keys()), ["1", "2"]);
     });
 }
