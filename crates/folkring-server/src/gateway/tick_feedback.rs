@@ -15,7 +15,22 @@ struct BatchTime {
     send_time_us: Option<u64>,
 }
 
-/// The start of one tick and the length of all, or `None` while the gateway forwards writes at once.
+/// How long a batch takes from its stream to the core. It follows a rise faster than a fall, so it covers most batches.
+#[derive(Default)]
+pub struct IntakeDelay(Duration);
+
+impl IntakeDelay {
+    pub fn record_delay(&mut self, delay: Duration) {
+        self.0 = self.0 + delay.saturating_sub(self.0) / 8 - self.0.saturating_sub(delay) / 32;
+    }
+
+    /// Returns when a batch must arrive on its stream for the tick after `wait`, and the tick's `length`.
+    pub fn shift_tick(&self, (wait, length): (Duration, Duration)) -> (Instant, Duration) {
+        (Instant::now() + wait - self.0.min(length / 4), length)
+    }
+}
+
+/// The arrival deadline of one tick and the length of all, or `None` while the gateway forwards writes at once.
 #[derive(Default)]
 pub struct TickSchedule(Mutex<Option<(Instant, Duration)>>);
 

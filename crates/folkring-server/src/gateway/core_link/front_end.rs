@@ -19,7 +19,7 @@ use crate::gateway::overload::Overload;
 use crate::gateway::result_pacer::ResultPacer;
 use crate::gateway::result_queue::TaggedResult;
 use crate::gateway::statistics::StatisticsLink;
-use crate::gateway::tick_feedback::TickSchedule;
+use crate::gateway::tick_feedback::{IntakeDelay, TickSchedule};
 use crate::gateway::timing::TimingSampler;
 
 /// After this many submissions from each channel the event loop gets to serve its peers.
@@ -50,6 +50,7 @@ pub struct FrontEnd {
     timing_sampler: TimingSampler,
     overload: Arc<Overload>,
     ticks: Arc<TickSchedule>,
+    intake_delay: IntakeDelay,
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
@@ -82,6 +83,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         timing_sampler: TimingSampler::default(),
         overload,
         ticks: handle.ticks.clone(),
+        intake_delay: IntakeDelay::default(),
     };
     (front_end, handle, log_receiver)
 }
@@ -96,8 +98,7 @@ impl FrontEnd {
     ) {
         // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
         self.result_pacer.request_poll(context);
-        self.ticks
-            .set_tick(core.find_next_tick(context).map(|(wait, length)| (Instant::now() + wait, length)));
+        self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
         let max_submission_count = if self.overload.is_active() {
             MAX_SUBMISSIONS_PER_OVERLOADED_POLL
         } else {
@@ -120,7 +121,8 @@ impl FrontEnd {
             Submission::Write(write, pending) => {
                 core.submit_write(context, self.writes.insert(pending) as u64, write)
             }
-            Submission::Batch(writes, _permit) => {
+            Submission::Batch(writes, permit) => {
+                self.intake_delay.record_delay(permit.group.arrival_time().elapsed());
                 writes.iter().take(PREFETCH_DISTANCE).for_each(|(write, _)| core.prefetch_write(write));
                 let mut writes = writes.into_iter();
                 while let Some((write, pending)) = writes.next() {
