@@ -182,16 +182,20 @@ fn revokes_a_subject_whose_issuer_had_a_fast_clock() {
 
 #[test]
 fn drops_the_revocation_of_an_expired_token_that_was_named_only_by_its_id() {
-    let token_ids = [Duration::ZERO, TIMEOUT * 100].map(|lifetime| {
-        CLUSTER.directory().create_token(Role::Solver, "expiring", None, lifetime).unwrap().token_id
-    });
-    for token_id in &token_ids {
-        // An id holds its expiry rounded up to a second.
-        std::thread::sleep(Duration::from_millis(1_100));
-        Api::for_admin().post("/v1/tokens/revoke", json!({ "token_id": token_id })).expect_success();
-    }
+    // Revocations expire by the time of the id horizon, which advances in steps of a fraction of the retention.
+    let cluster = start_cluster(&["id_retention_ms=1000"]);
+    let revoke_new_token = |lifetime| {
+        let token_id =
+            cluster.directory().create_token(Role::Solver, "fleet", None, lifetime).unwrap().token_id;
+        Api::for_gateway(&cluster, 0)
+            .post("/v1/tokens/revoke", json!({ "token_id": token_id }))
+            .expect_success();
+        token_id
+    };
+    let token_ids = [Duration::ZERO, TIMEOUT * 100].map(revoke_new_token);
     wait_until(|| {
-        let map = CLUSTER.directory().read_map().unwrap();
+        revoke_new_token(Duration::ZERO);
+        let map = cluster.directory().read_map().unwrap();
         token_ids.each_ref().map(|token_id| map.revocations.tokens.contains_key(token_id)) == [false, true]
     });
 }
