@@ -76,3 +76,6 @@ no violation:
 
 The model has no Raft ids, so it does not check how a copy recognizes its successor. The scenarios in `restarts.rs` do. The
 simulator keeps a mark across a kill and drops it at a power loss, and now also replaces disks under a running supervisor.
+
+One of 3,000 further seeds showed that `accept-surviving-disks` had no effect at the end of a rebuild. The rebuilt sequencer asked
+its former id for a vote, received the request itself, and then deferred to that "peer". A sequencer now drops its own messages.

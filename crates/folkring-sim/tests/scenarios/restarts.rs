@@ -131,3 +131,27 @@ fn cluster_restarts_with_one_disk_copy_from_before_the_rebuild_of_another_sequen
         assert!(!fixture.cluster.collect_counters().contains_key("sequencer_successor_ids_adopted"));
     });
 }
+
+/// During joint consensus the rebuilt sequencer also asks its former id for a vote, and so receives its own messages.
+#[test]
+fn operator_accepts_the_disks_after_a_power_loss_at_the_end_of_a_rebuild() {
+    run_scenario(|fixture| {
+        let sequencers = fixture.list_sequencers();
+        fixture.cycle_power([sequencers[0]]);
+        fixture.cluster.get_damaged_disk(sequencers[0]).wipe_disk();
+        let deadline = fixture.cluster.now + 10 * SECOND;
+        while fixture
+            .cluster
+            .get_status(sequencers[0])
+            .is_none_or(|status| !status.detail.contains("is changing"))
+        {
+            assert!(fixture.cluster.now < deadline, "node {} has not become a voter", sequencers[0]);
+            fixture.run_events(1);
+        }
+        fixture.cycle_power([sequencers[1], sequencers[2]]);
+        fixture.run_for(3 * SECOND);
+        assert_eq!(fixture.cluster.find_leader(), None);
+        fixture.cluster.accept_surviving_disks();
+        fixture.assert_loop_cleared_once();
+    });
+}

@@ -184,6 +184,10 @@ impl Consensus {
         if epoch != self.applied().position.revision.epoch() || !is_from_sender {
             return context.count_event("sequencer_foreign_messages_dropped");
         }
+        // A message to this node's former Raft id arrives here, and must not make the node its own peer.
+        if sender.raft_id.node_id() == context.node_id {
+            return;
+        }
         self.observe_peer(context, sender);
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
         match body {
