@@ -18,11 +18,12 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
         Role::Shard(_) => &[Machine],
         Role::Gateway => &[Feed, Zone, Machine],
         Role::Relay(Feed) => &[FeedGroup, Zone, Machine],
-        Role::Relay(StorageGroup) => &[Zone],
+        // A proxy's cache needs whole batches, and the lower tiers hold slices or the gateways' projection.
+        Role::Relay(StorageGroup) | Role::Proxy => &[Zone],
         Role::Relay(FeedGroup) => &[Trunk, Zone],
         Role::Relay(Trunk) => &[FeedRoot, Zone],
         Role::Relay(Machine) => &[StorageGroup, Zone],
-        Role::Relay(Zone | FeedRoot) | Role::Proxy | Role::Sequencer => &[],
+        Role::Relay(Zone | FeedRoot) | Role::Sequencer => &[],
     }
 }
 
@@ -222,7 +223,7 @@ pub fn assign_links(map: &mut ClusterMap) {
         };
         for ((&node_id, parents), request_targets) in node_ids.iter().zip(log_parents).zip(request_parents) {
             let mut log_sources: Vec<_> = parents.iter().copied().map(LogSource::Relay).collect();
-            if log_sources.len() < 2 && !matches!(role, Role::Proxy | Role::Sequencer) {
+            if log_sources.len() < 2 && role != Role::Sequencer {
                 log_sources.extend(list_top_sources(map, node_id, node_ids));
             }
             let validation_relay = match (role, tier) {
