@@ -25,6 +25,7 @@ pub mod shard;
 mod stage_times;
 pub mod status;
 pub mod stream;
+pub mod task;
 mod time;
 pub mod topology;
 pub mod validation;

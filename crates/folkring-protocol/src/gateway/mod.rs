@@ -29,10 +29,10 @@ use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
 pub use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
-use crate::proxy::{Response, Task, TimedResponse};
 use crate::query::ShardQuery;
 use crate::status::RoleStatus;
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
+use crate::task::{Response, Task, TimedResponse};
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, StageTimes};
 
 /// Per-request counts, which each poll copies to the node's counters.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::paths::{Paths, get_origin};
 use crate::codec::append_value;
 use crate::pacing::TickPacer;
-use crate::proxy::{Response, Task};
+use crate::task::{Response, Task};
 use crate::{Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;

@@ -7,9 +7,9 @@ use folkring_book::{RequestKey, Revision, WriteResult};
 
 use super::calls::{Call, CallRequest, Calls};
 use super::{GatewayOutput, ReadError, ReadRequest, ReadResponse};
-use crate::proxy::{Response, Task};
 use crate::query::ShardReply;
 use crate::stream::FetchReply;
+use crate::task::{Response, Task};
 use crate::{Context, Instant, Message, NodeId};
 
 type ReadResult = Result<ReadResponse, ReadError>;

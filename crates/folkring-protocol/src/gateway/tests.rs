@@ -4,7 +4,7 @@ use super::*;
 use crate::batch::tests::build_batch;
 use crate::batch::{Change, Detail, Transaction};
 use crate::codec::encode_value;
-use crate::proxy::Submission;
+use crate::task::Submission;
 use crate::topology::plan_cluster;
 use crate::{Action, Instant, Role, Settings};
 

@@ -6,10 +6,10 @@
 
 use folkring_book::{Operation, RequestKey, Revision};
 
-use super::request::{Observation, RequestState, Task};
+use super::request::{Observation, RequestState};
 use crate::Settings;
 use crate::batch::{LoggedRequest, RequestDigest};
-use crate::gateway::PreparedWrite;
+use crate::task::{PreparedWrite, Task};
 use crate::validation::Answer;
 
 /// It has the slot and the time of `key`, so both move and expire together.

@@ -5,11 +5,11 @@ use folkring_book::{
     Revision, StateOperation, UnixMillis, Wants, WriteRequest,
 };
 
-use super::request::{Observation, RequestState, Task};
+use super::request::{Observation, RequestState};
 use crate::batch::{LoopBody, LoopLeg, Spend};
 use crate::certification::{CandidateKind, CandidateOffer, CandidateWriter, Patch};
 use crate::codec::{append_value, decode_value};
-use crate::gateway::PreparedWrite;
+use crate::task::{PreparedWrite, Task};
 use crate::validation::{Answer, Check};
 use crate::{Instant, Settings};
 

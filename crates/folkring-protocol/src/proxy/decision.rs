@@ -12,8 +12,8 @@ use folkring_book::{
 use smallvec::SmallVec;
 
 use super::cancel_all::is_id_reserved;
-use super::request::{Observation, RequestState, Response, Task};
-use crate::gateway::PreparedWrite;
+use super::request::{Observation, RequestState};
+use crate::task::{PreparedWrite, Response, Task};
 use crate::validation::{Answer, StoredResult};
 
 pub(super) enum Decision {

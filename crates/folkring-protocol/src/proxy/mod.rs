@@ -25,7 +25,6 @@ use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::request::{ReplyRoute, Request, RequestState};
-pub use self::request::{Response, Submission, Task, TimedResponse};
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
@@ -34,6 +33,7 @@ use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::message::Origin;
 use crate::status::RoleStatus;
+use crate::task::{Response, Submission, Task};
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, Stage};
 

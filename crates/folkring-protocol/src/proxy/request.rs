@@ -1,46 +1,14 @@
-//! A request on the wire between gateway and proxy, and its state inside the proxy.
+//! The state of a request inside the proxy.
 
-use folkring_book::{
-    OfferId, Operation, Refusal, RequestKey, Revision, UnixMillis, UnknownCause, WriteResult,
-};
-use serde::{Deserialize, Serialize};
+use folkring_book::{Operation, Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
 use smallvec::SmallVec;
 
 use super::cancel_all::build_completion_key;
 use crate::batch::Position;
-use crate::gateway::PreparedWrite;
 use crate::message::Origin;
+use crate::task::{Response, Task};
 use crate::validation::{Answer, Check};
 use crate::{Instant, NodeId, Settings, StageTimes};
-
-/// A ticket, which the response repeats, and the work.
-pub type Submission = (u64, Task);
-
-/// A ticket, the stage times unless they are those of the message's previous response, and the response.
-pub type TimedResponse = (u64, Option<StageTimes>, Response);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "nearly every task is a write")]
-pub enum Task {
-    Write(PreparedWrite),
-    LookUpResult(RequestKey),
-    ReadRevision,
-    Expire(Vec<OfferId>),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Response {
-    /// Also the failure of any other task.
-    Write(WriteResult),
-    ResultNotFound,
-    /// Every transaction up to `durable_revision` meets the acknowledgement rule.
-    Revision {
-        commit_revision: Revision,
-        durable_revision: Revision,
-        /// Covers every revocation that was acknowledged before the task arrived.
-        revocation_version: u64,
-    },
-}
 
 /// Where responses go: to the node that delivered the submission, on behalf of `origin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

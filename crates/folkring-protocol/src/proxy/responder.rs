@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 
-use super::request::{ReplyRoute, Request, Response, Task, TimedResponse};
+use super::request::{ReplyRoute, Request};
 use crate::certification::Durability;
 use crate::codec::append_value;
+use crate::task::{Response, Task, TimedResponse};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;

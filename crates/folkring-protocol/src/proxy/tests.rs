@@ -4,9 +4,9 @@ use super::request::Observation;
 use super::*;
 use crate::batch::{Detail, TransactionWriter, take_transaction};
 use crate::certification::{Durability, VerdictWriter};
-use crate::gateway::PreparedWrite;
 use crate::gateway::tests::{build_context, prepare_proposal};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
+use crate::task::PreparedWrite;
 use crate::validation::Answer;
 use crate::{Role, Settings, ShardId};
 
