@@ -52,7 +52,6 @@ pub(super) struct BlockEncoder {
     previous_key: HistoryKey,
     /// The lowest and the highest revision, each with its time.
     extremes: Option<[(u64, u64); 2]>,
-    column: Vec<u64>,
     bits: BitWriter,
 }
 
@@ -138,13 +137,11 @@ impl BlockEncoder {
                 *revision = revision_code;
             }
             for column_index in 0..shape.get_word_count() {
-                self.column.clear();
-                self.column.extend(words.chunks_exact(shape.get_word_count()).map(|row| row[column_index]));
-                self.bits.write_column(&mut self.column);
+                self.bits.write_column(words[column_index..].iter().step_by(shape.get_word_count()).copied());
             }
             words.clear();
         }
-        self.bits.write_column(&mut self.group_indexes);
+        self.bits.write_column(self.group_indexes.iter().copied());
         let text = if self.text.is_empty() { Vec::new() } else { lz4_flex::block::compress(&self.text) };
         let mut block = [&(text.len() as u32).to_le_bytes()[..], &text].concat();
         self.bits.drain_into(&mut block);

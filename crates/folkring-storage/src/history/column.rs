@@ -1,17 +1,20 @@
 //! Bit-packs a column of integers.
 //!
 //! Ids, goods and prices are close to random within their ranges, so a byte-oriented compressor gains little on them.
-//! A column instead stores each value's distance from the minimum in as many bits as the largest needs. If most
-//! distances are much smaller, one more bit per value selects between a short and the long width.
+//! A column instead stores each value's distance from the minimum in as many bits as the largest needs. A common
+//! divisor, such as a lot size, is stored once. If most distances are much smaller,
+//! one more bit per value selects between a short and the long width.
 //!
 //! ```text
-//! column = minimum long_width short_width [selector bit for each value] values
+//! column = minimum divisor long_width short_width [selector bit for each value] values
+//!        | minimum 0
 //! ```
 
 use std::hint::select_unpredictable;
 
 /// Holds a width from 0 to 64.
 const WIDTH_BITS: u32 = 7;
+const MAX_SAMPLE_COUNT: usize = 64;
 /// Follows the last value, so that a reader can always load 16 bytes.
 const PADDING_BYTES: usize = 16;
 
@@ -23,21 +26,35 @@ fn count_bits(value: u64) -> u32 {
 pub(super) struct BitWriter {
     words: Vec<u64>,
     bit_count: usize,
+    /// Scratch space.
+    column: Vec<u64>,
 }
 
-/// Returns the short width with which the column is smallest, or `long_width` if selectors would save nothing.
-fn select_short_width(distances: &[u64], long_width: u32) -> u32 {
-    // Consecutive values often have one width, and increments of one counter would wait for each other.
-    let mut counts = [[0_u16; 4]; 65];
-    for (index, &distance) in distances.iter().enumerate() {
-        counts[count_bits(distance) as usize][index % 4] += 1;
-    }
-    let (mut short_count, mut best) = (0, (distances.len(), long_width));
+/// Returns the short width with which a sample of the column is smallest, or `long_width` if selectors save nothing.
+fn select_short_width(values: &[u64], minimum: u64, long_width: u32) -> u32 {
+    let (mut counts, sample) = ([0_u8; 65], values.iter().step_by(values.len().div_ceil(MAX_SAMPLE_COUNT)));
+    let (mut short_count, mut best) = (0, (sample.len() * 9 / 8, long_width));
+    sample.for_each(|value| counts[count_bits(value - minimum) as usize] += 1);
     for width in 0..long_width {
-        short_count += usize::from(counts[width as usize].iter().sum::<u16>());
+        short_count += usize::from(counts[width as usize]);
         best = best.max((short_count * (long_width - width) as usize, width));
     }
     best.1
+}
+
+/// Returns the greatest common divisor of the distances from `minimum`. For most columns a few values show that it is 1.
+fn find_divisor(values: &[u64], minimum: u64, largest_distance: u64) -> u64 {
+    let mut divisor = largest_distance;
+    for value in values {
+        if divisor == 1 {
+            break;
+        }
+        let mut remainder = (value - minimum) % divisor;
+        while remainder != 0 {
+            (divisor, remainder) = (remainder, divisor % remainder);
+        }
+    }
+    divisor
 }
 
 impl BitWriter {
@@ -63,27 +80,45 @@ impl BitWriter {
         self.write_values([(count_bits(value).into(), WIDTH_BITS), (value, count_bits(value))].into_iter());
     }
 
-    /// Overwrites `values`, of which there are 1 to 65,535.
-    pub fn write_column(&mut self, values: &mut [u64]) {
-        if values.iter().all(|&value| value == values[0]) {
-            self.write_number(values[0]);
-            return self.write_values([(0, 2 * WIDTH_BITS)].into_iter());
-        }
-        let minimum = values.iter().fold(u64::MAX, |minimum, &value| minimum.min(value));
-        values.iter_mut().for_each(|value| *value -= minimum);
-        let long_width = count_bits(values.iter().fold(0, |bits, distance| bits | distance));
-        let short_width = select_short_width(values, long_width);
+    /// `values` must not be empty.
+    pub fn write_column(&mut self, values: impl Iterator<Item = u64> + Clone) {
+        let (minimum, maximum) =
+            values.clone().fold((u64::MAX, 0), |(low, high), value| (low.min(value), high.max(value)));
         self.write_number(minimum);
-        self.write_values([long_width, short_width].into_iter().map(|width| (width.into(), WIDTH_BITS)));
-        if short_width == long_width {
-            return self.write_values(values.iter().map(|&distance| (distance, long_width)));
+        if minimum == maximum {
+            return self.write_number(0);
         }
-        let is_long = |distance: u64| distance >> short_width != 0;
+        let mut buffer = std::mem::take(&mut self.column);
+        buffer.clear();
+        buffer.extend(values);
+        self.write_distances(&mut buffer, minimum, maximum - minimum);
+        self.column = buffer;
+    }
+
+    fn write_distances(&mut self, values: &mut [u64], mut minimum: u64, largest_distance: u64) {
+        let divisor = find_divisor(values, minimum, largest_distance);
+        if divisor > 1 {
+            values.iter_mut().for_each(|value| *value = (*value - minimum) / divisor);
+            minimum = 0;
+        }
+        let long_width = count_bits(largest_distance / divisor);
+        let short_width = select_short_width(values, minimum, long_width);
+        self.write_number(divisor);
+        self.write_values([(u64::from(short_width << WIDTH_BITS | long_width), 2 * WIDTH_BITS)].into_iter());
+        if short_width == long_width {
+            // Two values at once halve the chain of dependent instructions.
+            let (pairs, rest) = if long_width <= 32 { values.as_chunks() } else { (&[][..], &*values) };
+            let join_pair =
+                |&[first, second]: &[u64; 2]| (second - minimum) << long_width | (first - minimum);
+            self.write_values(pairs.iter().map(|pair| (join_pair(pair), 2 * long_width)));
+            return self.write_values(rest.iter().map(|value| (value - minimum, long_width)));
+        }
+        let is_long = |value: u64| value > minimum + build_mask(short_width);
         let select_bits =
-            |chunk: &[u64]| chunk.iter().rfold(0, |bits, &distance| bits << 1 | u64::from(is_long(distance)));
+            |chunk: &[u64]| chunk.iter().rfold(0, |bits, &value| bits << 1 | u64::from(is_long(value)));
         self.write_values(values.chunks(64).map(|chunk| (select_bits(chunk), chunk.len() as u32)));
-        let select_width = |distance| select_unpredictable(is_long(distance), long_width, short_width);
-        self.write_values(values.iter().map(|&distance| (distance, select_width(distance))));
+        let select_width = |value| select_unpredictable(is_long(value), long_width, short_width);
+        self.write_values(values.iter().map(|&value| (value - minimum, select_width(value))));
     }
 
     /// Moves the bits to the end of `buffer`.
@@ -121,6 +156,16 @@ impl<'a> BitReader<'a> {
         Some(bits as u64)
     }
 
+    /// Like [`Self::read_word`] for the next 56 bits, and faster.
+    #[inline]
+    fn read_short_word(&mut self, width: u32) -> Option<u64> {
+        let start = self.bit_count / 8;
+        let bits =
+            u64::from_le_bytes(self.data.get(start..start + 8)?.try_into().ok()?) >> (self.bit_count % 8);
+        self.bit_count += width as usize;
+        Some(bits)
+    }
+
     fn read_width(&mut self) -> Option<u32> {
         Some((self.read_word(WIDTH_BITS)? & build_mask(WIDTH_BITS)) as u32)
             .filter(|&width| width <= u64::BITS)
@@ -133,24 +178,29 @@ impl<'a> BitReader<'a> {
 
     /// Reads a column into every `stride`th element of `output`.
     pub fn read_column(&mut self, output: &mut [u64], stride: usize) -> Option<()> {
-        let (minimum, long_width, short_width) =
-            (self.read_number()?, self.read_width()?, self.read_width()?);
-        let (long_mask, short_mask) = (build_mask(long_width), build_mask(short_width));
-        let (values, mut reader) = (output.iter_mut().step_by(stride), *self);
-        if long_width == 0 {
+        let (minimum, divisor, values) =
+            (self.read_number()?, self.read_number()?, output.iter_mut().step_by(stride));
+        if divisor == 0 {
             values.for_each(|value| *value = minimum);
-        } else if short_width == long_width {
+            return Some(());
+        }
+        let (long_width, short_width) = (self.read_width()?, self.read_width()?);
+        let (long_mask, short_mask, mut reader) = (build_mask(long_width), build_mask(short_width), *self);
+        let mut read_word =
+            |width| if long_width <= 56 { reader.read_short_word(width) } else { reader.read_word(width) };
+        if short_width == long_width {
             for value in values {
-                *value = minimum.wrapping_add(reader.read_word(long_width)? & long_mask);
+                *value = minimum.wrapping_add(divisor.wrapping_mul(read_word(long_width)? & long_mask));
             }
         } else {
             let mut selectors = 0;
-            reader.bit_count += values.len();
+            // The values follow the selectors.
+            read_word(values.len() as u32)?;
             for (index, value) in values.enumerate() {
                 selectors = if index % 64 == 0 { self.read_word(64)? } else { selectors >> 1 };
                 let width = select_unpredictable(selectors & 1 != 0, long_width, short_width);
                 let mask = select_unpredictable(selectors & 1 != 0, long_mask, short_mask);
-                *value = minimum.wrapping_add(reader.read_word(width)? & mask);
+                *value = minimum.wrapping_add(divisor.wrapping_mul(read_word(width)? & mask));
             }
         }
         *self = reader;
@@ -174,10 +224,11 @@ mod tests {
                     random.random::<u64>()
                         & build_mask(if random.random_bool(0.2) { long_width } else { short_width })
                 };
-                Vec::from_iter((0..value_count).map(generate_value))
+                let factor = if value_count % 3 == 0 { 100 } else { 1 };
+                Vec::from_iter((0..value_count).map(generate_value).map(|value| value.wrapping_mul(factor)))
             });
             let mut data = Vec::new();
-            columns.iter().for_each(|column| writer.write_column(&mut column.clone()));
+            columns.iter().for_each(|column| writer.write_column(column.iter().copied()));
             writer.drain_into(&mut data);
             let mut reader = BitReader::new(&data);
             for expected in columns {
