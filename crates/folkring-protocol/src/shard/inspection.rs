@@ -52,6 +52,7 @@ pub enum InspectionReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaState {
     pub position: Position,
+    pub map_version: u64,
     pub log_time: UnixMillis,
     pub id_horizon: UnixMillis,
     pub fill_horizon: UnixMillis,
@@ -218,6 +219,7 @@ impl Shard {
         }
         Some(ReplicaState {
             position: state.position(),
+            map_version: state.slots().map_version,
             log_time: state.metadata.log_time,
             id_horizon: state.metadata.horizons.id_time,
             fill_horizon: state.metadata.horizons.fill_time,

@@ -111,7 +111,7 @@ fn find_covered_start(
     log: &EntryLog,
     shard_id: ShardId,
 ) -> Result<Position, String> {
-    let (&ShardExtent { start, end, .. }, sequencer) =
+    let (&ShardExtent { start, end, map_version, .. }, sequencer) =
         (&survey.shards[&shard_id], log.vote().raft_id.node_id());
     let retained_range = (log.get_retained_slices(shard_id).first())
         .map(|first| (first.previous.index, log.get_base_index()))
@@ -133,7 +133,9 @@ fn find_covered_start(
         covered_index >= last.index
     };
     for (&other_id, other) in survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision) {
-        if !is_covered(other_id, end, other.end) {
+        // A shard that was just added has a position without a log.
+        let was_empty = other.map_version == map_version && other.slots.iter().next().is_none();
+        if !was_empty && !is_covered(other_id, end, other.end) {
             return Err(format!(
                 "shard {shard_id} ends at revision {} and shard {other_id} at {}, and no log still lists the \
                  loops between them; {ADVICE}",

@@ -22,6 +22,8 @@ pub(super) struct ShardExtent {
     pub start: Position,
     /// The position of the furthest replica.
     pub end: Position,
+    /// The map version at `end`.
+    pub map_version: u64,
     /// The slots that the shard stores at any of its replicas' positions, or in the newest map.
     pub slots: SlotSet,
 }
@@ -70,9 +72,10 @@ impl Survey {
         let end = positions.clone().max_by_key(|position| position.index)?;
         let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= end.revision.0;
         let start = positions.filter(is_near).min_by_key(|position| position.index)?;
+        let map_version = states.clone().map(|(_, state)| state.map_version).max()?;
         let mut slots = self.map.collect_stored_slots(shard_id);
         states.flat_map(|(_, state)| state.slots.iter()).for_each(|slot| slots.insert(slot));
-        Some(ShardExtent { start, end, slots })
+        Some(ShardExtent { start, end, map_version, slots })
     }
 
     pub fn find_last_generation(&self) -> LogGeneration {
