@@ -1,7 +1,7 @@
 //! Reads that a gateway sends to one shard replica.
 
 use bytes::Bytes;
-use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Slot};
+use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Slot, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 /// A position in a scan that is ordered by slot first. `key` is opaque outside the shard; `(0, 0)` is the
@@ -27,23 +27,67 @@ pub struct Scan {
 pub enum ScanTable {
     /// Open offers, in offer id order within a slot.
     Offers,
-    /// One member's open offers, in offer id order.
-    MemberOffers(MemberId),
+    /// One member's offers, ordered by offer id.
+    MemberOffers(OfferSelection),
     /// Fills, by member and then revision within a slot.
     Fills,
-    /// One member's fills, oldest first.
-    MemberFills(MemberId),
+    /// One member's fills, ordered by revision.
+    MemberFills(FillSelection),
     /// Everything that a restore needs, as opaque chunks that never span two slots.
     Backup,
     /// Like `Offers`, in the encoding that clients receive.
     OfferColumns,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    OldestFirst,
+    NewestFirst,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OfferSelection {
+    pub member_id: MemberId,
+    pub order: Order,
+    pub includes_closed: bool,
+}
+
+/// The open offers, oldest first.
+impl From<MemberId> for OfferSelection {
+    fn from(member_id: MemberId) -> Self {
+        Self { member_id, order: Order::OldestFirst, includes_closed: false }
+    }
+}
+
+/// The fills after `after_revision` that were committed in `start_time..end_time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FillSelection {
+    pub member_id: MemberId,
+    pub order: Order,
+    pub after_revision: Revision,
+    pub start_time: UnixMillis,
+    pub end_time: UnixMillis,
+}
+
+/// All fills, oldest first.
+impl From<MemberId> for FillSelection {
+    fn from(member_id: MemberId) -> Self {
+        Self {
+            member_id,
+            order: Order::OldestFirst,
+            after_revision: Revision(0),
+            start_time: 0,
+            end_time: UnixMillis::MAX,
+        }
+    }
+}
+
 impl Scan {
     /// Scans a whole table from its start.
     pub fn new(table: ScanTable, limit: u32) -> Self {
         let (slot, end_slot) = match table {
-            ScanTable::MemberOffers(member_id) | ScanTable::MemberFills(member_id) => {
+            ScanTable::MemberOffers(OfferSelection { member_id, .. })
+            | ScanTable::MemberFills(FillSelection { member_id, .. }) => {
                 (member_id.slot(), Slot(member_id.slot().0 + 1))
             }
             _ => (Slot(0), Slot(folkring_book::SLOT_COUNT as u16)),
@@ -74,11 +118,12 @@ pub enum ShardQuery {
     /// Closed offers are included; ids that do not exist at the revision are omitted.
     Offers(Vec<OfferId>),
     Scan(Scan),
-    /// Receipts after `after_revision` whose proposal ids are in `slots`.
+    /// Receipts after `after_revision` whose proposal ids are in `slots`, and on request the owners' fills in `slots`.
     Receipts {
         slots: crate::map::SlotSet,
         after_revision: Revision,
         limit: u32,
+        includes_owner_fills: bool,
     },
 }
 
@@ -92,6 +137,7 @@ pub enum ShardReply {
     /// In revision order, and complete up to `last_revision`.
     Receipts {
         receipts: Vec<Receipt>,
+        owner_fills: Vec<MemberFill>,
         last_revision: Revision,
     },
     RevisionExpired {

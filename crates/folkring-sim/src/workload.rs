@@ -6,7 +6,7 @@ use folkring_book::{
 };
 use folkring_protocol::{
     gateway::ReadRequest,
-    query::{Scan, ScanTable},
+    query::{FillSelection, OfferSelection, Order, Scan, ScanTable},
 };
 use rand::{
     RngExt, SeedableRng,
@@ -181,12 +181,23 @@ impl Workload {
         let old_revision = Revision(self.random.random_range(0..=log.get_last_revision().0 + 1));
         let revision = self.random.random_bool(0.4).then_some(old_revision);
         let limit = self.random.random_range(2..40);
+        let order = if limit % 2 == 0 { Order::OldestFirst } else { Order::NewestFirst };
         let table = match (self.random.random_range(0..12), earlier) {
             (0, _) if revision.is_none() && self.random.random() => ScanTable::OfferColumns,
             (0, _) => ScanTable::Offers,
-            (1, _) => ScanTable::MemberOffers(self.generate_member_id()),
-            (2, _) => ScanTable::MemberFills(self.generate_member_id()),
-            (3, _) => return ReadRequest::Receipts { after_revision: old_revision, limit },
+            (1, _) => ScanTable::MemberOffers(OfferSelection {
+                member_id: self.generate_member_id(),
+                order,
+                includes_closed: limit % 4 < 2,
+            }),
+            (2, _) => ScanTable::MemberFills(FillSelection { order, ..self.generate_member_id().into() }),
+            (3, _) => {
+                return ReadRequest::Receipts {
+                    after_revision: old_revision,
+                    limit,
+                    includes_owner_fills: true,
+                };
+            }
             (4, _) => return ReadRequest::Revision,
             (5..9, Some(WriteRequest { subject, request_id, operation: Operation::Propose(_) })) => {
                 return ReadRequest::Proposal { subject, proposal_id: request_id };

@@ -67,11 +67,12 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
                 .map(|(shard_id, offer_ids)| (shard_id, ShardQuery::Offers(offer_ids)))
                 .collect()
         }
-        ShardQuery::Receipts { slots, after_revision, limit } => {
+        ShardQuery::Receipts { slots, after_revision, limit, includes_owner_fills } => {
             let build_query = |slots: Vec<_>| ShardQuery::Receipts {
                 slots: slots.into_iter().collect(),
                 after_revision,
                 limit,
+                includes_owner_fills,
             };
             let groups = group_by_owner(map, slots.iter().map(|slot| (slot, slot)));
             groups.into_iter().map(|(shard_id, slots)| (shard_id, build_query(slots))).collect()

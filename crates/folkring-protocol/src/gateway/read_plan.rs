@@ -72,16 +72,18 @@ impl ReadRequest {
                     is_valid.then_some(ShardQuery::Scan(scan)),
                 )
             }
-            Self::Receipts { after_revision, limit } => {
+            Self::Receipts { after_revision, limit, includes_owner_fills } => {
                 // Proposal ids spread evenly, so each shard returns a little more than its share of the page.
                 let limit = limit.min(limit / map.shards.len() as u32 * 2 + 8);
                 let query = ShardQuery::Receipts {
                     slots: (0..SLOT_COUNT as u16).map(Slot).collect(),
                     after_revision,
                     limit,
+                    includes_owner_fills,
                 };
                 let response = ReadResponse::Receipts {
                     receipts: Vec::new(),
+                    owner_fills: Vec::new(),
                     last_revision: revision.max(after_revision),
                 };
                 (response, (revision > after_revision).then_some(query))
@@ -103,10 +105,15 @@ impl ReadRequest {
             (_, ReadResponse::Offers { offers, .. }, ShardReply::Offers(more)) => offers.extend(more),
             (
                 _,
-                ReadResponse::Receipts { receipts, last_revision },
-                ShardReply::Receipts { receipts: more, last_revision: shard_revision },
+                ReadResponse::Receipts { receipts, owner_fills, last_revision },
+                ShardReply::Receipts {
+                    receipts: more,
+                    owner_fills: more_fills,
+                    last_revision: shard_revision,
+                },
             ) => {
                 receipts.extend(more);
+                owner_fills.extend(more_fills);
                 *last_revision = shard_revision.min(*last_revision);
             }
             (
@@ -138,12 +145,17 @@ impl ReadRequest {
                     offers.drain(..).map(|offer| (offer.offer_id, offer)).collect();
                 offers.extend(offer_ids.iter().filter_map(|offer_id| offers_by_id.get(offer_id).cloned()));
             }
-            (Self::Receipts { limit, .. }, ReadResponse::Receipts { receipts, last_revision }) => {
+            (
+                Self::Receipts { limit, .. },
+                ReadResponse::Receipts { receipts, owner_fills, last_revision },
+            ) => {
                 receipts.sort_unstable_by_key(|receipt| receipt.revision);
                 if let Some(first_excess) = receipts.get(*limit as usize) {
                     last_revision.0 = last_revision.0.min(first_excess.revision.0 - 1);
                 }
                 receipts.retain(|receipt| receipt.revision <= *last_revision);
+                owner_fills.retain(|fill| fill.revision <= *last_revision);
+                owner_fills.sort_unstable_by_key(|fill| fill.revision);
             }
             _ => {}
         }

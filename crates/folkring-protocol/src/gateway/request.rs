@@ -1,7 +1,7 @@
 //! What the gateway's front end submits, and what it receives.
 
 use folkring_book::{
-    Offer, OfferId, Receipt, Rejection, RequestId, Revision, Subject, WriteRequest, WriteResult,
+    MemberFill, Offer, OfferId, Receipt, Rejection, RequestId, Revision, Subject, WriteRequest, WriteResult,
 };
 use thiserror::Error;
 
@@ -48,10 +48,11 @@ pub enum ReadRequest {
         scan: Scan,
         revision: Option<Revision>,
     },
-    /// Acknowledged loops, in revision order.
+    /// Acknowledged loops, and on request owners' fills, in revision order.
     Receipts {
         after_revision: Revision,
         limit: u32,
+        includes_owner_fills: bool,
     },
     Proposal {
         subject: Subject,
@@ -83,6 +84,7 @@ pub enum ReadResponse {
     /// Complete up to `last_revision`, which is the next request's `after_revision`.
     Receipts {
         receipts: Vec<Receipt>,
+        owner_fills: Vec<MemberFill>,
         last_revision: Revision,
     },
     /// `None` if nothing has committed under the id.

@@ -23,6 +23,7 @@ mod integrity;
 mod loader;
 mod log_writer;
 mod maintenance;
+mod member_listing;
 mod pacing;
 mod peers;
 mod query;

@@ -7,8 +7,9 @@ use folkring_storage::HistoryEntry;
 
 use super::history::decoding::decode_closed_offer;
 use super::history::keys::build_closed_offer_key;
-use super::history::listing::{read_all_fills, read_member_fills, read_receipts};
+use super::history::listing::{read_all_fills, read_receipts};
 use super::history::reader::{HistoryReader, ReadResult};
+use super::member_listing::read_member_fills;
 use super::state::ShardState;
 use crate::DiskLane;
 use crate::Settings;
@@ -60,10 +61,12 @@ impl ShardState {
                     oldest_revision: find_receipt_position(after_revision),
                 })
             }
-            ShardQuery::Receipts { slots, after_revision, limit } if slots.is_subset(&self.slots().held) => {
+            ShardQuery::Receipts { slots, after_revision, limit, includes_owner_fills }
+                if slots.is_subset(&self.slots().held) =>
+            {
                 let limit = (limit as usize).clamp(1, step_count);
                 self.plan_read(DiskLane::Read, move |history| {
-                    read_receipts(history, &slots, after_revision, revision, limit)
+                    read_receipts(history, &slots, after_revision, revision, limit, includes_owner_fills)
                 })
             }
             _ => QueryPlan::Reply(ShardReply::Unavailable),
@@ -117,7 +120,10 @@ impl ShardState {
 
     fn plan_scan(&self, revision: Revision, scan: Scan, step_count: usize) -> QueryPlan {
         match scan.table {
-            ScanTable::Offers | ScanTable::MemberOffers(_) => {
+            ScanTable::MemberOffers(selection) => {
+                self.plan_member_offers(revision, scan, selection, step_count)
+            }
+            ScanTable::Offers => {
                 let mut offers = Vec::new();
                 let next_cursor = self.visit_open_offers(revision, &scan, step_count, |offer| {
                     offers.push(offer.into_offer());
@@ -144,8 +150,8 @@ impl ShardState {
             ScanTable::Fills => {
                 self.plan_read(DiskLane::Background, move |history| read_all_fills(history, revision, scan))
             }
-            ScanTable::MemberFills(member_id) => self.plan_read(DiskLane::Read, move |history| {
-                read_member_fills(history, revision, scan, member_id)
+            ScanTable::MemberFills(selection) => self.plan_read(DiskLane::Read, move |history| {
+                read_member_fills(history, revision, scan, selection)
             }),
             ScanTable::Backup => self.plan_export(revision, scan),
         }
@@ -160,14 +166,12 @@ impl ShardState {
         step_count: usize,
         mut visit_offer: impl FnMut(StoredOffer),
     ) -> ScanCursor {
-        let member_id =
-            if let ScanTable::MemberOffers(member_id) = scan.table { Some(member_id) } else { None };
         let (mut offer_count, mut work_count) = (0, 0);
         // A client's page token can hold any key.
         let mut first_revision = Revision(scan.cursor.key.min((0, revision.next().0)).1);
         for slot in (scan.cursor.slot.0..scan.end_slot.0).map(Slot) {
             let first_id = OfferId::new(std::mem::take(&mut first_revision), slot);
-            for record in self.offers.scan_offers(first_id, member_id, revision) {
+            for record in self.offers.scan_offers(first_id, None, revision) {
                 if offer_count >= scan.limit || work_count >= step_count {
                     return ScanCursor { slot, key: (0, record.offer_id().post_revision().0) };
                 }

@@ -135,7 +135,7 @@ fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
         Some(vec![Answer::ArchiveUnavailable])
     );
     let member_id = cluster.get_model().fills[0].fill.member_id;
-    let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id), 1));
+    let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id.into()), 1));
     let reply = cluster.query_replica(cluster.find_replica(member_id.slot(), 0), revision, query);
     assert!(
         matches!(&reply, ShardReply::ArchiveUnavailable(reason) if reason.contains("refused")),

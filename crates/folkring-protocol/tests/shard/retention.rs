@@ -99,6 +99,7 @@ fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
             .all(|page| *page == ScanItems::Fills(Vec::new()))
     );
     let query = ShardQuery::Receipts {
+        includes_owner_fills: false,
         slots: [Slot(0)].into_iter().collect(),
         after_revision: Revision(0),
         limit: 9,

@@ -1,9 +1,11 @@
 //! Compares everything that replicas answer with the model.
 
 use folkring_book::store::StoredOffer;
-use folkring_book::{Effect, MemberId, Revision, SLOT_COUNT, Slot};
+use folkring_book::{Effect, MemberId, OfferStatus, Revision, SLOT_COUNT, Slot};
 use folkring_protocol::codec::{append_value, decode_values};
-use folkring_protocol::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_protocol::query::{
+    FillSelection, OfferSelection, Order, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply,
+};
 use folkring_protocol::validation::{Answer, BatchName, Check, ValidationPart};
 use folkring_protocol::{Message, NodeId};
 
@@ -81,8 +83,8 @@ impl Cluster {
     fn assert_scans(&mut self, model: &Model, rank: usize, revision: Revision, member_id: Option<MemberId>) {
         let (mut offers, mut fills) = (Vec::new(), Vec::new());
         for table in [
-            member_id.map_or(ScanTable::Offers, ScanTable::MemberOffers),
-            member_id.map_or(ScanTable::Fills, ScanTable::MemberFills),
+            member_id.map_or(ScanTable::Offers, |member_id| ScanTable::MemberOffers(member_id.into())),
+            member_id.map_or(ScanTable::Fills, |member_id| ScanTable::MemberFills(member_id.into())),
         ] {
             for page in self.scan_table(rank, revision, table) {
                 match page {
@@ -115,6 +117,63 @@ impl Cluster {
         assert_eq!(fills, expected);
     }
 
+    fn assert_member_selections(
+        &mut self,
+        model: &Model,
+        rank: usize,
+        revision: Revision,
+        member_id: MemberId,
+    ) {
+        let offers = model.list_offers_at(revision).map(StoredOffer::into_offer);
+        let mut offers = Vec::from_iter(offers.filter(|offer| offer.member_id == member_id));
+        let mut fills = model.fills.clone();
+        fills.retain(|entry| entry.revision <= revision && entry.fill.member_id == member_id);
+        let mut bounds = vec![(Revision(0), 0..u64::MAX)];
+        if let [Some(first), Some(second)] = [1, 2].map(|index| fills.get(index * fills.len() / 3)) {
+            bounds.extend([
+                (first.revision, 0..second.committed_at + 1),
+                (Revision(0), first.committed_at..second.committed_at),
+            ]);
+        }
+        for order in [Order::OldestFirst, Order::NewestFirst] {
+            for includes_closed in [false, true] {
+                let table = ScanTable::MemberOffers(OfferSelection { member_id, order, includes_closed });
+                let mut expected =
+                    offers.iter().filter(|offer| includes_closed || offer.status == OfferStatus::Open);
+                for page in self.scan_table(rank, revision, table) {
+                    let ScanItems::Offers(page) = page else { panic!("{table:?} returned no offers") };
+                    assert!(
+                        page.len() <= 7 && page.iter().eq(expected.by_ref().take(page.len())),
+                        "{table:?}"
+                    );
+                }
+                assert_eq!(expected.next(), None, "{table:?}");
+            }
+            for &(after_revision, ref times) in &bounds {
+                let table = ScanTable::MemberFills(FillSelection {
+                    member_id,
+                    order,
+                    after_revision,
+                    start_time: times.start,
+                    end_time: times.end,
+                });
+                let mut expected = fills
+                    .iter()
+                    .filter(|entry| entry.revision > after_revision && times.contains(&entry.committed_at));
+                for page in self.scan_table(rank, revision, table) {
+                    let ScanItems::Fills(page) = page else { panic!("{table:?} returned no fills") };
+                    assert!(
+                        page.len() <= 7 && page.iter().eq(expected.by_ref().take(page.len())),
+                        "{table:?}"
+                    );
+                }
+                assert_eq!(expected.next(), None, "{table:?}");
+            }
+            offers.reverse();
+            fills.reverse();
+        }
+    }
+
     fn assert_lookups(&mut self, model: &Model, replica: NodeId, slots: &[Slot], revision: Revision) {
         let is_owned = |slot| slots.binary_search(&slot).is_ok();
         let offer_ids = model.versions.keys().copied().filter(|offer_id| is_owned(offer_id.slot())).collect();
@@ -128,14 +187,24 @@ impl Cluster {
 
         let (mut effects, mut after_revision) = (Vec::new(), Revision(0));
         while after_revision < revision {
-            let query =
-                ShardQuery::Receipts { slots: slots.iter().copied().collect(), after_revision, limit: 5 };
-            let ShardReply::Receipts { receipts, last_revision } =
+            let query = ShardQuery::Receipts {
+                slots: slots.iter().copied().collect(),
+                after_revision,
+                limit: 5,
+                includes_owner_fills: true,
+            };
+            let ShardReply::Receipts { receipts, owner_fills, last_revision } =
                 self.query_replica(replica, revision, query)
             else {
                 panic!("expected receipts");
             };
             effects.extend(receipts.into_iter().map(Effect::Receipt));
+            let expected = model.fills.iter().filter(|entry| {
+                entry.proposal_id.is_none()
+                    && is_owned(entry.fill.offer_id.slot())
+                    && (after_revision.next()..=last_revision).contains(&entry.revision)
+            });
+            assert_eq!(owner_fills, Vec::from_iter(expected.cloned()));
             after_revision = last_revision;
         }
         let results =
@@ -176,6 +245,7 @@ impl Cluster {
         let model = self.get_model();
         self.assert_scans(&model, rank, revision, None);
         self.assert_scans(&model, rank, revision, Some(MemberId(3)));
+        self.assert_member_selections(&model, rank, revision, MemberId(3));
         for shard in self.map.clone().shards.iter() {
             let replica = shard.replicas[rank];
             let slots: Vec<_> = (0..SLOT_COUNT as u16)
@@ -219,7 +289,8 @@ fn answers_match_the_model_across_flushes_compactions_and_checkpoints() {
 #[test]
 fn arbitrary_cursor_advances_the_scan() {
     let mut cluster = Cluster::with_history(2, create_settings());
-    for table in [ScanTable::Offers, ScanTable::Fills, ScanTable::Backup, ScanTable::MemberFills(MemberId(3))]
+    for table in
+        [ScanTable::Offers, ScanTable::Fills, ScanTable::Backup, ScanTable::MemberFills(MemberId(3).into())]
     {
         for key in [(0, u64::MAX), (u64::MAX, 0), (u64::MAX, u64::MAX)] {
             let cursor = ScanCursor { slot: MemberId(3).slot(), key };

@@ -120,6 +120,7 @@ impl Router {
             "ListMemberOffers" => call_unary!(list_member_offers),
             "ListMemberFills" => call_unary!(list_member_fills),
             "ListFills" => call_unary!(list_fills),
+            "ReadFillStream" => call_unary!(read_fill_stream),
             "ListReceipts" => call_unary!(list_receipts),
             "ListGateways" => call_unary!(list_gateways),
             "GetIdentity" => call_unary!(get_identity),

@@ -88,6 +88,7 @@ pub fn list_get_routes() -> Vec<Route> {
             get_route!(list_member_fills, v1::ListMemberFillsRequest, member_id),
         ),
         ("/v1/fills", "ListFills", get_route!(list_fills)),
+        ("/v1/fills/stream", "ReadFillStream", get_route!(read_fill_stream)),
         ("/v1/receipts", "ListReceipts", get_route!(list_receipts)),
         ("/v1/gateways", "ListGateways", get_route!(list_gateways)),
         ("/v1/identity", "GetIdentity", get_route!(get_identity)),

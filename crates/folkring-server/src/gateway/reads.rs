@@ -7,7 +7,7 @@ use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberId, Offer, OfferId, Revision};
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable};
+use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
 use super::Service;
 use super::auth::Caller;
@@ -50,6 +50,14 @@ fn encode_offers(caller: &Caller, mut offers: Vec<Offer>) -> Vec<v1::Offer> {
         offers.iter_mut().for_each(|offer| offer.client_reference.clear());
     }
     offers.iter().map(Into::into).collect()
+}
+
+fn parse_order(text: &str) -> ApiResult<Order> {
+    match text {
+        "" | "oldest" => Ok(Order::OldestFirst),
+        "newest" => Ok(Order::NewestFirst),
+        _ => Err(ApiError::invalid_argument(format!("order \"{text:.80}\" is neither oldest nor newest"))),
+    }
 }
 
 fn resolve_page_size(page_size: u32) -> u32 {
@@ -140,7 +148,20 @@ impl Service {
     ) -> ApiResult<v1::OfferPage> {
         let member_id = MemberId(request.member_id);
         caller.check_offer_access(member_id, format_args!("the offers of member_id {member_id}"))?;
-        let table = ScanTable::MemberOffers(member_id);
+        let includes_closed = match request.status.as_str() {
+            "" | "open" => false,
+            "all" => true,
+            text => {
+                return Err(ApiError::invalid_argument(format!(
+                    "status \"{text:.80}\" is neither open nor all"
+                )));
+            }
+        };
+        let table = ScanTable::MemberOffers(OfferSelection {
+            member_id,
+            order: parse_order(&request.order)?,
+            includes_closed,
+        });
         Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_offer_page(caller))
     }
 
@@ -151,8 +172,12 @@ impl Service {
     ) -> ApiResult<v1::ReceiptPage> {
         caller.check_history_access()?;
         let limit = resolve_page_size(request.page_size);
-        let request = ReadRequest::Receipts { after_revision: Revision(request.after_revision), limit };
-        read_core!(let ReadResponse::Receipts { receipts, last_revision } = self, request);
+        let request = ReadRequest::Receipts {
+            after_revision: Revision(request.after_revision),
+            limit,
+            includes_owner_fills: false,
+        };
+        read_core!(let ReadResponse::Receipts { receipts, last_revision, .. } = self, request);
         Ok(v1::ReceiptPage {
             receipts: receipts.iter().map(Into::into).collect(),
             last_revision: last_revision.0,

@@ -1,9 +1,11 @@
 //! Compares the results of scans, receipt lists and proposal lookups with the committed log.
 
-use folkring_book::{Effect, MemberId, OfferStatus, RequestId, Revision, WriteResult, columns::Encoder};
+use folkring_book::{
+    Effect, MemberFill, MemberId, Offer, OfferStatus, RequestId, Revision, WriteResult, columns::Encoder,
+};
 use folkring_protocol::{
     gateway::{ReadRequest, ReadResponse},
-    query::{ScanItems, ScanTable},
+    query::{Order, ScanItems, ScanTable},
 };
 
 use crate::{Microseconds, Simulation, clients::CompletedRead, committed_log::CommittedLog};
@@ -18,13 +20,17 @@ impl Simulation {
                 verify_scan(log, *read_id, scan.table, *revision, items);
             }
             (
-                ReadRequest::Receipts { after_revision, .. },
-                Ok(ReadResponse::Receipts { receipts, last_revision }),
+                ReadRequest::Receipts { after_revision, includes_owner_fills, .. },
+                Ok(ReadResponse::Receipts { receipts, owner_fills, last_revision }),
             ) => {
                 let range = after_revision.next()..=*last_revision;
                 let expected: Vec<_> =
                     logged_receipts.filter(|receipt| range.contains(&receipt.revision)).cloned().collect();
                 assert_eq!(*receipts, expected, "the receipts of read {read_id} differ from the log");
+                let is_loop = |revision| receipts.iter().any(|receipt| receipt.revision == revision);
+                verify_fills(log, *read_id, owner_fills, |offer| {
+                    *includes_owner_fills && range.contains(&offer.version) && !is_loop(offer.version)
+                });
             }
             (ReadRequest::Proposal { subject, proposal_id }, Ok(ReadResponse::Proposal(Some(result)))) => {
                 let WriteResult::Committed(commit) = &**result else { return };
@@ -55,13 +61,20 @@ impl Simulation {
 
 fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Revision, items: &ScanItems) {
     let is_selected = |member_id: MemberId| match table {
-        ScanTable::MemberOffers(selected) | ScanTable::MemberFills(selected) => selected == member_id,
+        ScanTable::MemberOffers(selection) => selection.member_id == member_id,
+        ScanTable::MemberFills(selection) => selection.member_id == member_id,
         _ => true,
     };
-    let open_offers = log.list_offers_at(revision).filter(|offer| offer.status == OfferStatus::Open);
-    let mut expected_offers: Vec<_> =
-        open_offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
+    let selection =
+        if let ScanTable::MemberOffers(selection) = table { selection } else { MemberId(0).into() };
+    let offers = log
+        .list_offers_at(revision)
+        .filter(|offer| selection.includes_closed || offer.status == OfferStatus::Open);
+    let mut expected_offers: Vec<_> = offers.filter(|offer| is_selected(offer.member_id)).cloned().collect();
     expected_offers.sort_by_key(|offer| offer.offer_id.slot());
+    if selection.order == Order::NewestFirst {
+        expected_offers.reverse();
+    }
     match items {
         ScanItems::Offers(offers) => {
             assert_eq!(*offers, expected_offers, "the offers of read {read_id} differ from the log");
@@ -83,22 +96,29 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
             assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
         }
         ScanItems::Fills(fills) => {
-            let mut actual: Vec<_> = fills
-                .iter()
-                .map(|entry| (entry.fill.offer_id, entry.revision, entry.fill.give_quantity))
-                .collect();
-            actual.sort_unstable();
-            let changes = log.offers.values().flat_map(|versions| versions.iter().zip(&versions[1..]));
-            let expected: Vec<_> = changes
-                .filter(|(old, new)| {
-                    is_selected(new.member_id)
-                        && new.version <= revision
-                        && new.filled_quantity > old.filled_quantity
-                })
-                .map(|(old, new)| (new.offer_id, new.version, new.filled_quantity - old.filled_quantity))
-                .collect();
-            assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
+            verify_fills(log, read_id, fills, |offer| {
+                is_selected(offer.member_id) && offer.version <= revision
+            });
         }
         ScanItems::Backup(_) => {}
     }
+}
+
+/// `is_selected` receives an offer as it was after a fill.
+fn verify_fills(
+    log: &CommittedLog,
+    read_id: u64,
+    fills: &[MemberFill],
+    is_selected: impl Fn(&Offer) -> bool,
+) {
+    let mut actual = Vec::from_iter(
+        fills.iter().map(|entry| (entry.fill.offer_id, entry.revision, entry.fill.give_quantity)),
+    );
+    actual.sort_unstable();
+    let changes = log.offers.values().flat_map(|versions| versions.iter().zip(&versions[1..]));
+    let expected: Vec<_> = changes
+        .filter(|(old, new)| new.filled_quantity > old.filled_quantity && is_selected(new))
+        .map(|(old, new)| (new.offer_id, new.version, new.filled_quantity - old.filled_quantity))
+        .collect();
+    assert_eq!(actual, expected, "the fills of read {read_id} differ from the log");
 }

@@ -45,7 +45,8 @@ fn outage_of_the_archive_refuses_an_old_retry_and_an_old_read_but_no_new_write()
     run_configured_scenario(configure_archive, |fixture| {
         let expected = archive_loop(fixture);
         *fixture.cluster.archive.is_unreachable.lock() = true;
-        let read = ReadRequest::Receipts { after_revision: Revision(0), limit: 1 };
+        let read =
+            ReadRequest::Receipts { after_revision: Revision(0), limit: 1, includes_owner_fills: true };
         assert!(matches!(fixture.execute_read(read.clone(), None), Err(ReadError::ArchiveUnavailable(_))));
         assert_eq!(fixture.execute_proposal(None), WriteResult::Refused(Refusal::ArchiveUnavailable));
         fixture.post_offers(3);

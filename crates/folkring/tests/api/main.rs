@@ -5,6 +5,7 @@ mod console;
 mod feed;
 mod gateways;
 mod grpc;
+mod listings;
 mod operations;
 mod reads;
 mod support;

@@ -70,6 +70,16 @@ fn list_fills(api: &Api, offer: &Value) -> Value {
     api.get(&format!("/v1/members/{}/fills", parse_u64(&offer["member_id"]))).expect_success()["fills"].take()
 }
 
+fn read_fill_stream(api: &Api) -> Vec<Value> {
+    let (mut fills, mut position, revision) = (Vec::new(), 0, api.get_revision());
+    while position < revision {
+        let page = api.get(&format!("/v1/fills/stream?after_revision={position}")).expect_success();
+        fills.extend_from_slice(page["fills"].as_array().unwrap());
+        position = parse_u64(&page["last_revision"]);
+    }
+    fills
+}
+
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/fixtures")
 }
@@ -114,6 +124,8 @@ fn opens_every_stored_cluster() {
         for (path, body, result) in &expected.writes {
             assert_eq!(&api.post(path, body).expect_success(), result);
         }
+        let streamed_fills = read_fill_stream(&api);
+        assert!(streamed_fills.iter().any(|fill| fill["proposal_id"] == ""));
         for (offer, fills) in &expected.offers {
             // Release 0.1.0 listed fills without this field.
             let add_reference = |fill: &Value| {
@@ -121,6 +133,18 @@ fn opens_every_stored_cluster() {
             };
             let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
             assert_eq!((&api.get_offer(offer), &list_fills(&api, offer)), (offer, fills));
+            let path = format!("/v1/members/{}", parse_u64(&offer["member_id"]));
+            assert_eq!(
+                api.get(&format!("{path}/offers?status=all")).expect_success()["offers"],
+                json!([offer])
+            );
+            let newest_first = Value::from_iter(fills.as_array().unwrap().iter().rev().cloned());
+            assert_eq!(
+                api.get(&format!("{path}/fills?order=newest")).expect_success()["fills"],
+                newest_first
+            );
+            let streamed = streamed_fills.iter().filter(|fill| fill["offer_id"] == offer["offer_id"]);
+            assert_eq!(&Value::from_iter(streamed.cloned()), fills);
         }
         let cancel = api.change_offer(&expected.offers[0].0, "cancel", json!({ "request_id": "new" }));
         assert_eq!(cancel.expect_success()["offer"]["status"], "CANCELLED");

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
+use folkring_book::Slot;
 use folkring_storage::{
     HistoryKey, HistoryView, ObjectFile, ObjectStore, OwnedEntry, Result, RunExtent, RunFile, TimeRanges,
     write_verified_object,
@@ -19,7 +20,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::codec::{decode_value, encode_value};
 use crate::map::SlotSet;
 use crate::shard::history::keys::parse_key;
-use crate::shard::history::reader::{ReadFailure, ReadResult, find_window_end, overlaps_revisions};
+use crate::shard::history::reader::{
+    ReadFailure, ReadResult, find_window_end, find_window_start, overlaps_revisions,
+};
 
 const MAX_LISTED_SEGMENT_COUNT: usize = if cfg!(test) { 4 } else { 256 };
 /// One attempt to find an entry reads this many segments, so that other reads need not wait long.
@@ -200,6 +203,19 @@ impl Archive {
             overlaps_revisions(&entry.revisions, &revisions) && entry.slots.intersects(slots)
         };
         Ok(find_end(&self.list_segments(id, &is_match)?).min(*revisions.end()))
+    }
+
+    /// Like [`find_window_start`] for one segment of `slot`.
+    pub fn find_window_start(&self, id: CatalogId, slot: Slot, last_revision: u64) -> Result<u64> {
+        let find_start = |entries: &[CatalogEntry]| {
+            let entries = entries.iter().filter(|entry| entry.slots.contains(slot));
+            find_window_start(entries.map(|entry| entry.revisions.clone()), last_revision, 1)
+        };
+        let revisions = find_start(&self.read_catalog(id)?)..=last_revision;
+        let is_match = |entry: &CatalogEntry| {
+            overlaps_revisions(&entry.revisions, &revisions) && entry.slots.contains(slot)
+        };
+        Ok(find_start(&self.list_segments(id, &is_match)?).max(*revisions.start()))
     }
 
     /// Finds the entries of `keys`, which ascend, and each of which has the revisions that its entry can have. It reads

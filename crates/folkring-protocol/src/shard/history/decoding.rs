@@ -80,6 +80,12 @@ fn take_proposal_id(entry: &mut HistoryEntry<'_>) -> RequestId {
     decode_value(&encoded)
 }
 
+/// The member of a closed offer, without decoding the rest.
+pub fn get_offer_member(mut entry: HistoryEntry<'_>) -> MemberId {
+    let [.., member_id] = take_fields::<6>(&mut entry);
+    MemberId(member_id)
+}
+
 pub fn decode_closed_offer(mut entry: HistoryEntry<'_>) -> StoredOffer {
     let offer_id = parse_closed_offer_key(entry.key);
     take_offer(&mut entry, Some(offer_id))

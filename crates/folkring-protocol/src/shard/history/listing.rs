@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use folkring_book::{MemberId, Revision, Slot};
+use folkring_book::{Revision, Slot};
 use folkring_storage::{HistoryEntry, HistoryView};
 
 use super::decoding::{decode_fill, decode_receipt};
-use super::keys::{SLOTS_PER_GROUP, Table, build_fill_key, parse_key};
+use super::keys::{SLOTS_PER_GROUP, Table, parse_key};
 use super::reader::{HistoryReader, ReadResult};
 use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
@@ -47,35 +47,6 @@ impl<K: Ord + Copy, V> LowestItems<K, V> {
         self.items.split_off(&key);
         self.next_key = Some(self.next_key.map_or(key, |next_key| next_key.min(key)));
     }
-}
-
-/// The cursor's key is a member id and a revision.
-pub fn read_member_fills(
-    history: &HistoryReader,
-    revision: Revision,
-    scan: Scan,
-    member_id: MemberId,
-) -> ReadResult<ShardReply> {
-    let (slot, mut fills) = (scan.cursor.slot, Vec::new());
-    let (cursor_member, first_revision) = scan.cursor.key.max((member_id.0, 0));
-    let mut next_revision = None;
-    if cursor_member == member_id.0 && first_revision <= revision.0 {
-        let (view, last_revision) =
-            history.select_window(&SlotSet::from_iter([slot]), Revision(first_revision)..=revision)?;
-        let range = build_fill_key(slot, member_id, Revision(first_revision))
-            ..=build_fill_key(slot, member_id, last_revision);
-        let break_revision = view.scan_range(range, |entry| {
-            if fills.len() == scan.limit as usize {
-                return ControlFlow::Break(entry.revision);
-            }
-            fills.push(decode_fill(entry));
-            ControlFlow::Continue(())
-        })?;
-        next_revision = break_revision.or((last_revision < revision).then(|| last_revision.next().0));
-    }
-    let build_cursor = |revision| ScanCursor { slot, key: (member_id.0, revision) };
-    let next_cursor = next_revision.map_or(get_slot_start(Slot(slot.0 + 1)), build_cursor);
-    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor })
 }
 
 /// Lists a slot by member and then revision, with those as the cursor's key. That order needs all files of the slot for
@@ -200,13 +171,25 @@ pub fn read_receipts(
     after_revision: Revision,
     revision: Revision,
     limit: usize,
+    includes_owner_fills: bool,
 ) -> ReadResult<ShardReply> {
-    let (receipts, last_revision) = list_by_revision(
+    let (mut receipts, last_revision) = list_by_revision(
         history,
         (Table::Receipts, decode_receipt),
         slots,
         (after_revision, revision),
         limit,
     )?;
-    Ok(ShardReply::Receipts { receipts, last_revision })
+    let (owner_fills, last_revision) = match includes_owner_fills {
+        true => list_by_revision(
+            history,
+            (Table::OwnerFills, decode_fill),
+            slots,
+            (after_revision, last_revision),
+            limit,
+        )?,
+        false => (Vec::new(), last_revision),
+    };
+    receipts.retain(|receipt| receipt.revision <= last_revision);
+    Ok(ShardReply::Receipts { receipts, owner_fills, last_revision })
 }

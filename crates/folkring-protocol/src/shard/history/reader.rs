@@ -57,6 +57,16 @@ pub fn find_window_end(
         - 1
 }
 
+/// The mirror image of [`find_window_end`]: the first revision of a window up to `last_revision`, or 0.
+pub fn find_window_start(
+    files: impl Iterator<Item = Range<u64>>,
+    last_revision: u64,
+    file_count: usize,
+) -> u64 {
+    let mirrored_files = files.map(|revisions| !revisions.end..!revisions.start);
+    (!find_window_end(mirrored_files, !last_revision - 1, file_count)).saturating_sub(1)
+}
+
 /// The local runs that can hold a request id's result, and those that can hold its entry of the id index.
 #[derive(Clone, Debug, Default)]
 pub struct IdCandidates {
@@ -124,6 +134,19 @@ impl HistoryReader {
             last_revision = last_revision.min(end);
         }
         Ok((self.select_revisions(slots, &(first_revision..=last_revision))?, Revision(last_revision)))
+    }
+
+    /// Returns the first revision of a window up to `last_revision` that a few files hold. A window that ends in the
+    /// local files does not reach into the archive.
+    pub fn find_window_start(&self, slot: Slot, last_revision: u64) -> ReadResult<u64> {
+        let runs = self.local.list_data_runs().map(|run| run.revisions());
+        let start = find_window_start(runs, last_revision, WINDOW_RUN_COUNT);
+        let Some(archived) = self.coverage.find_evicted_slot(slot, start) else { return Ok(start) };
+        let evicted_revision = self.coverage.evicted_revision.0;
+        Ok(start.max(match last_revision > evicted_revision {
+            true => evicted_revision + 1,
+            false => self.get_archive()?.find_window_start(archived.catalog_id, slot, last_revision)?,
+        }))
     }
 
     fn search_archive(

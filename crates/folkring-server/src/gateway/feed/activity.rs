@@ -59,7 +59,11 @@ impl Service {
             BTreeSet::from_iter(fleets.into_values().flat_map(|counts| counts.recent_loop_revisions));
         let mut all_receipts = Vec::new();
         for revision in revisions.into_iter().rev().take(RECENT_LOOP_COUNT) {
-            let request = ReadRequest::Receipts { after_revision: Revision(revision - 1), limit: 1 };
+            let request = ReadRequest::Receipts {
+                after_revision: Revision(revision - 1),
+                limit: 1,
+                includes_owner_fills: false,
+            };
             read_core!(let ReadResponse::Receipts { receipts, .. } = self, request);
             all_receipts.extend(receipts);
         }

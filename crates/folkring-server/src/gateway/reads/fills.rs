@@ -2,19 +2,42 @@
 //!
 //! A stored fill has no `client_reference`. Each page takes them from the offers, which outlast their fills.
 
-use folkring_api::v1;
-use folkring_book::{MemberFill, MemberId, Revision};
+use folkring_api::{Timestamp, v1};
+use folkring_book::{MemberFill, MemberId, Receipt, Revision, UnixMillis};
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::query::{ScanItems, ScanTable};
+use folkring_protocol::query::{FillSelection, ScanItems, ScanTable};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 
-use super::{OFFERS_PER_STEP, Page, read_core};
+use super::{OFFERS_PER_STEP, Page, parse_order, read_core, resolve_page_size};
 use crate::gateway::Service;
 use crate::gateway::auth::Caller;
-use crate::gateway::error::ApiResult;
+use crate::gateway::error::{ApiError, ApiResult};
 
 const CONCURRENT_STEP_COUNT: usize = 4;
+
+/// Commit times are whole milliseconds, so rounding up selects the same fills as the exact time.
+fn decode_time_bound(field: &str, time: Option<Timestamp>) -> ApiResult<Option<UnixMillis>> {
+    let Some(Timestamp { seconds, nanos }) = time else { return Ok(None) };
+    if !(0..1_000_000_000).contains(&nanos) {
+        return Err(ApiError::invalid_argument(format!(
+            "{field}.nanos {nanos} is outside the range 0 to 999999999"
+        )));
+    }
+    Ok(Some(
+        seconds.saturating_mul(1000).saturating_add((i64::from(nanos) + 999_999) / 1_000_000).max(0) as u64
+    ))
+}
+
+fn list_loop_fills(receipt: &Receipt) -> impl Iterator<Item = MemberFill> {
+    let &Receipt { revision, committed_at, ref proposal_id, .. } = receipt;
+    receipt.fills.iter().map(move |&fill| MemberFill {
+        fill,
+        revision,
+        proposal_id: Some(proposal_id.clone()),
+        committed_at,
+    })
+}
 
 impl Service {
     pub async fn list_member_fills(
@@ -24,7 +47,13 @@ impl Service {
     ) -> ApiResult<v1::FillPage> {
         let member_id = MemberId(request.member_id);
         caller.check_member_access(member_id)?;
-        let table = ScanTable::MemberFills(member_id);
+        let table = ScanTable::MemberFills(FillSelection {
+            member_id,
+            order: parse_order(&request.order)?,
+            after_revision: Revision(request.after_revision),
+            start_time: decode_time_bound("start_time", request.start_time)?.unwrap_or(0),
+            end_time: decode_time_bound("end_time", request.end_time)?.unwrap_or(UnixMillis::MAX),
+        });
         let page = self.read_page(table, None, request.page_size, &request.page_token).await?;
         self.encode_fill_page(Some(page.revision), page).await
     }
@@ -37,6 +66,28 @@ impl Service {
         caller.check_history_access()?;
         let page = self.read_page(ScanTable::Fills, None, request.page_size, &request.page_token).await?;
         self.encode_fill_page(None, page).await
+    }
+
+    pub async fn read_fill_stream(
+        &self,
+        caller: &Caller,
+        request: v1::ReadFillStreamRequest,
+    ) -> ApiResult<v1::FillStreamPage> {
+        caller.check_history_access()?;
+        let (after_revision, limit) =
+            (Revision(request.after_revision), resolve_page_size(request.page_size));
+        let request = ReadRequest::Receipts { after_revision, limit, includes_owner_fills: true };
+        read_core!(let ReadResponse::Receipts { receipts, owner_fills: mut fills, mut last_revision } = self, request);
+        fills.extend(receipts.iter().flat_map(list_loop_fills));
+        fills.sort_by_key(|fill| fill.revision);
+        if let Some(last_fill) = fills.get(limit as usize - 1) {
+            last_revision = last_fill.revision;
+            fills.retain(|fill| fill.revision <= last_revision);
+        }
+        Ok(v1::FillStreamPage {
+            fills: self.encode_fills(None, &fills).await?,
+            last_revision: last_revision.0,
+        })
     }
 
     async fn encode_fill_page(
