@@ -27,11 +27,12 @@ HTTP_ROUTES = {
     "CancelAllOffers": "POST /v1/members/{member_id}/cancel-all",
     "SubmitProposal": "POST /v1/proposals",
     "GetProposal": "GET /v1/proposals/{proposal_id}",
-    "GetOffers": "GET /v1/offers",
+    "GetOffers": "POST /v1/offers/lookup",
     "GetSnapshot": "GET /v1/snapshot",
     "ListMemberOffers": "GET /v1/members/{member_id}/offers",
     "ListMemberFills": "GET /v1/members/{member_id}/fills",
     "ListFills": "GET /v1/fills",
+    "ReadFillStream": "GET /v1/fills/stream",
     "ListReceipts": "GET /v1/receipts",
     "GetFleetStatistics": "GET /v1/fleets",
     "GetActivity": "GET /v1/activity",
@@ -64,6 +65,7 @@ PYTHON_READS = {
     "GetSnapshot": "get_snapshot",
     "ListMemberOffers": "list_member_offers",
     "ListMemberFills": "list_member_fills",
+    "ListFills": "list_fills",
     "GetFleetStatistics": "get_fleet_statistics",
 }
 
@@ -79,7 +81,7 @@ def format_arguments(name: str, value: Any) -> list[str]:
         case "offer_id":
             return [str(value)]
         case "page_size":
-            return []
+            return [f"--limit={value}"]
     return [f"--{name.replace('_', '-')}={value}"]
 
 
@@ -102,8 +104,6 @@ class Interfaces:
         fields = {name: value for name, value in fields.items() if name not in path_names}
         if verb == "POST":
             body = json.dumps(fields).encode()
-        elif "offer_ids" in fields:
-            path += "?offer_ids=" + ",".join(map(str, fields["offer_ids"]))
         else:
             path += "?" + urlencode(fields)
 

@@ -12,8 +12,6 @@ from folkring import Client, Leg, Offer, OwnerFill, Post, Proposal, Want
 
 REPEAT_COUNT = 5
 LARGE_COUNT = 10_000
-# The most offer ids that fit in a URL with room to spare.
-OFFER_ID_COUNT = 4_000
 MAX_WANT_COUNT = 1_024
 UNIQUE_NUMBERS = itertools.count(10**12)
 
@@ -80,14 +78,18 @@ def generate_cases(client: Client) -> Iterator[Case]:
     for count in (1, LARGE_COUNT):
         yield "CancelAllOffers", f"{count} offers", partial(build_cancel_all, client, count)
         offers = post_offers(client, count)
-        member_id, offer_ids = offers[0].member_id, [offer.offer_id for offer in offers[:OFFER_ID_COUNT]]
+        member_id, offer_ids = offers[0].member_id, [offer.offer_id for offer in offers]
         client.write_batch(
             OwnerFill(member_id=member_id, offer_id=offer.offer_id, quantity=1) for offer in offers
         )
         yield "GetOffers", f"{len(offer_ids)} offers", partial(dict, offer_ids=offer_ids)
         for method in ("ListMemberOffers", "ListMemberFills"):
             yield method, f"{count} rows", partial(dict, member_id=member_id, page_size=count)
-        for method in ("GetSnapshot", "ListFills", "ListReceipts"):
+            newest = {"member_id": member_id, "page_size": 50, "order": "newest"}
+            yield method, f"newest 50 of {count}", partial(dict, newest)
+        every_offer = {"member_id": member_id, "page_size": count, "status": "all"}
+        yield "ListMemberOffers", f"{count} rows, status all", partial(dict, every_offer)
+        for method in ("GetSnapshot", "ListFills", "ReadFillStream", "ListReceipts"):
             yield method, f"page_size {count}", partial(dict, page_size=count)
     for method in ("GetFleetStatistics", "GetActivity", "GetClusterStatus"):
         yield method, "", dict
