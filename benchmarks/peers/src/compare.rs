@@ -113,7 +113,8 @@ fn create_command(arguments: &Arguments, system: SystemName, mode: Mode, rate: u
     }
     // The comparison does not use the ideal ratio, so any ideal rate avoids the reference run.
     command.arg(&arguments.workload).args(["--json", "--quiet", "--feed-count=1", "--ideal-cleared-per-s=1"]);
-    command.arg("--override=bursts=[]").args([
+    // The generator shares its cores with the servers, so it uses a cheaper interval than by default.
+    command.args(["--override=bursts=[]", "--send-interval-us=1000"]).args([
         format!("--override=book.offer_count={offer_count}"),
         format!("--override=book.member_count={}", offer_count / 2),
         format!("--scale={}", rate as f64 / base_rate),

@@ -57,6 +57,9 @@ pub struct RunOptions {
     /// No other client writes, so an unexplained change is a violation (implied for a temporary cluster)
     #[arg(long, help_heading = "Generator")]
     pub exclusive: bool,
+    /// Set by the run if one generator pools all its senders, so that passing a herd between workers gains nothing.
+    #[arg(skip)]
+    pub has_local_herds: bool,
 
     /// The number of generator machines that run this command
     #[arg(long, default_value_t = 1, help_heading = "Several generators")]

@@ -7,6 +7,7 @@
 //! A worker builds the groups that its own fleets start. The copies go to the following fleets of each class, which
 //! run on other generators and write to other gateways.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use folkring_checker::event::{Operation, VersionCheck};
@@ -309,8 +310,12 @@ impl Fleets {
             };
             let (fleet_index, fleets) =
                 (next_fleets[class_index], &self.context.clients.class_fleets[class_index]);
-            next_fleets[class_index] =
-                if fleet_index + 1 == fleets.end { fleets.start } else { fleet_index + 1 };
+            let step = if self.context.options.has_local_herds { self.context.worker_count } else { 1 };
+            next_fleets[class_index] = if fleet_index + step < fleets.end {
+                fleet_index + step
+            } else {
+                fleets.start + (fleet_index - fleets.start) % step
+            };
             let (builder_index, operation) = (self.worker_index, self.create_operation(legs));
             let duplicate = (dispatcher.draw_duplicate_delay_us(submit_us))
                 .map(|delay_us| (Box::new(self.build_duplicate(&operation, replica)), delay_us));
@@ -322,14 +327,13 @@ impl Fleets {
 
     /// Returns, for each class, the fleet that sends its first proposal of `group`.
     fn draw_first_fleets(&self, group: &mut Group) -> SmallVec<[usize; 4]> {
-        let class_fleets = self.context.clients.class_fleets.iter();
-        let mut fleets =
-            SmallVec::from_iter(class_fleets.map(|fleets| group.random.random_range(fleets.clone())));
-        let (own_fleets, _) = &self.own_classes[group.class_index];
-        if let Some(&fleet_index) = own_fleets.choose(&mut group.random) {
-            fleets[group.class_index] = fleet_index;
-        }
-        fleets
+        let classes = self.context.clients.class_fleets.iter().zip(&self.own_classes).enumerate();
+        let first_fleets = classes.map(|(class_index, (fleets, (own_fleets, _)))| {
+            let is_local = class_index == group.class_index || self.context.options.has_local_herds;
+            let own_fleet = own_fleets.choose(&mut group.random).copied().filter(|_| is_local);
+            own_fleet.unwrap_or_else(|| group.random.random_range(fleets.clone()))
+        });
+        first_fleets.collect()
     }
 
     fn create_operation(&self, legs: Legs) -> Operation {

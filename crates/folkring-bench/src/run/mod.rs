@@ -68,7 +68,8 @@ pub fn run_benchmark(
     let (generator_index, generator_count) = (generators.index, generators.participants.len());
     let notes = describe_omissions(workload, &resolved, options.generator_count - generator_count);
     let mut run_data = RunData { notes, ..RunData::default() };
-    let options = &RunOptions { generator_index, generator_count, ..options.clone() };
+    let has_local_herds = generator_count == 1 && !system.has_client_per_sender();
+    let options = &RunOptions { generator_index, generator_count, has_local_herds, ..options.clone() };
     let has_faults =
         options.external_faults || servers.as_ref().is_some_and(|servers| servers.can_inject_faults());
     if generators.agree_on_maximum(has_faults.into())? == 0 && !resolved.faults.is_empty() {
