@@ -20,10 +20,9 @@ pub enum Stage {
     Ordering,
     Commit,
     Durability,
-    Response,
 }
 
-const STAGE_NAMES: [&str; Stage::Response as usize + 1] = [
+const STAGE_NAMES: [&str; Stage::Durability as usize + 1] = [
     "admission",
     "tick",
     "proxy_network",
@@ -32,7 +31,6 @@ const STAGE_NAMES: [&str; Stage::Response as usize + 1] = [
     "ordering",
     "commit",
     "durability",
-    "response",
 ];
 
 /// Microseconds by [`Stage`]. `Display` gives the value of a `Server-Timing` header.

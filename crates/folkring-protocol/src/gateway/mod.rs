@@ -11,6 +11,7 @@ mod proxy_link;
 mod read_plan;
 mod reads;
 mod request;
+mod result_pacer;
 mod stale_filter;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -27,6 +28,8 @@ pub use self::pages::{PageKey, exchanges_pages};
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
+use self::result_pacer::ResultPacer;
+pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
 use crate::query::ShardQuery;
@@ -55,6 +58,7 @@ pub struct Gateway {
     reads: Reads,
     pages: Pages,
     outputs: Vec<GatewayOutput>,
+    result_pacer: ResultPacer,
     statistics: Statistics,
 }
 
@@ -70,6 +74,7 @@ impl Gateway {
             reads: Reads::default(),
             pages: Pages::default(),
             outputs: Vec::new(),
+            result_pacer: ResultPacer::default(),
             statistics: Statistics::default(),
         }
     }
@@ -288,6 +293,8 @@ impl RoleMachine for Gateway {
         self.proxy_link.probe_paths(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);
+        let is_busy = self.find_next_tick(context).is_some();
+        self.result_pacer.pace_results(context, &mut self.outputs, is_busy);
     }
 
     fn publish_counters(&self, context: &mut Context) {

@@ -30,7 +30,6 @@ mod overload;
 mod page_token;
 mod parse_errors;
 mod reads;
-mod result_pacer;
 mod result_queue;
 mod scrape;
 mod snapshot;

@@ -23,6 +23,8 @@ use crate::tls::MachineCredentials;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Beyond this number of unfinished handshakes, new connections wait in the listener's backlog.
 const MAX_PENDING_HANDSHAKES: usize = 512;
+/// The version of the messages between nodes. Nodes with different versions refuse each other.
+const WIRE_VERSION: u8 = 3;
 const MAX_HELLO_BYTES: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -38,6 +40,8 @@ pub struct Identity {
 
 #[derive(Deserialize, Serialize)]
 struct Hello {
+    /// The first byte in every version. Version 2 had no such field, and its first byte has the high bit set.
+    wire_version: u8,
     sender: Identity,
     receiver: NodeId,
     channel: Channel,
@@ -119,7 +123,12 @@ impl Handshaker {
 
     async fn write_hello(&self, stream: &mut Stream, key: LinkKey) -> Result<()> {
         let mut writer = FrameWriter::default();
-        writer.push_message(&Hello { sender: self.identity, receiver: key.peer, channel: key.channel })?;
+        writer.push_message(&Hello {
+            wire_version: WIRE_VERSION,
+            sender: self.identity,
+            receiver: key.peer,
+            channel: key.channel,
+        })?;
         stream.write_all(writer.get_unwritten_bytes()).await?;
         Ok(stream.flush().await?)
     }
@@ -155,6 +164,8 @@ async fn read_hello(stream: &mut Stream) -> Result<Hello> {
     let mut frame = header.to_vec();
     frame.resize(get_frame_length(&header, MAX_HELLO_BYTES)?, 0);
     stream.read_exact(&mut frame[HEADER_BYTES..]).await?;
+    let is_supported = frame.get(HEADER_BYTES) == Some(&WIRE_VERSION);
+    ensure!(is_supported, "the peer runs a release whose wire_version is not {WIRE_VERSION}");
     let mut hello = None;
     decode_frames(&frame, |message| hello = Some(message))?;
     hello.context("the first frame is empty")

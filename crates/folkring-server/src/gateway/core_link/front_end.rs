@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use folkring_api::classify_result;
 use folkring_book::{Refusal, UnixMillis, WriteResult};
-use folkring_protocol::gateway::{Gateway, GatewayOutput};
+use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
 use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
 use rustc_hash::FxHashSet;
 use slab::Slab;
@@ -16,7 +16,6 @@ use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, 
 use crate::gateway::feed::LogEvent;
 use crate::gateway::metrics::{Metrics, WriteRecorder};
 use crate::gateway::overload::Overload;
-use crate::gateway::result_pacer::ResultPacer;
 use crate::gateway::result_queue::TaggedResult;
 use crate::gateway::statistics::StatisticsLink;
 use crate::gateway::tick_feedback::{IntakeDelay, TickSchedule};
@@ -35,14 +34,11 @@ pub struct FrontEnd {
     pub(crate) statistics: Option<StatisticsLink>,
     /// Cancels, and everything else.
     channels: [mpsc::UnboundedReceiver<Submission>; 2],
-    /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
+    /// Keyed by ticket, without a write's flag. The core answers each ticket exactly once, so keys can be reused.
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
-    /// Tickets with their results.
-    delayed_results: Vec<(u64, WriteResult, StageTimes)>,
     /// Consecutive results of one batch, which cross to its stream as one message.
     unsent_results: Option<(Arc<BatchOrigin>, Vec<TaggedResult>)>,
-    result_pacer: ResultPacer,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
@@ -73,9 +69,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         channels,
         writes: Slab::new(),
         reads: Slab::new(),
-        delayed_results: Vec::new(),
         unsent_results: None,
-        result_pacer: ResultPacer::default(),
         log_events,
         view,
         log_time,
@@ -96,8 +90,6 @@ impl FrontEnd {
         core: &mut Gateway,
         context: &mut Context,
     ) {
-        // `drain_output` runs after the poll has returned its deadline, so it cannot request this itself.
-        self.result_pacer.request_poll(context);
         self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
         let max_submission_count = if self.overload.is_active() {
             MAX_SUBMISSIONS_PER_OVERLOADED_POLL
@@ -119,7 +111,7 @@ impl FrontEnd {
     fn submit_to_core(&mut self, submission: Submission, core: &mut Gateway, context: &mut Context) {
         match submission {
             Submission::Write(write, pending) => {
-                core.submit_write(context, self.writes.insert(pending) as u64, write)
+                core.submit_write(context, (self.writes.insert(pending) as u64) << 1, write)
             }
             Submission::Batch(writes, permit) => {
                 self.intake_delay.record_delay(permit.group.arrival_time().elapsed());
@@ -130,7 +122,11 @@ impl FrontEnd {
                         .as_slice()
                         .get(PREFETCH_DISTANCE - 1)
                         .inspect(|(later, _)| core.prefetch_write(later));
-                    core.submit_write(context, self.writes.insert(pending) as u64, write);
+                    core.submit_write(
+                        context,
+                        (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG,
+                        write,
+                    );
                 }
             }
             Submission::Read(request, sender) => {
@@ -156,20 +152,11 @@ impl FrontEnd {
             }
             has_changed
         });
-        let (now, is_local) = (Instant::now(), context.map().is_local);
+        let now = Instant::now();
         for output in core.drain_outputs() {
             match output {
-                GatewayOutput::Write { ticket, result, mut stage_times } => {
-                    let pending = &self.writes[ticket as usize];
-                    stage_times.assign_remainder(Stage::Admission, now - pending.arrival_time);
-                    if is_local || matches!(pending.reply, Reply::Unary { .. }) {
-                        self.complete_write(ticket, result, stage_times, now);
-                        continue;
-                    }
-                    if matches!(result, WriteResult::Committed(_)) {
-                        self.result_pacer.record_commit();
-                    }
-                    self.delayed_results.push((ticket, result, stage_times));
+                GatewayOutput::Write { ticket, result, stage_times } => {
+                    self.complete_write(ticket, result, stage_times, now)
                 }
 
                 GatewayOutput::Read { ticket, result } => {
@@ -184,25 +171,7 @@ impl FrontEnd {
                 }
             }
         }
-        if !self.delayed_results.is_empty() && context.now >= self.result_pacer.deadline() {
-            self.result_pacer.record_flush(context.now, self.count_waiting_streams());
-            let mut results = std::mem::take(&mut self.delayed_results);
-            results
-                .drain(..)
-                .for_each(|(ticket, result, times)| self.complete_write(ticket, result, times, now));
-            self.delayed_results = results;
-        }
         self.send_results();
-    }
-
-    fn count_waiting_streams(&self) -> usize {
-        let stream_ids = self.delayed_results.iter().filter_map(|(ticket, ..)| {
-            match &self.writes[*ticket as usize].reply {
-                Reply::Stream { origin, .. } => Some(origin.results.get_stream_id()),
-                Reply::Unary { .. } => None,
-            }
-        });
-        FxHashSet::from_iter(stream_ids).len()
     }
 
     fn send_results(&mut self) {
@@ -218,14 +187,14 @@ impl FrontEnd {
         mut stage_times: StageTimes,
         now: Instant,
     ) {
-        let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize);
+        let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize >> 1);
         if result == WriteResult::Refused(Refusal::Overloaded) {
             self.overload.record_refusal();
         }
         let (outcome, reason) = classify_result(&result);
         let latency = now - arrival_time;
         self.recorder.record_result(kind, outcome, reason, latency);
-        stage_times.assign_remainder(Stage::Response, latency);
+        stage_times.assign_remainder(Stage::Admission, latency);
         self.timing_sampler.log_if_slow(now, latency, (kind, outcome), &stage_times);
         match reply {
             Reply::Unary { fleet, result: sender } => {
