@@ -63,6 +63,10 @@ The first random run passed 105 of 123 seeds. Those had 1,096 lost logs, and one
 Later runs found two more needless refusals. A restart from a checkpoint left a gap in the slices, because empty slices are
 not logged. A newly added shard has a position but no log.
 
+On real processes the command sometimes waited for its whole timeout, for two reasons that the simulator had missed. A
+sequencer that did not execute it replied on a channel that the operator has not opened. And two sequencers that had just
+started, and had not yet heard each other, reserved the same generation and both waited. Each now refuses at once.
+
 ## Limits
 
 - A surviving loop that spent a lost version can be neither completed nor undone, since a later write on its other shard may

@@ -216,12 +216,10 @@ impl RoleMachine for Sequencer {
                 let status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
                 context.send_message(from, Message::Status { tag, status: Box::new(status) });
             }
-            Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks }
-                if self.consensus.get_leader().is_none() =>
-            {
+            Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks } => {
                 if !self.consensus.can_accept_disks() {
-                    // Another sequencer gives the result. This only ends the operator's wait for this one.
-                    return context.send_message(from, Message::Keepalive);
+                    // The operator waits for a reply from each sequencer, and only one gives a result.
+                    return self.handle_message(context, from, Message::GetStatus { tag });
                 }
                 self.log_recovery.get_or_insert_with(|| LogRecovery::new(context)).caller = (from, tag);
             }

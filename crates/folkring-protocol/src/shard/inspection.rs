@@ -63,6 +63,7 @@ pub struct ReplicaState {
     /// The replica started without data and has not caught up since, so it may lack what it reported as durable.
     pub has_lost_data: bool,
     pub reserved_generation: LogGeneration,
+    pub reserving_attempt_id: u64,
 }
 
 /// By log index: the slots whose later transactions are requested.
@@ -227,6 +228,7 @@ impl Shard {
             has_data,
             has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up,
             reserved_generation: self.inspection.reservation.0,
+            reserving_attempt_id: self.inspection.reservation.1,
         })
     }
 }

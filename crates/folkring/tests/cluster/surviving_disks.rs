@@ -58,7 +58,11 @@ fn keeps_acknowledged_writes_that_no_sequencer_has() {
     }
     sequencers.iter().for_each(|(_, node)| send_sigkill(node.pid.unwrap()));
 
-    wait_until(|| run_command(directory, "cluster accept-surviving-disks --confirm").is_ok());
+    // The command is refused until the sequencers have restarted.
+    wait_until(|| {
+        let result = run_command(directory, "cluster accept-surviving-disks --confirm");
+        result.inspect_err(|message| eprint!("{message}")).is_ok()
+    });
     let post = create_post(json!({}));
     let offer = commit_write(&api, "/v1/offers", &post)["offer"].take();
     assert!(parse_u64(&offer["version"]) > last_revision, "{offer} reuses a revision");

@@ -146,7 +146,8 @@ impl LogRecovery {
         Reading { survey, generation, filter, excerpts }: &Reading,
     ) -> Result<Option<u64>, String> {
         for (replica, state) in &survey.states {
-            if self.states[replica].reserved_generation > *generation {
+            let newest = &self.states[replica];
+            if newest.reserved_generation >= *generation && newest.reserving_attempt_id != self.attempt_id {
                 return Err("another sequencer has also executed the command; repeat it".to_owned());
             }
             let is_silent = context.now > self.reply_times[replica] + context.settings.health_timeout() * 2;
