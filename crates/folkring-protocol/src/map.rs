@@ -109,7 +109,7 @@ impl Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogSource {
     Leader,
-    /// The sequencer with this rank among those that do not lead.
+    /// The sequencer with this rank among those that do not lead; see [`ClusterMap::select_follower`].
     Follower(usize),
     Relay(NodeId),
 }
@@ -188,10 +188,18 @@ impl ClusterMap {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(&node_id, _)| node_id)
     }
 
-    /// Resolves [`LogSource::Follower`]. With too few followers, the result is `leader`.
+    /// Resolves [`LogSource::Follower`]. Ranks 0 to 2 are different followers, each in that zone where possible, and
+    /// the others follow. With too few followers, the result is `leader`.
     pub fn select_follower(&self, rank: usize, leader: NodeId) -> NodeId {
         let is_follower = |node_id: &NodeId| *node_id != leader && !self.joining_nodes.contains_key(node_id);
-        self.list_nodes(Role::Sequencer).filter(is_follower).nth(rank).unwrap_or(leader)
+        let mut others: Vec<_> = self.list_nodes(Role::Sequencer).filter(is_follower).collect();
+        let by_zone: [_; REPLICA_COUNT] = std::array::from_fn(|zone| {
+            let index = others.iter().position(|&follower| self.get_zone(follower) == Some(zone as u8))?;
+            Some(others.remove(index))
+        });
+        let mut others = others.into_iter();
+        let by_zone = by_zone.map(|follower| follower.or_else(|| others.next()).unwrap_or(leader));
+        by_zone.into_iter().chain(others).nth(rank).unwrap_or(leader)
     }
 
     /// The slots that `shard_id` owns or is receiving.

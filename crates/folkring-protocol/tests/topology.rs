@@ -72,16 +72,12 @@ fn fan_out_does_not_grow_with_the_cluster() {
         let map = plan_machines(machine_count, 3).unwrap();
         let (mut subscribers, mut submitters) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
         for spec in map.nodes.values().filter(|spec| !matches!(spec.role, Role::Shard(_))) {
-            match spec.log_sources.first() {
-                Some(LogSource::Relay(relay)) => *subscribers.entry(Some(*relay)).or_default() += 1,
-                Some(LogSource::Leader | LogSource::Follower(_)) => {
-                    *subscribers.entry(None).or_default() += 1
-                }
-                None => {}
-            }
+            spec.log_sources
+                .first()
+                .inspect(|source| *subscribers.entry(format!("{source:?}")).or_default() += 1);
             spec.request_targets.first().inspect(|&&target| *submitters.entry(target).or_default() += 1);
         }
-        assert!(subscribers[&None] <= 9, "{machine_count} machines");
+        assert!(subscribers.get("Leader").is_none_or(|&count| count <= 6), "{machine_count} machines");
         assert!(
             subscribers.values().chain(submitters.values()).all(|&count| count <= 18),
             "{machine_count} machines"

@@ -12,6 +12,11 @@ const MAX_DIRECT_SHARD_COUNT: usize = 16;
 /// With more gateways per proxy, requests pass through the feed relays.
 const MAX_GATEWAYS_PER_PROXY: usize = 2 * FAN_OUT;
 
+/// With more storage machines, followers send the slices, which costs a hop and saves the leader's packets.
+const MAX_LEADER_FED_MACHINE_COUNT: usize = REPLICA_COUNT;
+/// The follower that feeds no zone's storage.
+const SPARE_RANK: usize = REPLICA_COUNT;
+
 /// The tiers that can feed `role`, nearest first. The first one that exists is used.
 fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
     match role {
@@ -19,11 +24,11 @@ fn list_parent_tiers(role: Role) -> &'static [RelayTier] {
         Role::Gateway => &[Feed, Zone, Machine],
         Role::Relay(Feed) => &[FeedGroup, Zone, Machine],
         // A proxy's cache needs whole batches, and the lower tiers hold slices or the gateways' projection.
-        Role::Relay(StorageGroup) | Role::Proxy => &[Zone],
+        Role::Proxy => &[Zone],
         Role::Relay(FeedGroup) => &[Trunk, Zone],
         Role::Relay(Trunk) => &[FeedRoot, Zone],
-        Role::Relay(Machine) => &[StorageGroup, Zone],
-        Role::Relay(Zone | FeedRoot) | Role::Sequencer => &[],
+        Role::Relay(Machine) => &[StorageGroup],
+        Role::Relay(Zone | FeedRoot | StorageGroup) | Role::Sequencer => &[],
     }
 }
 
@@ -146,12 +151,12 @@ fn find_first_shard(map: &ClusterMap, node_id: NodeId) -> Option<ShardId> {
     map.nodes.values().filter(|other| other.machine_id == spec.machine_id).filter_map(get_shard).min()
 }
 
-/// The slots that the nodes below `relay` store, or `None` if it needs whole batches. A relay that may subscribe to
+/// The slots that the nodes below `relay` store, or `None` if it needs whole batches. A relay that prefers
 /// the leader takes whole batches too, because cutting a slice costs the publisher's CPU.
 pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet> {
     let spec = map.nodes.get(&relay)?;
     if !matches!(spec.role, Role::Relay(StorageGroup | Machine))
-        || spec.log_sources.contains(&LogSource::Leader)
+        || spec.log_sources.first() == Some(&LogSource::Leader)
     {
         return None;
     }
@@ -160,6 +165,7 @@ pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet>
         if child_spec.log_sources.contains(&LogSource::Relay(relay)) {
             let child_slots = match child_spec.role {
                 Role::Shard(shard_id) => map.collect_stored_slots(shard_id),
+                role if role == spec.role => return None,
                 _ => collect_relayed_slots(map, child)?,
             };
             child_slots.iter().for_each(|slot| slots.insert(slot));
@@ -175,17 +181,19 @@ fn list_top_sources(map: &ClusterMap, node_id: NodeId, tier_node_ids: &[NodeId])
     let is_peer =
         |peer: &NodeId| *peer != node_id && is_serving(map, *peer) && matches!(role, Role::Relay(_));
     let peers = tier_node_ids.iter().copied().filter(is_peer).take(REPLICA_COUNT - 1).map(LogSource::Relay);
-    // Only a cluster that is sized for a fast log has this tier. A smaller one saves the two hops through a follower.
-    let has_storage_groups = map.list_nodes(Role::Relay(StorageGroup)).next().is_some();
+    let count_serving = |role| map.list_nodes(role).filter(|&other| is_serving(map, other)).count();
+    let uses_followers = count_serving(Role::Sequencer) > SPARE_RANK + 1
+        && count_serving(Role::Relay(Machine)) > MAX_LEADER_FED_MACHINE_COUNT;
     let zone_index = usize::from(map.get_zone(node_id).expect("node_id is in the map"));
-    // Followers 0 and 1 forward appends, and follower 2 does too in a single chain. So follower 3 serves the third
-    // zone, and follower 2 only `FeedRoot` relays, which receive about half of the bytes.
-    let ranks = match role {
-        Role::Relay(Zone) if has_storage_groups => [[0, 1, 3][zone_index], 2],
-        Role::Relay(FeedRoot) => [2 + zone_index % 2, 3 - zone_index % 2],
+    let [own, spare] = [zone_index, SPARE_RANK].map(LogSource::Follower);
+    let followers = match role {
+        // The peers of a storage node receive other slots.
+        Role::Relay(Machine | StorageGroup) if uses_followers => return vec![own, spare, LogSource::Leader],
+        Role::Relay(Zone) if uses_followers => [own, spare],
+        Role::Relay(FeedRoot) => [spare, own],
         _ => return [LogSource::Leader].into_iter().chain(peers).collect(),
     };
-    ranks.into_iter().map(LogSource::Follower).chain(peers).chain([LogSource::Leader]).collect()
+    followers.into_iter().chain(peers).chain([LogSource::Leader]).collect()
 }
 
 fn get_preferred_relay(spec: &NodeSpec) -> Option<NodeId> {

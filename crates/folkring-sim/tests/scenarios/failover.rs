@@ -72,9 +72,9 @@ fn failed_follower_with_several_subscribers_does_not_depose_the_leader() {
     let mut run = BudgetRun::new(450, 0.02);
     let (map, leader) = (run.simulation.cluster.map.clone(), run.simulation.cluster.find_leader().unwrap());
     let subscribers =
-        map.nodes.values().filter(|spec| spec.log_sources.first() == Some(&LogSource::Follower(2)));
+        map.nodes.values().filter(|spec| spec.log_sources.first() == Some(&LogSource::Follower(1)));
     assert!(subscribers.count() >= 2);
-    crash_node(&mut run, map.select_follower(2, leader));
+    crash_node(&mut run, map.select_follower(1, leader));
     run.simulation.run_for(6 * SECOND);
     assert_eq!(get_counter(&run, "sequencer_elections_won"), 1);
 }
