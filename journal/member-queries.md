@@ -44,3 +44,17 @@ member field of the others. One step visits at most 16,384, so no other read wai
 
 The stream is the receipt query with one more table, so it inherits that query's rules: it ends at the acknowledged revision,
 and it refuses a position that retention or a restore has made unusable.
+
+## Timings
+
+These are medians of five in ms, on a heavily shared machine. Four shards held 500,000 closed offers with one fill each, a fifth of
+them of the listed member.
+
+| Request | gRPC | HTTP | Command | Python |
+|---|---|---|---|---|
+| Newest 50 fills; 10,000 | 20; 91 | 18; 136 | 32; 126 | 20; 110 |
+| Newest 50 offers with `status=all`; 10,000 | 18; 60 | 18; 96 | 35; 69 | 16; 69 |
+| 1 closed offer by id; 10,000 | 18; 117 | 20; 184 | 25; 154 | 8; 149 |
+
+The worst gap was the whole fill stream: 31 s in 756 pages, too slow to catch up at scale 1. Each group of slots could contribute
+only twice its share of a page, so the one busy member ended every page early. Without that quota it takes 6.6 s in 101 pages.

@@ -144,18 +144,12 @@ pub fn list_by_revision<T>(
     let insert_entry = |entries: &mut LowestItems<_, _>, entry: HistoryEntry<'_>| {
         !slots.contains(parse_key(entry.key).0) || entries.insert(entry.revision, || decode_entry(entry))
     };
-    // Groups have similar numbers of entries, so each contributes a share of the page and then bounds the others.
+    // Once the page is full, the scan of a group ends at its first entry beyond the page.
     let runs = HistoryView::from_runs(view.list_data_runs().cloned());
     for range in &ranges {
-        let mut remaining_count = limit.div_ceil(ranges.len()) * 2 + 8;
-        let end_revision = runs.scan_range(range.clone(), |entry| {
-            if remaining_count == 0 || !insert_entry(&mut entries, entry) {
-                return ControlFlow::Break(entry.revision);
-            }
-            remaining_count -= 1;
-            ControlFlow::Continue(())
+        runs.scan_range(range.clone(), |entry| {
+            if insert_entry(&mut entries, entry) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        end_revision.into_iter().for_each(|revision| entries.exclude_from(revision));
     }
     view.replace_runs([]).scan_ranges(&ranges, |entry| {
         insert_entry(&mut entries, entry);
