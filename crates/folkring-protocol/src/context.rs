@@ -56,6 +56,8 @@ pub struct Context {
     pub settings: Arc<Settings>,
     /// The recent busy share of this node's thread, or of its machine if that is higher. The driver sets it.
     pub load_percent: u8,
+    /// The memory of the machine or container, if the driver knows it.
+    pub machine_memory_bytes: Option<u64>,
     pub(crate) tick_clock: TickClock,
     map: Arc<ClusterMap>,
     counters: BTreeMap<&'static str, u64>,
@@ -72,6 +74,7 @@ impl Context {
             boot_clock: Instant::default(),
             wall_clock: 0,
             load_percent: 0,
+            machine_memory_bytes: None,
             tick_clock: TickClock::new(&settings),
             settings,
             map,

@@ -85,6 +85,9 @@ define_settings! {
     /// When no replica of a shard answers for this long, requests that touch it are refused.
     validation_timeout_ms: u64 = 1_500 => validation_timeout(from_millis);
     max_proxy_requests: usize = 262_144;
+    /// The most memory for the offers and ids with which a proxy validates without a shard. A proxy uses less on a
+    /// small or shared machine. 0 disables the cache.
+    proxy_cache_bytes: u64 = 2_560 << 20;
     /// Offers that one transaction of a cancel-all closes.
     cancel_all_chunk_size: u32 = 256;
 

@@ -3,14 +3,16 @@
 use bytes::Bytes;
 use folkring_book::store::OfferRecord;
 use folkring_book::{
-    Effect, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, Rejection, RequestKey, Revision,
+    Effect, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, Rejection, RequestKey, Revision, Slot,
     UnixMillis, Wants,
 };
+use folkring_storage::TimeRanges;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::batch::Position;
 use crate::codec::append_varints;
+use crate::map::SlotSet;
 
 /// Names a proxy's validation round or candidate batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum Check {
     Offer(OfferId),
     /// Gives `OpenOffers`.
     OpenOffers { member_id: MemberId, limit: u32 },
+    /// Gives `CachePage`.
+    CachePage(PageCursor),
 }
 
 /// Offers are reported in their current state, also when closed.
@@ -80,6 +84,42 @@ pub enum Answer {
     OpenOffers(Vec<(OfferId, OfferState)>),
     /// The answer is being read from disk. Repeat the check after a delay.
     Loading,
+    CachePage(Box<CachePage>),
+}
+
+/// The offers in the slot of `first_id` from that id on, and then those of the slots before `end_slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageCursor {
+    pub first_id: OfferId,
+    pub end_slot: Slot,
+}
+
+/// A superset of the times of some UUIDv7 ids, in Unix seconds.
+pub type IdTimes = TimeRanges<16>;
+
+/// A part of a replica's state, for a proxy whose cache started after that part was logged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CachePage {
+    /// Encoded [`PageOffer`]s: the open ones and some recently closed ones.
+    pub offers: Bytes,
+    /// `None` if the page has reached the `end_slot` of its cursor.
+    pub next_id: Option<OfferId>,
+    /// All slots that the replica serves, in this page or not.
+    pub served_slots: SlotSet,
+    /// Of every id that has committed in `served_slots`, including those whose results were deleted.
+    pub id_times_s: IdTimes,
+    pub id_horizon: UnixMillis,
+}
+
+/// The last field is the encoded `OfferIdentity` and `Wants`.
+pub type PageOffer<'a> = (OfferId, OfferState, &'a [u8]);
+
+/// Appends the encoding of a [`PageOffer`].
+pub fn append_page_offer(offers: &mut Vec<u8>, (offer_id, state, terms): PageOffer) {
+    append_varints(offers, [offer_id.0]);
+    state.append_to(offers);
+    append_varints(offers, [terms.len() as u64]);
+    offers.extend_from_slice(terms);
 }
 
 /// Appends the encoding of `Answer::Leg`, or of `Answer::Offer` with a `closed_at` of 0, without building it.
@@ -111,11 +151,12 @@ pub struct StoredResult {
 }
 
 impl Check {
-    pub fn slot(&self) -> folkring_book::Slot {
+    pub fn slot(&self) -> Slot {
         match self {
             Self::Id(key) => key.slot,
             Self::Leg { offer_id, .. } | Self::Offer(offer_id) => offer_id.slot(),
             Self::OpenOffers { member_id, .. } => member_id.slot(),
+            Self::CachePage(cursor) => cursor.first_id.slot(),
         }
     }
 }

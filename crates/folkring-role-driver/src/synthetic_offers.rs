@@ -87,5 +87,6 @@ fn answer_check(check: Check) -> Answer {
             }
         }
         Check::OpenOffers { .. } => Answer::OpenOffers(Vec::new()),
+        Check::CachePage(_) => Answer::SlotNotOwned,
     }
 }

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use thiserror::Error;
 
 pub use self::blocks::prefetch_address;
-pub use self::record::{OfferRecord, StoredOffer, take_want};
+pub use self::record::{OfferRecord, StoredOffer, decode_leg_terms, decode_terms, take_want};
 use self::table::{Selection, SlotTable};
 use self::undo::{ChunkedQueue, UndoLog, UndoPosition};
 use crate::{MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};

@@ -106,6 +106,34 @@ fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
     }
 }
 
+/// `terms` starts with an encoded [`OfferIdentity`] and [`Wants`].
+#[inline]
+pub fn decode_terms(mut terms: &[u8]) -> (OfferIdentity, Wants) {
+    let bytes = &mut terms;
+    let (member_id, give_good, client_reference) = take_identity(bytes);
+    let client_reference = match client_reference {
+        [] => CompactString::default(),
+        text => CompactString::from_utf8(text).expect("the client reference was encoded from a string"),
+    };
+    let wants = match take_varint(bytes) {
+        1 => Wants::from_buf([take_want(bytes)]),
+        want_count => (0..want_count).map(|_| take_want(bytes)).collect(),
+    };
+    (OfferIdentity { member_id, give_good, client_reference }, wants)
+}
+
+/// Like [`decode_terms`], for one leg.
+#[inline]
+pub fn decode_leg_terms(mut terms: &[u8], want_index: u32) -> LegTerms {
+    let bytes = &mut terms;
+    let (member_id, give_good, _) = take_identity(bytes);
+    let want = (u64::from(want_index) < take_varint(bytes)).then(|| {
+        skip_varints(bytes, VARINTS_PER_WANT * want_index as usize);
+        take_want(bytes)
+    });
+    LegTerms { member_id, give_good, want }
+}
+
 impl From<StoredOffer> for OfferRecord {
     fn from(offer: StoredOffer) -> Self {
         Self::new(offer)
@@ -231,28 +259,12 @@ impl OfferRecord {
 
     #[inline]
     pub fn to_leg_terms(&self, want_index: u32) -> LegTerms {
-        let bytes = &mut self.terms.read_from(self.identity_offset);
-        let (member_id, give_good, _) = take_identity(bytes);
-        let want = (u64::from(want_index) < take_varint(bytes)).then(|| {
-            skip_varints(bytes, VARINTS_PER_WANT * want_index as usize);
-            take_want(bytes)
-        });
-        LegTerms { member_id, give_good, want }
+        decode_leg_terms(self.terms.read_from(self.identity_offset), want_index)
     }
 
     #[inline]
     pub fn to_stored_offer(&self) -> StoredOffer {
-        let bytes = &mut self.terms.read_from(self.identity_offset);
-        let (member_id, give_good, client_reference) = take_identity(bytes);
-        let client_reference = match client_reference {
-            [] => CompactString::default(),
-            text => CompactString::from_utf8(text).expect("the client reference was encoded from a string"),
-        };
-        let wants = match take_varint(bytes) {
-            1 => Wants::from_buf([take_want(bytes)]),
-            want_count => (0..want_count).map(|_| take_want(bytes)).collect(),
-        };
-        let identity = OfferIdentity { member_id, give_good, client_reference };
+        let (identity, wants) = decode_terms(self.terms.read_from(self.identity_offset));
         StoredOffer { offer_id: self.offer_id, state: self.to_state(), identity, wants }
     }
 

@@ -14,12 +14,17 @@ use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
 use crate::codec::{append_value, decode_values};
-use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply, append_offer_answer};
+use crate::validation::{
+    Answer, BatchName, CachePage, Check, IdTimes, PageCursor, ValidationPart, ValidationReply,
+    append_offer_answer, append_page_offer,
+};
 use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 const LOADS_PER_JOB: usize = 8;
 const MAX_PENDING_COUNT: usize = 4096;
 const PREFETCH_GROUP_SIZE: usize = 32;
+/// A cache page has this many bytes for each offer of `shard_step_count`.
+const PAGE_BYTES_PER_OFFER: usize = 32;
 
 struct PendingPart {
     sender: NodeId,
@@ -60,7 +65,8 @@ impl Validator {
                 continue;
             }
             let PendingPart { sender, round, part, .. } = pending;
-            let answers = (is_serving && is_applied).then(|| state.answer_checks(&part.checks).into());
+            let answers = (is_serving && is_applied)
+                .then(|| state.answer_checks(&part.checks, context.settings.shard_step_count).into());
             if answers.is_none() {
                 context.count_event("shard_validations_refused");
             }
@@ -96,7 +102,7 @@ fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis)
 }
 
 impl ShardState {
-    fn answer_checks(&mut self, checks: &[u8]) -> Vec<u8> {
+    fn answer_checks(&mut self, checks: &[u8], step_count: usize) -> Vec<u8> {
         let mut answers = Vec::with_capacity(3 * checks.len());
         let mut checks = decode_values::<Check>(checks);
         loop {
@@ -107,12 +113,12 @@ impl ShardState {
             }
             self.offers.prefetch_offers(group.iter().filter_map(|check| match *check {
                 Check::Leg { offer_id, .. } | Check::Offer(offer_id) => Some(offer_id),
-                Check::Id(_) | Check::OpenOffers { .. } => None,
+                Check::Id(_) | Check::OpenOffers { .. } | Check::CachePage(_) => None,
             }));
             for &check in &group {
                 match self.find_record(check) {
                     Some(record) => append_offer_answer(&mut answers, check, record),
-                    None => append_value(&mut answers, &self.answer_check(check)),
+                    None => append_value(&mut answers, &self.answer_check(check, step_count)),
                 }
             }
         }
@@ -132,7 +138,7 @@ impl ShardState {
         self.slots().owned.contains(slot) && self.slots().held.contains(slot)
     }
 
-    fn answer_check(&mut self, check: Check) -> Answer {
+    fn answer_check(&mut self, check: Check, step_count: usize) -> Answer {
         if !self.is_serving_slot(check.slot()) {
             return Answer::SlotNotOwned;
         }
@@ -143,7 +149,47 @@ impl ShardState {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
                 Answer::OpenOffers(records.map(|record| (record.offer_id(), record.to_state())).collect())
             }
+            Check::CachePage(cursor) => {
+                Answer::CachePage(Box::new(self.build_cache_page(cursor, step_count)))
+            }
         }
+    }
+
+    fn build_cache_page(&self, cursor: PageCursor, step_count: usize) -> CachePage {
+        let mut id_times_s: IdTimes = self.history.collect_key_times();
+        id_times_s.merge(&self.ledger.coverage.evicted_id_times_s);
+        id_times_s.merge(&self.metadata.deleted_ids.to_ranges());
+        let mut offers = Vec::new();
+        CachePage {
+            next_id: self.append_page_offers(&mut offers, cursor, step_count * PAGE_BYTES_PER_OFFER),
+            offers: offers.into(),
+            served_slots: self.slots().owned.iter().filter(|&slot| self.is_serving_slot(slot)).collect(),
+            id_times_s,
+            id_horizon: self.metadata.horizons.id_time,
+        }
+    }
+
+    /// Returns the id at which to continue. It also stops at a slot that this replica does not serve.
+    fn append_page_offers(
+        &self,
+        offers: &mut Vec<u8>,
+        cursor: PageCursor,
+        max_bytes: usize,
+    ) -> Option<OfferId> {
+        let mut first_revision = cursor.first_id.post_revision();
+        for slot in (cursor.first_id.slot().0..cursor.end_slot.0).map(Slot) {
+            let first_id = OfferId::new(std::mem::take(&mut first_revision), slot);
+            if !self.is_serving_slot(slot) {
+                return Some(first_id);
+            }
+            for record in self.offers.scan_offers(first_id, None, self.revision()) {
+                if offers.len() >= max_bytes {
+                    return Some(record.offer_id());
+                }
+                append_page_offer(offers, (record.offer_id(), record.to_state(), record.get_encoded_terms()));
+            }
+        }
+        None
     }
 
     fn answer_offer_check(&mut self, check: Check, offer_id: OfferId) -> Answer {

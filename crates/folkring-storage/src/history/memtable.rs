@@ -5,6 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use hashbrown::HashTable;
 
 use super::entry::{HEADER_WORD_COUNT, HistoryEntry, HistoryKey, Indexing, Rows};
+use super::time_ranges::TimeRanges;
 
 /// A view shares the full chunks and copies the last one, so chunks are small.
 const CHUNK_ENTRY_COUNT: usize = 256;
@@ -144,6 +145,7 @@ pub(super) struct Memtable {
     pub byte_count: usize,
     /// The number of entries with [`Indexing::Filtered`] outside the index table, and in it.
     pub filtered_counts: [u64; 2],
+    pub key_times_s: TimeRanges,
     index: HashTable<IndexEntry>,
     /// Oldest first, and newer than all of `index`.
     unindexed: Vec<IndexEntry>,
@@ -165,6 +167,9 @@ impl Memtable {
         self.byte_count += size_of::<u64>() * (HEADER_WORD_COUNT + entry.fields.len()) + entry.text.len();
         self.filtered_counts[usize::from(entry.key.is_in_index())] +=
             u64::from(entry.indexing == Indexing::Filtered);
+        if let Some(time_s) = entry.key_time_s {
+            self.key_times_s.insert(time_s);
+        }
         if entry.indexing != Indexing::Scan {
             self.unindexed.push(IndexEntry { short_hash: entry.key.compute_hash() as u32, entry_index });
             if self.unindexed.len() == INDEX_GROUP_SIZE {

@@ -291,6 +291,15 @@ impl HistoryStore {
         (!candidates.is_empty()).then(|| HistoryView::from_runs(candidates.into_iter().rev()))
     }
 
+    /// Returns a superset of the `key_time_s` of the entries with [`Indexing::Filtered`].
+    pub fn collect_key_times<const MAX_COUNT: usize>(&self) -> TimeRanges<MAX_COUNT> {
+        let mut times_s = TimeRanges::default();
+        let newest_runs = self.families.iter().filter_map(|family| family.runs.last());
+        newest_runs.for_each(|run| times_s.merge(&run.cumulative_key_times_s));
+        self.iterate_memtables().for_each(|memtable| times_s.merge(&memtable.key_times_s));
+        times_s
+    }
+
     /// Returns a snapshot of all entries. It copies at most one chunk of each memtable.
     pub fn create_view(&self) -> HistoryView {
         HistoryView {

@@ -43,7 +43,7 @@ impl<const MAX_COUNT: usize> TimeRanges<MAX_COUNT> {
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    pub fn merge<const OTHER_COUNT: usize>(&mut self, other: &TimeRanges<OTHER_COUNT>) {
         other.0.iter().for_each(|range| self.insert_range(range.clone()));
     }
 }

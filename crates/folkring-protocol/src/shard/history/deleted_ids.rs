@@ -30,6 +30,13 @@ impl DeletedIdTimes {
         time_s < self.unrecorded_end_s || self.ranges_s.contains(time_s)
     }
 
+    /// In Unix seconds.
+    pub fn to_ranges(&self) -> TimeRanges<MAX_RANGE_COUNT> {
+        let mut ranges_s = self.ranges_s.clone();
+        ranges_s.insert_range(0..self.unrecorded_end_s);
+        ranges_s
+    }
+
     pub fn insert(&mut self, id_time: UnixMillis) {
         self.ranges_s.insert(id_time / 1_000);
     }
