@@ -5,6 +5,7 @@
 //! enough to need the guard. A model is no proof of the implementation; the simulator tests that.
 
 pub mod lost_log;
+pub mod machine_log;
 pub mod old_disk;
 pub mod write_path;
 
