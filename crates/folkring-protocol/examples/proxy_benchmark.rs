@@ -191,10 +191,11 @@ fn main() {
     let map = plan_cluster(vec![Default::default(); 1_000], &Default::default()).expect("the size is valid");
     let node_id = map.list_nodes(Role::Proxy).next().expect("a cluster has a proxy");
     let settings = Settings::for_network();
+    let context = Context::new(node_id, 1, map.into(), settings.clone().into());
     let mut benchmark = Benchmark {
-        proxy: Proxy::default(),
+        proxy: Proxy::new(&context),
         certifier: Certifier::new(settings.window_entries, Revision(OFFER_COUNT)),
-        context: Context::new(node_id, 1, map.into(), settings.into()),
+        context,
         durations: BTreeMap::new(),
         byte_counts: BTreeMap::new(),
     };

@@ -78,7 +78,7 @@ impl Node {
         let spec = context.get_own_spec().ok_or(StartError::UnknownNode(config.node_id))?;
         let role: Box<dyn RoleMachine> = match spec.role {
             Role::Gateway => Box::new(Gateway::new(&context)),
-            Role::Proxy => Box::new(Proxy::default()),
+            Role::Proxy => Box::new(Proxy::new(&context)),
             Role::Relay(_) => Box::new(Relay::new(&context)),
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
             Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),

@@ -90,7 +90,8 @@ impl ClusterConfig {
 
 /// Any other timeout or bound of 0 would stop the cluster or make it forget at once, not remove a limit.
 fn is_zero_allowed(setting_name: &str) -> bool {
-    const OPTIONAL_SETTINGS: [&str; 5] = [
+    const OPTIONAL_SETTINGS: [&str; 6] = [
+        "proxy_cache_bytes",
         "disk_reserve_bytes",
         "id_filter_bytes",
         "sequencer_reserved_bytes",

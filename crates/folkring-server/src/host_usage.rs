@@ -28,6 +28,20 @@ impl CpuTimes {
     }
 }
 
+/// The machine's memory, or the limit of this process's control group if that is lower.
+pub fn read_memory_bytes() -> Option<u64> {
+    let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let total_kib: u64 = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let root = std::path::Path::new("/sys/fs/cgroup");
+    let limit_files = std::path::Path::new(group).ancestors().map(|path| root.join(path).join("memory.max"));
+    // The last file is that of a container with version 1 of control groups. Without a limit, version 2 has "max".
+    let limit_files = limit_files.chain([root.join("memory/memory.limit_in_bytes")]);
+    let limits = limit_files.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
+    limits.chain([total_kib << 10]).min()
+}
+
 /// Cumulative counts of both directions.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct InterfaceTraffic {

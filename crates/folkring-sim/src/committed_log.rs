@@ -3,11 +3,12 @@
 //! Every transaction reaches at least one shard, so this copy is complete even when every client's
 //! subscription has expired. It is the checker's reference feed and the workload's view of the book.
 
+mod cache;
 mod generations;
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Offer, OfferChange, OfferId, Receipt, Revision, Slot};
+use folkring_book::{Offer, OfferChange, OfferId, Receipt, RequestKey, Revision, Slot};
 use folkring_protocol::{
     Message,
     batch::{CommittedBatch, Position},
@@ -25,6 +26,7 @@ pub struct LoggedTransaction {
     pub changes: Vec<OfferChange>,
     pub slots: Vec<Slot>,
     pub receipt: Option<Receipt>,
+    pub request_key: Option<RequestKey>,
 }
 
 #[derive(Debug, Default)]
@@ -83,8 +85,17 @@ impl CommittedLog {
             let (revision, changes) = (transaction.revision, transaction.list_offer_changes().collect());
             let (slots, receipt) =
                 (transaction.list_slots().collect(), transaction.build_receipt(batch.log_time));
-            self.pending
-                .insert(revision, LoggedTransaction { revision, observed_at: now, changes, slots, receipt });
+            self.pending.insert(
+                revision,
+                LoggedTransaction {
+                    revision,
+                    observed_at: now,
+                    changes,
+                    slots,
+                    receipt,
+                    request_key: transaction.compute_request_key(),
+                },
+            );
         }
         self.apply_pending(now);
     }

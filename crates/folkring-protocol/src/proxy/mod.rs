@@ -1,15 +1,20 @@
 //! The proxy takes a request through validation and certification to its response.
 //!
 //! ```text
-//! Submit -> validator -> decision -> submitter -> verdict -> responder -> Responses
+//! Submit -> cache -> decision -> submitter -> verdict -> responder -> Responses
+//!             |         ^
+//!             +-> validator, for the checks that only a shard can answer
 //! ```
 //!
 //! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
 //! the first attempt, or the certifier's window does.
 
+mod cache;
 mod cancel_all;
 mod candidate;
 mod decision;
+mod follower;
+mod lookup;
 mod replicas;
 mod request;
 mod responder;
@@ -22,8 +27,11 @@ use std::collections::BTreeMap;
 
 use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
 
+pub use self::cache::Cache;
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
+use self::follower::LogFollower;
+use self::lookup::LookupCounts;
 use self::request::{ReplyRoute, Request, RequestState};
 use self::responder::Responder;
 use self::submitter::Submitter;
@@ -32,6 +40,7 @@ use crate::batch::{LogGeneration, Position};
 use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::message::Origin;
+use crate::pacing::TickBarrier;
 use crate::status::RoleStatus;
 use crate::task::{Response, Submission, Task};
 use crate::validation::BatchName;
@@ -44,8 +53,16 @@ fn allocate_batch_name(context: &Context, last_sequence: &mut u64) -> BatchName 
     BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence: *last_sequence }
 }
 
-#[derive(Default)]
 pub struct Proxy {
+    follower: LogFollower,
+    /// Requests whose validation starts with the next lookup in the cache.
+    unvalidated: Vec<Request>,
+    /// Requests that name a revision beyond the cache, each with the time at which it goes to the shards instead.
+    awaiting_log: Vec<(Request, Instant)>,
+    lookup_counts: LookupCounts,
+    barrier: TickBarrier,
+    /// The last tick ended without a batch, so a candidate need not wait for the next tick.
+    is_tick_unused: bool,
     validator: Validator,
     submitter: Submitter,
     responder: Responder,
@@ -64,6 +81,63 @@ pub struct Proxy {
 }
 
 impl Proxy {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            follower: LogFollower::new(context),
+            unvalidated: Vec::new(),
+            awaiting_log: Vec::new(),
+            lookup_counts: LookupCounts::default(),
+            barrier: TickBarrier::default(),
+            is_tick_unused: false,
+            validator: Validator::default(),
+            submitter: Submitter::default(),
+            responder: Responder::default(),
+            loading: BTreeMap::new(),
+            started_count: 0,
+            generation: LogGeneration::default(),
+            commit_revision: Revision(0),
+            earlier_commit_revisions: Default::default(),
+            lag_pacer: Pacer::default(),
+            durability_pacer: Pacer::default(),
+            last_submits: BTreeMap::new(),
+        }
+    }
+
+    pub fn cache(&self) -> Option<&Cache> {
+        self.follower.cache.as_ref()
+    }
+
+    /// Sends the leader one batch per tick: when the tick's requests have arrived, or if they all needed a shard, when
+    /// those have answered.
+    fn send_due_batch(&mut self, context: &mut Context) {
+        let has_batch = self.submitter.get_opening_time().is_some();
+        let has_work = has_batch
+            || self.validator.hit_count > 0
+            || self.validator.has_queued_requests()
+            || !self.awaiting_log.is_empty();
+        let is_released = self.barrier.try_release(context, has_work);
+        if is_released {
+            self.validator.finish_tick(context);
+            self.is_tick_unused = true;
+        }
+        // The rest of a round waits for a slow shard.
+        let opening_time = self.submitter.get_opening_time().filter(|_| self.is_tick_unused);
+        if is_released
+            || self.submitter.has_only_readers()
+            || opening_time.is_some_and(|time| context.is_due(time + context.get_gather_timeout()))
+        {
+            self.send_batch(context);
+        }
+    }
+
+    fn send_batch(&mut self, context: &mut Context) {
+        if self.submitter.get_opening_time().is_some() {
+            self.is_tick_unused = false;
+            self.submitter.tick = self.barrier.get_tick(context);
+            self.submitter.send_batch(context);
+        }
+    }
+
     fn handle_submit(&mut self, context: &mut Context, route: ReplyRoute, sequence: u64, submissions: &[u8]) {
         match self.last_submits.get(&route.origin) {
             Some(&(last_sequence, _)) if sequence <= last_sequence => {
@@ -80,7 +154,11 @@ impl Proxy {
         self.last_submits.insert(route.origin, (sequence, context.now));
         for (ticket, task) in decode_values::<Submission>(submissions) {
             self.admit_task(context, task, Some((route, ticket)));
+            if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {
+                self.look_up_requests(context);
+            }
         }
+        self.look_up_requests(context);
     }
 
     fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(ReplyRoute, u64)>) {
@@ -105,7 +183,7 @@ impl Proxy {
         } else if needs_read_revision {
             self.submitter.open_batch(context).readers.push(request);
         } else {
-            self.validator.enqueue_request(request);
+            self.unvalidated.push(request);
         }
     }
 
@@ -119,7 +197,7 @@ impl Proxy {
         self.responder.respond(context, request, response);
     }
 
-    fn handle_validated(&mut self, context: &mut Context, request: Request) {
+    fn handle_validated(&mut self, context: &mut Context, mut request: Request) {
         let is_outdated = |position: &Position| LogGeneration::from_index(position.index) < self.generation;
         if request.positions.iter().any(is_outdated) {
             return self.revalidate_request(context, request, self.commit_revision);
@@ -139,6 +217,7 @@ impl Proxy {
             Decision::Respond(Response::Write(WriteResult::Committed(_)))
                 if request.read_revision.is_none() =>
             {
+                request.has_stored_commit = true;
                 self.start_attempt(context, request, true)
             }
             Decision::Respond(response) => self.responder.respond(context, request, response),
@@ -177,6 +256,7 @@ impl Proxy {
         stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
         if std::mem::replace(&mut self.generation, generation) < generation {
+            self.follower.observe_generation(context, generation);
             for mut request in self.responder.take_held_requests() {
                 context.count_event("proxy_results_of_lost_log_revalidated");
                 request.may_have_committed = true;
@@ -205,7 +285,11 @@ impl Proxy {
                 );
             } else {
                 request.read_revision = Some(commit_revision);
-                self.revalidate_request(context, request, commit_revision);
+                if std::mem::take(&mut request.has_stored_commit) {
+                    self.handle_validated(context, request);
+                } else {
+                    self.revalidate_request(context, request, commit_revision);
+                }
             }
         }
     }
@@ -220,6 +304,7 @@ impl Proxy {
         let result = match (verdict, &request.task) {
             (Verdict::Revalidate { min_revision }, _) => {
                 context.count_event("proxy_repeated_validations");
+                request.bypasses_cache = true;
                 return self.revalidate_request(context, request, min_revision);
             }
             (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
@@ -254,7 +339,8 @@ impl RoleMachine for Proxy {
                 );
             }
             Message::Submit { origin, sequence, tick, submissions, .. } => {
-                self.validator.barrier.record_arrival(context, from, tick);
+                self.barrier.record_arrival(context, from, tick);
+                (self.is_tick_unused, self.submitter.tick) = (false, self.barrier.get_tick(context));
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
             }
             Message::ProbePath { origin, tag } => {
@@ -266,29 +352,42 @@ impl RoleMachine for Proxy {
                     self.admit_task(context, Task::Expire(chunk.to_vec()), None);
                 }
             }
+            Message::Validated { round, replies } if LogFollower::is_page_request(round) => {
+                self.follower.handle_page_replies(round, replies)
+            }
             Message::Validated { round, replies } => {
                 self.validator.selector.record_reply(context, from);
-                let completed_tick =
+                let is_complete =
                     self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
                 for request in std::mem::take(&mut self.validator.validated) {
                     self.handle_validated(context, request);
                 }
-                if let Some(tick) = completed_tick {
-                    self.submitter.tick = tick;
-                    self.submitter.send_batch(context);
+                if is_complete && self.is_tick_unused {
+                    self.send_batch(context);
                 }
             }
             Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
             Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
-            Message::TermStarted { term, revision } => self.handle_term_start(context, from, term, revision),
-            Message::Leader { term, leader } => self.submitter.observe_leader(context, from, term, leader),
-            _ => {}
+            Message::TermStarted { term, revision } => {
+                self.handle_term_start(context, from, term, revision);
+                self.follower.handle_message(context, from, Message::Leader { term, leader: from });
+            }
+            Message::Leader { term, leader } => {
+                self.submitter.observe_leader(context, from, term, leader);
+                self.follower.handle_message(context, from, message);
+            }
+            message => {
+                if self.follower.handle_message(context, from, message) {
+                    self.resume_awaiting_requests(context);
+                }
+            }
         }
     }
 
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.validator.handle_link_down(context, peer);
         self.submitter.handle_link_down(peer);
+        self.follower.handle_link_down(peer);
     }
 
     fn poll(&mut self, context: &mut Context) {
@@ -306,28 +405,41 @@ impl RoleMachine for Proxy {
         {
             self.submitter.open_batch(context);
         }
-        if self.validator.is_idle() {
-            self.submitter.tick = self.validator.barrier.get_tick(context);
+        while let Some(due) = self.loading.first_entry().filter(|entry| context.is_due(*entry.key())) {
+            due.remove().into_iter().for_each(|request| self.start_attempt(context, request, false));
         }
+        if self.awaiting_log.first().is_some_and(|&(_, deadline)| context.now >= deadline) {
+            self.resume_awaiting_requests(context);
+        }
+        self.look_up_requests(context);
+        self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));
+        self.send_due_batch(context);
         self.submitter.poll(context);
         for batch in std::mem::take(&mut self.submitter.abandoned) {
             context.request_poll(context.now);
             batch.writers.into_iter().for_each(|request| self.start_attempt(context, request, false));
             batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
         }
-        while let Some(due) = self.loading.first_entry().filter(|entry| context.is_due(*entry.key())) {
-            due.remove().into_iter().for_each(|request| self.start_attempt(context, request, false));
-        }
         self.validator.poll(context, self.commit_revision);
         for request in std::mem::take(&mut self.validator.failed) {
             self.refuse_request(context, request, Refusal::Unavailable);
         }
         self.responder.poll(context, !self.submitter.is_idle());
+        self.follower.poll(context, &self.validator.selector);
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        self.cache().inspect(|cache| cache.publish_counters(context));
     }
 
     fn get_status(&self, context: &Context) -> RoleStatus {
         let leader = self.submitter.get_responsive_leader(context);
-        RoleStatus::from_problem(self.commit_revision, leader.is_none().then_some("waiting for a leader"))
+        // Gateways get a joining proxy as their target only after it has reported itself healthy.
+        let is_warming =
+            context.map().joining_nodes.contains_key(&context.node_id) && self.follower.is_warming(context);
+        let problem =
+            leader.is_none().then_some("waiting for a leader").or(is_warming.then_some("filling its cache"));
+        RoleStatus::from_problem(self.commit_revision, problem)
     }
 
     fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {

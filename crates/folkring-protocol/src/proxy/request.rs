@@ -1,8 +1,9 @@
 //! The state of a request inside the proxy.
 
-use folkring_book::{Operation, Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
+use folkring_book::{OfferId, Operation, Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
 use smallvec::SmallVec;
 
+use super::cache::Cache;
 use super::cancel_all::build_completion_key;
 use crate::batch::Position;
 use crate::message::Origin;
@@ -17,11 +18,20 @@ pub(super) struct ReplyRoute {
     pub(super) origin: Origin,
 }
 
-/// A replica's answer to one check.
+/// The answer of a replica or of the cache to one check.
 pub(super) struct Observation {
     pub(super) answer: Answer,
     pub(super) revision: Revision,
     pub(super) log_time: UnixMillis,
+}
+
+impl Observation {
+    /// Stands for a check that a shard has yet to answer.
+    pub(super) const MISSING: Self = Self { answer: Answer::Loading, revision: Revision(0), log_time: 0 };
+
+    pub(super) fn is_missing(&self) -> bool {
+        matches!(self.answer, Answer::Loading)
+    }
 }
 
 pub(super) struct RequestState {
@@ -37,6 +47,10 @@ pub(super) struct RequestState {
     pub(super) min_revision: Revision,
     /// A commit revision that the leader confirmed after the request arrived.
     pub(super) read_revision: Option<Revision>,
+    /// The cache was behind or insufficient for this request, so only shards validate it.
+    pub(super) bypasses_cache: bool,
+    /// `observations` holds a committed result, which waits only for `read_revision`.
+    pub(super) has_stored_commit: bool,
     /// In the order of [`Task::visit_checks`].
     pub(super) observations: Vec<Observation>,
     /// The distinct positions of the replicas that gave `observations`.
@@ -58,9 +72,32 @@ impl RequestState {
             may_have_committed: false,
             min_revision: Revision(0),
             read_revision: None,
+            bypasses_cache: false,
+            has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),
         }
+    }
+
+    /// Replaces the observations with those that `cache` can give, and returns whether none is missing.
+    #[inline]
+    pub(super) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) -> bool {
+        self.observations.clear();
+        self.positions.clear();
+        let mut hit_count = 0;
+        self.task.visit_checks(settings, |check| {
+            self.observations.push(match cache.and_then(|cache| Some((cache, cache.answer_check(check)?))) {
+                Some((cache, answer)) => {
+                    hit_count += 1;
+                    Observation { answer, revision: cache.position().revision, log_time: cache.log_time() }
+                }
+                None => Observation::MISSING,
+            });
+        });
+        if let Some(cache) = cache.filter(|_| hit_count > 0) {
+            self.positions.push(cache.position());
+        }
+        hit_count == self.observations.len()
     }
 
     pub(super) fn build_refusal(&self, refusal: Refusal) -> Response {
@@ -83,6 +120,27 @@ impl Task {
             },
             Self::LookUpResult(_) | Self::ReadRevision => true,
             Self::Expire(_) => false,
+        }
+    }
+
+    /// A cancel-all needs both of its ids checked at one revision. With a reservation from a shard and an older
+    /// absence of the completion, a retry would close offers that were posted after the result.
+    pub(super) fn can_use_cache(&self) -> bool {
+        !matches!(self, Self::Write(write) if matches!(write.request.operation, Operation::CancelAll { .. }))
+    }
+
+    /// Visits each offer of a write, with the newest revision that the write names for it.
+    #[inline]
+    pub(super) fn visit_named_offers(&self, mut visit: impl FnMut(OfferId, Revision)) {
+        let Self::Write(write) = self else { return };
+        match write.request.operation {
+            Operation::Post(_) | Operation::CancelAll { .. } => {}
+            Operation::Edit { offer_id, .. }
+            | Operation::Fill { offer_id, .. }
+            | Operation::Cancel { offer_id, .. } => visit(offer_id, offer_id.post_revision()),
+            Operation::Propose(ref proposal) => {
+                proposal.legs.iter().for_each(|leg| visit(leg.offer_id, leg.version))
+            }
         }
     }
 

@@ -39,7 +39,7 @@ pub(super) struct Submitter {
     open_batch: Option<Batch>,
     sent_batches: BTreeMap<BatchName, Batch>,
     last_sequence: u64,
-    /// The last tick of which no request is still being validated.
+    /// The label of the next batch.
     pub(super) tick: crate::Tick,
     /// Batches that will get no verdict. Their requests start again.
     pub(super) abandoned: Vec<Batch>,
@@ -66,6 +66,16 @@ impl Submitter {
 
     pub(super) fn is_idle(&self) -> bool {
         self.open_batch.is_none() && self.sent_batches.is_empty()
+    }
+
+    /// When the open batch got its first request.
+    pub(super) fn get_opening_time(&self) -> Option<Instant> {
+        self.open_batch.as_ref().map(|batch| batch.time)
+    }
+
+    /// Whether the proxy's only work for the leader is to read the commit revision or the durability.
+    pub(super) fn has_only_readers(&self) -> bool {
+        self.sent_batches.is_empty() && self.open_batch.as_ref().is_some_and(|batch| batch.writers.is_empty())
     }
 
     pub(super) fn open_batch(&mut self, context: &Context) -> &mut Batch {
@@ -151,14 +161,6 @@ impl Submitter {
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
-        // A complete validation round sends the batch at once. This covers reads and rounds with a slow shard.
-        let delay = match &self.open_batch {
-            Some(batch) if batch.writers.is_empty() && self.sent_batches.is_empty() => Default::default(),
-            _ => context.get_gather_timeout(),
-        };
-        if self.open_batch.as_ref().is_some_and(|batch| context.is_due(batch.time + delay)) {
-            self.send_batch(context);
-        }
         while let Some(oldest) = self.sent_batches.first_entry()
             && context.is_due(oldest.get().time + context.settings.certify_timeout())
         {

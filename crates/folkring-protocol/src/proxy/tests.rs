@@ -23,16 +23,12 @@ fn build_request(id_revision: u64, version: u64, offer_revision: u64) -> Request
         )
     });
     Box::new(RequestState {
-        task: Task::Write(prepare_proposal("fleet", "id", 5, VersionCheck::Exact)),
-        reply_to: None,
-        deadline: Instant::NEVER,
-        arrived_at: Default::default(),
-        stage_times: Default::default(),
-        may_have_committed: false,
-        min_revision: Revision(0),
-        read_revision: None,
-        positions: Default::default(),
         observations: [observe(Answer::IdAbsent, id_revision)].into_iter().chain(legs).collect(),
+        ..RequestState::new(
+            Task::Write(prepare_proposal("fleet", "id", 5, VersionCheck::Exact)),
+            None,
+            Instant::NEVER,
+        )
     })
 }
 

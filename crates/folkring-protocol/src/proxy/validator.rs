@@ -1,4 +1,7 @@
 //! Validation rounds: one part per touched shard, hedged with another replica when the first is slow.
+//!
+//! A round has only the checks that the cache could not answer. It costs the proxy and the storage machines the same
+//! packets however small it is, so misses that are a small part of the traffic are collected for several ticks.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,13 +14,15 @@ use super::replicas::{ReplicaSelector, Suspicion};
 use super::request::{Observation, Request};
 use crate::codec::{append_value, decode_values};
 use crate::map::REPLICA_COUNT;
-use crate::pacing::TickBarrier;
 use crate::relay::{group_parts, send_parts};
-use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
+use crate::validation::{BatchName, Check, ValidationPart, ValidationReply};
 use crate::{Context, Instant, NodeId, ShardId};
 
 /// Bounds the size of a reply and the time that a replica spends on one message.
 const MAX_ROUND_REQUESTS: usize = 1_024;
+/// With more hits than this for each miss, a round starts only after `COLLECTED_TICK_COUNT` ticks.
+const MAX_HITS_PER_MISS: usize = 8;
+const COLLECTED_TICK_COUNT: u32 = 4;
 
 #[derive(Default)]
 struct PartBuilder {
@@ -41,13 +46,15 @@ struct Round {
     requests: Vec<Option<(Request, usize)>>,
     parts: Vec<Part>,
     started_at: Instant,
-    tick: crate::Tick,
 }
 
 #[derive(Default)]
 pub(super) struct Validator {
     queue: VecDeque<Request>,
-    pub(super) barrier: TickBarrier,
+    /// When the first request of `queue` was added.
+    queued_at: Instant,
+    /// The requests that needed no shard, since the start of the tick of `queued_at`.
+    pub(super) hit_count: usize,
     rounds: BTreeMap<BatchName, Round>,
     last_sequence: u64,
     pub(super) selector: ReplicaSelector,
@@ -58,12 +65,29 @@ pub(super) struct Validator {
 }
 
 impl Validator {
-    pub(super) fn enqueue_request(&mut self, request: Request) {
+    /// Shards will answer the checks whose observations are missing.
+    pub(super) fn enqueue_request(&mut self, context: &Context, request: Request) {
+        if self.queue.is_empty() {
+            self.queued_at = context.now;
+        }
         self.queue.push_back(request);
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.rounds.is_empty()
+    pub(super) fn has_queued_requests(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Call it when all requests of a tick have arrived.
+    pub(super) fn finish_tick(&mut self, context: &mut Context) {
+        let collect_until = self.queued_at + context.get_tick_length() * (2 * COLLECTED_TICK_COUNT - 3) / 2;
+        if self.hit_count <= self.queue.len() * MAX_HITS_PER_MISS || context.now >= collect_until {
+            while !self.queue.is_empty() {
+                self.start_round(context);
+            }
+        }
+        if self.queue.is_empty() {
+            self.hit_count = 0;
+        }
     }
 
     pub(super) fn handle_link_down(&mut self, context: &Context, peer: NodeId) {
@@ -76,17 +100,17 @@ impl Validator {
         }
     }
 
-    /// Returns the tick of the round if it is complete. A replica behind `lag_limit` is avoided afterwards.
+    /// Returns whether the round is complete. A replica behind `lag_limit` is avoided afterwards.
     pub(super) fn handle_replies(
         &mut self,
         context: &mut Context,
         name: BatchName,
         replies: Vec<ValidationReply>,
         lag_limit: Revision,
-    ) -> Option<crate::Tick> {
+    ) -> bool {
         let Some(round) = self.rounds.get_mut(&name) else {
             self.selector.handle_probe_replies(context, name, &replies);
-            return None;
+            return false;
         };
         let latency = context.now.duration_since(round.started_at);
         for reply in replies {
@@ -108,18 +132,13 @@ impl Validator {
             }
         }
         if !round.parts.is_empty() {
-            return None;
+            return false;
         }
         self.selector.record_latency(latency);
-        self.rounds.remove(&name).map(|round| round.tick)
+        self.rounds.remove(&name).is_some()
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, commit_revision: Revision) {
-        if self.barrier.try_release(context, !self.queue.is_empty()) {
-            while !self.queue.is_empty() {
-                self.start_round(context);
-            }
-        }
         self.rounds.retain(|&name, round| {
             if !context.is_due(round.started_at + context.settings.validation_timeout()) {
                 round.send_due_parts(context, name, &self.selector);
@@ -142,26 +161,26 @@ impl Validator {
         let mut builders: Vec<PartBuilder> =
             context.map().shards.iter().map(|_| PartBuilder::default()).collect();
         let mut requests = Vec::with_capacity(request_count);
-        let mut checks = SmallVec::<[(ShardId, Check); 9]>::new();
-        for mut request in self.queue.drain(..request_count) {
+        let mut checks = SmallVec::<[(ShardId, usize, Check); 9]>::new();
+        for request in self.queue.drain(..request_count) {
             checks.clear();
+            let mut observations = request.observations.iter().enumerate();
             request.task.visit_checks(&context.settings, |check| {
-                checks.push((context.map().get_slot_owner(check.slot()), check))
+                let missing = observations.next().filter(|(_, observation)| observation.is_missing());
+                checks.extend(
+                    missing.map(|(index, _)| (context.map().get_slot_owner(check.slot()), index, check)),
+                );
             });
-            if checks.iter().any(|&(shard_id, _)| self.selector.is_shard_unresponsive(context, shard_id)) {
+            if checks.iter().any(|&(shard_id, ..)| self.selector.is_shard_unresponsive(context, shard_id)) {
                 self.failed.push(request);
                 continue;
             }
-            for (observation_index, (shard_id, check)) in checks.iter().enumerate() {
+            for (shard_id, observation_index, check) in &checks {
                 let builder = &mut builders[shard_id.index()];
                 append_value(&mut builder.checks, check);
-                builder.targets.push((requests.len() as u16, observation_index as u16));
+                builder.targets.push((requests.len() as u16, *observation_index as u16));
                 builder.min_revision = builder.min_revision.max(request.min_revision);
             }
-            let build_placeholder =
-                |_| Observation { answer: Answer::SlotNotOwned, revision: Revision(0), log_time: 0 };
-            request.observations = checks.iter().map(build_placeholder).collect();
-            request.positions.clear();
             requests.push(Some((request, checks.len())));
         }
         if requests.is_empty() {
@@ -177,13 +196,9 @@ impl Validator {
             attempt_count: 0,
             next_attempt_at: context.now,
         });
-        let round = Round {
-            parts: parts.collect(),
-            requests,
-            started_at: context.now,
-            tick: self.barrier.get_tick(context),
-        };
-        context.add_to_counter("proxy_validated_requests", round.requests.len() as u64);
+        let round = Round { parts: parts.collect(), requests, started_at: context.now };
+        context.count_event("proxy_validation_rounds");
+        context.add_to_counter("proxy_shard_validations", round.requests.len() as u64);
         self.rounds.insert(allocate_batch_name(context, &mut self.last_sequence), round);
     }
 }

@@ -82,6 +82,7 @@ pub fn run_node(
         seed: rand::random(),
         is_first_start,
     })?;
+    node.context.machine_memory_bytes = crate::host_usage::read_memory_bytes();
     if let Some(commit_index) = stopped_commit_index
         && let Some((sequencer, _)) = node.as_role::<Sequencer>()
     {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use folkring_protocol::proxy::Proxy;
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::{
     Action, DiskJob, DiskLane, Instant, NodeId,
@@ -134,6 +135,7 @@ impl Cluster {
             self.gateway_outputs.extend(outputs);
         }
         self.get_host(node_id).durable_mark = durable_mark;
+        self.verify_proxy_cache(node_id);
         self.schedule_poll(delay.max(1), node_id);
         for action in actions {
             match action {
@@ -145,6 +147,13 @@ impl Cluster {
             if !self.is_running(node_id) {
                 break;
             }
+        }
+    }
+
+    fn verify_proxy_cache(&mut self, node_id: NodeId) {
+        let process = self.hosts.get_mut(&node_id).and_then(|host| host.process.as_mut());
+        if let Some(cache) = process.and_then(|process| process.node.as_role::<Proxy>()?.0.cache()) {
+            self.log.verify_cache(cache, self.event_count);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::Microseconds;
 
 #[derive(Debug, Default)]
 pub(super) struct Generations {
-    current: LogGeneration,
+    pub current: LogGeneration,
     /// The revision after which the next generation continues, and its first map.
     start: Option<(Revision, Arc<ClusterMap>)>,
     /// What each shard had when the next generation was built.

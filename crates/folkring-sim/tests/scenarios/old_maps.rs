@@ -2,7 +2,7 @@
 
 use folkring_book::{Refusal, WriteRequest, WriteResult};
 use folkring_protocol::{
-    Message, NodeId,
+    Message, NodeId, Role,
     admin::AdminCommand,
     gateway::{ReadError, ReadRequest},
 };
@@ -81,8 +81,10 @@ fn write_and_linearizable_read_fail_on_a_gateway_that_lacks_an_acknowledged_revo
     run_scenario(|fixture| {
         let (gateway, other_gateway) = (fixture.gateways[0], fixture.gateways[1]);
         let drop_maps = |fixture: &mut Fixture, includes_proxies: bool| {
+            let proxies = fixture.cluster.list_nodes(Role::Proxy);
             fixture.intercept_messages(MessageFate::Drop, move |envelope| match envelope.message {
                 Message::Map(_) => includes_proxies || envelope.to == gateway,
+                _ if includes_proxies && proxies.contains(&envelope.to) => carries_log(&envelope.message),
                 _ => envelope.to == gateway && carries_log(&envelope.message),
             })
         };

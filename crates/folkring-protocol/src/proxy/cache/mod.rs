@@ -1,0 +1,187 @@
+//! A partial copy of the book and of recent request ids, with which a proxy validates without a shard.
+//!
+//! Every answer holds at the cache's position, so the certifier treats it like a replica's. What the cache lacks is
+//! unknown, never missing. [`super::follower`] supplies it with the log. See `journal/proxy-cache.md`.
+
+mod ids;
+mod offers;
+#[cfg(test)]
+mod tests;
+mod warming;
+
+use std::collections::VecDeque;
+
+use folkring_book::store::{decode_leg_terms, decode_terms};
+use folkring_book::{OfferId, OfferState, Revision, UnixMillis};
+
+use self::ids::IdFilter;
+use self::offers::OfferTable;
+use self::warming::Warming;
+use crate::batch::{Change, CommittedBatch, Control, Detail, LoggedTerms, Position};
+use crate::validation::{Answer, Check};
+use crate::{ClusterMap, Context, Settings};
+
+/// Nearly every proposal and retry that names a closed offer arrives within this time.
+const CLOSED_RETENTION_MS: u64 = 15_000;
+const MARK_INTERVAL_MS: u64 = 250;
+/// Request ids may use the budget divided by this.
+const ID_BUDGET_DIVISOR: usize = 16;
+/// Changes whose offers are prefetched together.
+const PREFETCH_GROUP_SIZE: usize = 64;
+
+pub struct Cache {
+    position: Position,
+    log_time: UnixMillis,
+    max_bytes: usize,
+    fill_retention_ms: u64,
+    offers: OfferTable,
+    ids: IdFilter,
+    /// Each states that no transaction after the revision has an earlier log time.
+    time_marks: VecDeque<(Revision, UnixMillis)>,
+    warming: Warming,
+}
+
+/// The revision, the change, and the terms of a post or an edit.
+type LoggedChange<'a> = (Revision, Change, Option<LoggedTerms<'a>>);
+
+impl Cache {
+    /// Creates an empty cache that continues after `position`.
+    pub fn new(position: Position, map: &ClusterMap, settings: &Settings, max_bytes: usize) -> Self {
+        Self {
+            position,
+            log_time: 0,
+            max_bytes,
+            fill_retention_ms: settings.fill_retention_ms,
+            offers: OfferTable::new(max_bytes - max_bytes / ID_BUDGET_DIVISOR, position.revision),
+            ids: IdFilter::default(),
+            time_marks: VecDeque::new(),
+            warming: Warming::new(map),
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn log_time(&self) -> UnixMillis {
+        self.log_time
+    }
+
+    pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+        self.offers.set_max_bytes(max_bytes - max_bytes / ID_BUDGET_DIVISOR);
+    }
+
+    /// False if the cache must start again after `batch`. A new generation may have dropped transactions that the cache
+    /// has applied, and after a rewind of the log time every new id would be before the floor.
+    pub fn can_apply_batch(&self, batch: &CommittedBatch) -> bool {
+        batch.previous == self.position && !batch.starts_generation() && batch.log_time >= self.log_time
+    }
+
+    /// `batch` must be whole: neither a slice nor the projection for gateways.
+    pub fn apply_batch(&mut self, batch: &CommittedBatch) {
+        assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
+        let mut group = Vec::with_capacity(PREFETCH_GROUP_SIZE);
+        batch.visit_transactions(|transaction| {
+            if let Some(request) = &transaction.request {
+                self.ids.insert_request(request);
+            } else {
+                let revision = transaction.revision;
+                assert!(
+                    matches!(transaction.detail, Detail::CloseOffers),
+                    "revision {revision} lacks its id"
+                );
+            }
+            let terms = if let Detail::Terms(terms) = transaction.detail { Some(terms) } else { None };
+            for change in &transaction.changes {
+                group.push((transaction.revision, *change, terms));
+                if group.len() == PREFETCH_GROUP_SIZE {
+                    self.apply_changes(&mut group);
+                }
+            }
+        });
+        self.apply_changes(&mut group);
+        if let Some(Control::IdHorizon(horizon)) = batch.control {
+            self.ids.apply_horizon(horizon);
+        }
+        self.advance_log_time(batch.log_time);
+        self.position = batch.position;
+        self.warming.record_position(batch.position);
+    }
+
+    fn apply_changes(&mut self, group: &mut Vec<LoggedChange>) {
+        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id), true);
+        self.warming.record_changes(group);
+        for (revision, change, terms) in &*group {
+            let offer_id = change.offer_id;
+            match terms {
+                Some(terms) => {
+                    let state = terms.build_state(*revision, change);
+                    self.offers.insert_offer(offer_id, &state, &[terms.identity, terms.wants]);
+                }
+                None => self.offers.update_state(offer_id, |state| {
+                    assert_eq!(
+                        state.version, change.previous_version,
+                        "the cache missed a change of offer {offer_id}"
+                    );
+                    apply_progress(state, *revision, change);
+                }),
+            }
+        }
+        group.clear();
+    }
+
+    /// `log_time` is that of the transactions after `position`.
+    fn advance_log_time(&mut self, log_time: UnixMillis) {
+        self.log_time = log_time;
+        if self.time_marks.back().is_none_or(|&(_, time)| log_time >= time + MARK_INTERVAL_MS) {
+            self.time_marks.push_back((self.position.revision, log_time));
+        }
+        while self.time_marks.get(1).is_some_and(|&(_, time)| time + CLOSED_RETENTION_MS <= log_time) {
+            self.time_marks.pop_front();
+            self.offers.dropped_revision = self.time_marks[0].0;
+        }
+        self.ids.remove_excess_ids(log_time, self.max_bytes / ID_BUDGET_DIVISOR);
+    }
+
+    /// Overlaps the cache misses of upcoming checks of a few dozen offers.
+    #[inline]
+    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
+        self.offers.prefetch_offers(offer_ids, false);
+    }
+
+    /// Returns `None` if only a shard can answer.
+    #[inline]
+    pub fn answer_check(&self, check: Check) -> Option<Answer> {
+        let offer_id = match check {
+            Check::Id(key) => return self.ids.is_absent(&key).then_some(Answer::IdAbsent),
+            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
+            Check::OpenOffers { .. } | Check::CachePage(_) => return None,
+        };
+        let (state, terms) = self.offers.get_offer(offer_id)?;
+        let is_deletable = !state.is_open() && self.fill_retention_ms != 0;
+        let closed_at = if is_deletable { self.find_min_close_time(state.version)? } else { 0 };
+        if let Check::Leg { want_index, .. } = check {
+            return Some(Answer::Leg { state, terms: decode_leg_terms(terms, want_index) });
+        }
+        let (identity, wants) = decode_terms(terms);
+        Some(Answer::Offer { state, identity, wants, closed_at })
+    }
+
+    /// A lower bound of the log time of `version`, or `None` if the fill horizon may have passed that time.
+    fn find_min_close_time(&self, version: Revision) -> Option<UnixMillis> {
+        let &(_, time) = self.time_marks.iter().rfind(|&&(revision, _)| revision < version)?;
+        (time.saturating_add(self.fill_retention_ms) >= self.log_time).then_some(time)
+    }
+
+    pub fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge("proxy_cache_offers", self.offers.count_offers() as u64);
+        context.set_gauge("proxy_cache_bytes", (self.offers.count_bytes() + self.ids.count_bytes()) as u64);
+        context.set_gauge("proxy_cache_evictions", self.offers.eviction_count);
+    }
+}
+
+/// Applies a fill, a cancel or an expiry.
+fn apply_progress(state: &mut OfferState, revision: Revision, change: &Change) {
+    (state.version, state.filled_quantity, state.status) = (revision, change.filled_quantity, change.status);
+}

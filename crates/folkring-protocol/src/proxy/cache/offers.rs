@@ -1,0 +1,463 @@
+//! The newest version of many offers in little memory.
+//!
+//! Offers are spread over small partitions. Each appends records of variable length to a byte vector, and has a hash
+//! index of their offsets. A change that alters a record's length appends a new record. When a partition is full, one
+//! compaction drops the superseded and long-closed records, resizes it, and at the budget evicts the records that were
+//! written first. So no step touches more than one partition. See `journal/proxy-cache.md`.
+
+use folkring_book::store::prefetch_address;
+use folkring_book::varint::{append_varint_if, take_varint_if};
+use folkring_book::{OfferId, OfferState, OfferStatus, Revision, SLOT_COUNT, append_constraints};
+use smallvec::SmallVec;
+
+use crate::codec::{append_varints, take_array, take_constraints, take_varint};
+
+/// An index entry is a fingerprint above the offset of a record, or `EMPTY_ENTRY`.
+const OFFSET_BITS: u32 = 19;
+const OFFSET_MASK: u32 = (1 << OFFSET_BITS) - 1;
+const EMPTY_ENTRY: u32 = u32::MAX;
+const MAX_PARTITION_BYTES: usize = 1 << OFFSET_BITS;
+
+// A record is a header, then as varints the length of the rest, the key's `quotient`, the age of `version` and
+// `filled_quantity` if `HAS_PROGRESS`, the age of `terms_version` with a flag for constraints, `quantity` and those
+// constraints, and last the encoded identity and wants. The header has the slot, the status and these flags.
+const SLOT_MASK: u16 = SLOT_COUNT as u16 - 1;
+const STATUS_SHIFT: u32 = 12;
+const HAS_PROGRESS: u16 = 1 << 14;
+const IS_SUPERSEDED: u16 = 1 << 15;
+
+/// An offer id, of which a record omits the part that selects the partition.
+#[derive(Clone, Copy)]
+struct Key {
+    partition_index: usize,
+    quotient: u64,
+    slot: u16,
+}
+
+/// The prefix of a record that a lookup and a compaction need.
+struct Record<'a> {
+    header: u16,
+    quotient: u64,
+    offset: usize,
+    end_offset: usize,
+    /// The rest of the record and of the partition, so that each varint loads as one word.
+    fields: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    #[inline(always)]
+    fn parse_at(records: &'a [u8], offset: usize) -> Self {
+        let mut fields = &records[offset..];
+        let header = u16::from_le_bytes(take_array(&mut fields));
+        let length = take_varint(&mut fields) as usize;
+        let end_offset = records.len() - fields.len() + length;
+        Self { header, quotient: take_varint_if(&mut fields, true), offset, end_offset, fields }
+    }
+
+    fn get_status(&self) -> OfferStatus {
+        OfferStatus::ALL[usize::from(self.header >> STATUS_SHIFT) % OfferStatus::ALL.len()]
+    }
+
+    /// Advances `fields` to the identity.
+    #[inline(always)]
+    fn take_state(&mut self, post_revision: Revision) -> OfferState {
+        let (status, fields) = (self.get_status(), &mut self.fields);
+        let [version_age, filled_quantity] =
+            [(); 2].map(|()| take_varint_if(fields, self.header & HAS_PROGRESS != 0));
+        let [age_and_flag, quantity] = [(); 2].map(|()| take_varint_if(fields, true));
+        let (lot_size, minimum_fill, expires_at) =
+            if age_and_flag & 1 == 0 { (0, 0, None) } else { take_constraints(fields) };
+        let terms_version = Revision(post_revision.0 + (age_and_flag >> 1));
+        let version = Revision(terms_version.0 + version_age);
+        OfferState {
+            version,
+            terms_version,
+            quantity,
+            filled_quantity,
+            lot_size,
+            minimum_fill,
+            expires_at,
+            status,
+        }
+    }
+}
+
+/// Replaces the contents of `buffer` with the part of a record after its length, and returns the header.
+#[inline(always)]
+fn encode_record(
+    buffer: &mut Vec<u8>,
+    key: Key,
+    offer_id: OfferId,
+    state: &OfferState,
+    terms: &[&[u8]],
+) -> u16 {
+    let has_progress = state.version != state.terms_version || state.filled_quantity != 0;
+    let has_constraints = state.lot_size | state.minimum_fill != 0 || state.expires_at.is_some();
+    let terms_age = state.terms_version.0 - offer_id.post_revision().0;
+    buffer.clear();
+    append_varints(buffer, [key.quotient]);
+    append_varint_if(buffer, has_progress, state.version.0 - state.terms_version.0);
+    append_varint_if(buffer, has_progress, state.filled_quantity);
+    append_varints(buffer, [terms_age << 1 | u64::from(has_constraints), state.quantity]);
+    if has_constraints {
+        append_constraints(buffer, state.lot_size, state.minimum_fill, state.expires_at);
+    }
+    terms.iter().for_each(|part| buffer.extend_from_slice(part));
+    key.slot | (state.status as u16) << STATUS_SHIFT | if has_progress { HAS_PROGRESS } else { 0 }
+}
+
+#[inline(always)]
+fn mix_bits(value: u64) -> u64 {
+    value.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Partition {
+    /// Only a compaction changes the capacity.
+    records: Vec<u8>,
+    /// Linear probing, at most 7/8 full.
+    index: Vec<u32>,
+    offer_count: usize,
+}
+
+impl Partition {
+    /// Returns the first bucket to probe, and the fingerprint.
+    #[inline(always)]
+    fn hash_key(&self, quotient: u64) -> (usize, u32) {
+        let hash = mix_bits(quotient);
+        ((((hash >> 32) * self.index.len() as u64) >> 32) as usize, hash as u32 & !OFFSET_MASK)
+    }
+
+    /// Returns the first bucket that is empty, or that has the fingerprint and an offset for which `resolve` gives a value.
+    #[inline(always)]
+    fn probe_index<T>(&self, quotient: u64, resolve: impl Fn(usize) -> Option<T>) -> (usize, Option<T>) {
+        let (mut bucket, fingerprint) = self.hash_key(quotient);
+        while let Some(&entry) = self.index.get(bucket).filter(|&&entry| entry != EMPTY_ENTRY) {
+            if entry & !OFFSET_MASK == fingerprint
+                && let Some(value) = resolve((entry & OFFSET_MASK) as usize)
+            {
+                return (bucket, Some(value));
+            }
+            bucket = if bucket + 1 == self.index.len() { 0 } else { bucket + 1 };
+        }
+        (bucket, None)
+    }
+
+    #[inline(always)]
+    fn find_record(&self, key: Key) -> (usize, Option<Record<'_>>) {
+        self.probe_index(key.quotient, |offset| {
+            let record = Record::parse_at(&self.records, offset);
+            ((record.quotient, record.header & SLOT_MASK) == (key.quotient, key.slot)).then_some(record)
+        })
+    }
+
+    fn has_room(&self, record_bytes: usize) -> bool {
+        self.records.len() + record_bytes <= self.records.capacity().min(MAX_PARTITION_BYTES)
+            && 8 * (self.offer_count + 1) <= 7 * self.index.len()
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.records.capacity() + size_of::<u32>() * self.index.capacity()
+    }
+
+    /// Keeps the records that are not superseded and satisfy `is_retained`. The index is invalid afterwards.
+    fn retain_records(&mut self, mut is_retained: impl FnMut(Record) -> bool) {
+        let (mut offset, mut run_offset, mut retained_bytes) = (0, 0, 0);
+        self.offer_count = 0;
+        while offset < self.records.len() {
+            let record = Record::parse_at(&self.records, offset);
+            let end_offset = record.end_offset;
+            if record.header & IS_SUPERSEDED == 0 && is_retained(record) {
+                self.offer_count += 1;
+            } else {
+                self.records.copy_within(run_offset..offset, retained_bytes);
+                (retained_bytes, run_offset) = (retained_bytes + offset - run_offset, end_offset);
+            }
+            offset = end_offset;
+        }
+        self.records.drain(retained_bytes..run_offset);
+    }
+
+    /// Makes room for one record of `record_bytes` and for `slack_percent` more records, and rebuilds the index.
+    /// It evicts the first records to stay within `max_bytes`, and returns their number.
+    fn resize_storage(&mut self, record_bytes: usize, slack_percent: usize, max_bytes: usize) -> usize {
+        let add_slack = |size: usize| size + size * slack_percent / 100;
+        let (mut offset, initial_count) = (0, self.offer_count);
+        let (capacity, bucket_count) = loop {
+            let capacity = add_slack(self.records.len() - offset) + record_bytes;
+            let bucket_count = (8 * (add_slack(self.offer_count) + 1)).div_ceil(7);
+            if capacity + size_of::<u32>() * bucket_count <= max_bytes {
+                break (capacity, bucket_count);
+            } else if self.offer_count == 0 {
+                break (0, 0);
+            }
+            offset = Record::parse_at(&self.records, offset).end_offset;
+            self.offer_count -= 1;
+        };
+        self.records.drain(..offset);
+        self.records.shrink_to(capacity);
+        self.records.reserve_exact(capacity - self.records.len());
+        self.index = vec![EMPTY_ENTRY; bucket_count];
+        offset = 0;
+        while offset < self.records.len() {
+            let Record { quotient, end_offset, .. } = Record::parse_at(&self.records, offset);
+            self.index_record(self.probe_index(quotient, |_| None::<()>).0, quotient, offset);
+            offset = end_offset;
+        }
+        initial_count - self.offer_count
+    }
+
+    #[inline(always)]
+    fn index_record(&mut self, bucket: usize, quotient: u64, offset: usize) {
+        self.index[bucket] = self.hash_key(quotient).1 | offset as u32;
+    }
+}
+
+/// Converts between post revisions and keys. Revisions near `base_revision` get short quotients.
+#[derive(Clone, Copy)]
+struct KeyCodec {
+    base_revision: Revision,
+    partition_bits: u32,
+}
+
+impl KeyCodec {
+    /// Adding it keeps a periodic pattern of posts from filling only some partitions.
+    #[inline(always)]
+    fn compute_rotation(quotient: u64) -> u64 {
+        mix_bits(quotient) >> 32
+    }
+
+    #[inline(always)]
+    fn build_key(self, offer_id: OfferId) -> Key {
+        let delta = offer_id.post_revision().0.wrapping_sub(self.base_revision.0);
+        let signed_quotient = delta as i64 >> self.partition_bits;
+        let quotient = (signed_quotient << 1 ^ signed_quotient >> 63) as u64;
+        let partition_index =
+            delta.wrapping_add(Self::compute_rotation(quotient)) % (1 << self.partition_bits);
+        Key { partition_index: partition_index as usize, quotient, slot: offer_id.slot().0 }
+    }
+
+    fn compute_post_revision(self, partition_index: usize, quotient: u64) -> Revision {
+        let remainder = (partition_index as u64).wrapping_sub(Self::compute_rotation(quotient));
+        let high_bits = (quotient >> 1 ^ (quotient & 1).wrapping_neg()) << self.partition_bits;
+        Revision(self.base_revision.0.wrapping_add(high_bits | (remainder % (1 << self.partition_bits))))
+    }
+}
+
+pub(super) struct OfferTable {
+    partitions: Box<[Partition]>,
+    codec: KeyCodec,
+    max_partition_bytes: usize,
+    /// A compaction drops the offers that were closed at or before this revision.
+    pub dropped_revision: Revision,
+    pub eviction_count: u64,
+    buffer: Vec<u8>,
+}
+
+impl OfferTable {
+    pub fn new(max_bytes: usize, base_revision: Revision) -> Self {
+        let partition_count = max_bytes.div_ceil(MAX_PARTITION_BYTES).next_power_of_two();
+        Self {
+            partitions: std::iter::repeat_with(Partition::default).take(partition_count).collect(),
+            codec: KeyCodec { base_revision, partition_bits: partition_count.ilog2() },
+            max_partition_bytes: max_bytes / partition_count,
+            dropped_revision: Revision(0),
+            eviction_count: 0,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Each partition adopts its share at its next compaction.
+    pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        self.max_partition_bytes = (max_bytes / self.partitions.len()).min(MAX_PARTITION_BYTES);
+    }
+
+    pub fn count_offers(&self) -> usize {
+        self.partitions.iter().map(|partition| partition.offer_count).sum()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.partitions.iter().map(Partition::count_bytes).sum()
+    }
+
+    /// Walks the lookups of a few dozen offers in lockstep, one dependent load at a time, so that their cache misses overlap.
+    #[inline]
+    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>, is_write: bool) {
+        let keys: SmallVec<[Key; 128]> = offer_ids.map(|offer_id| self.codec.build_key(offer_id)).collect();
+        let lookups = keys.iter().map(|key| (&self.partitions[key.partition_index], key.quotient));
+        lookups.clone().for_each(|(partition, _)| prefetch_address(partition));
+        for (partition, quotient) in lookups.clone() {
+            prefetch_address(partition.index.as_ptr().wrapping_add(partition.hash_key(quotient).0));
+        }
+        for (partition, quotient) in lookups {
+            let prefetch_record = |offset: usize| {
+                prefetch_address(partition.records.as_ptr().wrapping_add(offset));
+                prefetch_address(partition.records.as_ptr().wrapping_add(offset + 36));
+            };
+            partition.probe_index(quotient, Some).1.map(prefetch_record);
+            if is_write {
+                prefetch_record(partition.records.len());
+            }
+        }
+    }
+
+    /// Returns the state, and bytes that start with the encoded identity and wants.
+    #[inline]
+    pub fn get_offer(&self, offer_id: OfferId) -> Option<(OfferState, &[u8])> {
+        let key = self.codec.build_key(offer_id);
+        let mut record = self.partitions[key.partition_index].find_record(key).1?;
+        Some((record.take_state(offer_id.post_revision()), record.fields))
+    }
+
+    /// Adds or replaces the offer. The concatenation of `terms` is the encoded identity and wants.
+    #[inline]
+    pub fn insert_offer(&mut self, offer_id: OfferId, state: &OfferState, terms: &[&[u8]]) {
+        let key = self.codec.build_key(offer_id);
+        let (bucket, record) = self.partitions[key.partition_index].find_record(key);
+        let offsets = record.map(|record| (record.offset, record.end_offset));
+        let header = encode_record(&mut self.buffer, key, offer_id, state, terms);
+        self.store_record(key, bucket, offsets, header);
+    }
+
+    /// Does nothing if the offer is absent.
+    #[inline]
+    pub fn update_state(&mut self, offer_id: OfferId, update: impl FnOnce(&mut OfferState)) {
+        let key = self.codec.build_key(offer_id);
+        let partition = &self.partitions[key.partition_index];
+        let (bucket, Some(mut record)) = partition.find_record(key) else { return };
+        let mut state = record.take_state(offer_id.post_revision());
+        update(&mut state);
+        let terms = &partition.records[partition.records.len() - record.fields.len()..record.end_offset];
+        let header = encode_record(&mut self.buffer, key, offer_id, &state, &[terms]);
+        self.store_record(key, bucket, Some((record.offset, record.end_offset)), header);
+    }
+
+    /// Stores the record in `buffer` in place of the one at `old_offsets`. One that can never fit only removes that.
+    #[inline]
+    fn store_record(
+        &mut self,
+        key: Key,
+        mut bucket: usize,
+        old_offsets: Option<(usize, usize)>,
+        header: u16,
+    ) {
+        // The header, and the word that appending the length needs.
+        let record_bytes = 2 + (3 + self.buffer.len()).max(8);
+        let partition = &mut self.partitions[key.partition_index];
+        if let Some((offset, end_offset)) = old_offsets {
+            let (old_header, rest) = partition.records[offset..end_offset].split_at_mut(2);
+            if rest[0] < 0x80 && usize::from(rest[0]) == self.buffer.len() {
+                old_header.copy_from_slice(&header.to_le_bytes());
+                return rest[1..].copy_from_slice(&self.buffer);
+            }
+            old_header.copy_from_slice(&IS_SUPERSEDED.to_le_bytes());
+            partition.offer_count -= 1;
+        }
+        if !partition.has_room(record_bytes) {
+            // A record that would evict a large part of its partition is not worth its space.
+            let is_cacheable = record_bytes <= self.max_partition_bytes / 2;
+            self.compact_partition(key.partition_index, if is_cacheable { record_bytes } else { 0 });
+            if !self.partitions[key.partition_index].has_room(record_bytes) {
+                return;
+            }
+            bucket = self.partitions[key.partition_index].find_record(key).0;
+        }
+        let partition = &mut self.partitions[key.partition_index];
+        partition.index_record(bucket, key.quotient, partition.records.len());
+        partition.offer_count += 1;
+        partition.records.extend_from_slice(&header.to_le_bytes());
+        append_varints(&mut partition.records, [self.buffer.len() as u64]);
+        partition.records.extend_from_slice(&self.buffer);
+    }
+
+    #[inline(never)]
+    fn compact_partition(&mut self, partition_index: usize, record_bytes: usize) {
+        let partition = &mut self.partitions[partition_index];
+        partition.retain_records(|mut record| {
+            record.get_status() == OfferStatus::Open
+                || record
+                    .take_state(self.codec.compute_post_revision(partition_index, record.quotient))
+                    .version
+                    > self.dropped_revision
+        });
+        // All partitions fill at one rate, so with equal slack they would all be compacted at the same time.
+        let seed = (partition_index << OFFSET_BITS | partition.records.len()) as u64;
+        let slack_percent = 12 + (mix_bits(seed) >> 60) as usize;
+        self.eviction_count +=
+            partition.resize_storage(record_bytes, slack_percent, self.max_partition_bytes) as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use folkring_book::Slot;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const BASE_REVISION: Revision = Revision(1 << 40);
+
+    fn draw_value(random: &mut StdRng) -> u64 {
+        (random.random::<u64>() >> random.random_range(0..64)) * random.random_range(0..2)
+    }
+
+    #[test]
+    fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
+        for max_bytes in [0, 300, 20_000, 4 << 20] {
+            let (random, mut table) =
+                (&mut StdRng::seed_from_u64(1), OfferTable::new(max_bytes, BASE_REVISION));
+            let draw_id = |_| OfferId::new(Revision(BASE_REVISION.0 ^ draw_value(random) >> 13), Slot(7));
+            let offer_ids: Vec<_> = (0..5_000).map(draw_id).collect();
+            let mut expected = BTreeMap::<OfferId, (OfferState, Vec<u8>)>::new();
+            for step in 0..60_000 {
+                let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
+                let version = Revision((1 << 52) + step);
+                table.dropped_revision = Revision(version.0 - 500);
+                let (filled_quantity, status) =
+                    (draw_value(random), OfferStatus::ALL[random.random_range(0..4)]);
+                let update = |state: &mut OfferState| {
+                    *state = OfferState { version, filled_quantity, status, ..*state }
+                };
+                if random.random() {
+                    let (quantity, lot_size) = (draw_value(random), draw_value(random));
+                    let expires_at = Some(draw_value(random)).filter(|&time| time > 0);
+                    let state = OfferState {
+                        version,
+                        terms_version: version,
+                        quantity,
+                        lot_size,
+                        expires_at,
+                        ..Default::default()
+                    };
+                    let terms = vec![step as u8; random.random_range(1..200)];
+                    table.insert_offer(offer_id, &state, &[&terms]);
+                    expected.insert(offer_id, (state, terms));
+                } else {
+                    table.update_state(offer_id, update);
+                    expected.entry(offer_id).and_modify(|(state, _)| update(state));
+                }
+                let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
+                match (table.get_offer(offer_id), expected.get(&offer_id)) {
+                    (Some((state, terms)), expected) => {
+                        assert_eq!(state, expected.unwrap().0);
+                        assert!(terms.starts_with(&expected.unwrap().1));
+                    }
+                    (None, Some((state, _))) if max_bytes == 4 << 20 => {
+                        assert!(!state.is_open() && state.version <= table.dropped_revision)
+                    }
+                    (None, _) => {}
+                }
+                assert!(table.get_offer(OfferId::new(offer_id.post_revision(), Slot(8))).is_none());
+                assert!(table.count_bytes() <= max_bytes);
+            }
+            let found_count =
+                expected.keys().filter(|&&offer_id| table.get_offer(offer_id).is_some()).count();
+            assert_eq!(table.count_offers(), found_count);
+            assert!(found_count >= (max_bytes / 400).min(100) && found_count < expected.len());
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Adds the offers and id times from before the start of the cache, one page of a replica at a time.
+//!
+//! A page holds at the replica's position, while the cache moves on. If a cancel commits after the page was built and
+//! is applied before it arrives, the cache ignores it, and the page would then install an open offer. So from the
+//! request on, the cache records the changes of the requested slots, and applies the newer ones to the page. A page
+//! that is ahead waits for the cache, and one whose position the cache has not passed is discarded.
+
+use std::collections::VecDeque;
+
+use folkring_book::{OfferId, Revision, Slot, UnixMillis};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Cache, LoggedChange, PREFETCH_GROUP_SIZE, apply_progress};
+use crate::ClusterMap;
+use crate::batch::{Change, Position, RecentPositions};
+use crate::codec::decode_values;
+use crate::validation::{CachePage, PageCursor, PageOffer};
+
+/// What the cache has applied since a page was requested.
+struct PendingPage {
+    cursor: PageCursor,
+    positions: RecentPositions,
+    /// The last change of each offer with its revision, and the revision of its last post or edit, or 0.
+    changes: FxHashMap<OfferId, (Revision, Change, Revision)>,
+}
+
+pub(super) struct Warming {
+    /// The first one is requested next.
+    cursors: VecDeque<PageCursor>,
+    pending: Option<PendingPage>,
+}
+
+impl Warming {
+    /// Creates one cursor for each range of slots with one owner.
+    pub fn new(map: &ClusterMap) -> Self {
+        let mut end_slot = Slot(0);
+        let cursors = map.slot_owners.chunk_by(PartialEq::eq).map(|owners| {
+            let first_id = OfferId::new(Revision(0), end_slot);
+            end_slot.0 += owners.len() as u16;
+            PageCursor { first_id, end_slot }
+        });
+        Self { cursors: cursors.collect(), pending: None }
+    }
+
+    pub fn record_position(&mut self, position: Position) {
+        if let Some(pending) = &mut self.pending {
+            pending.positions.push_position(position);
+        }
+    }
+
+    pub fn record_changes(&mut self, changes: &[LoggedChange]) {
+        let Some(pending) = &mut self.pending else { return };
+        let slots = pending.cursor.first_id.slot()..pending.cursor.end_slot;
+        for &(revision, change, terms) in
+            changes.iter().filter(|logged| slots.contains(&logged.1.offer_id.slot()))
+        {
+            let last = pending.changes.entry(change.offer_id).or_insert((revision, change, Revision(0)));
+            *last = (revision, change, if terms.is_some() { revision } else { last.2 });
+        }
+    }
+}
+
+impl Cache {
+    pub fn is_warm(&self) -> bool {
+        self.warming.cursors.is_empty()
+    }
+
+    /// Returns the cursor of the next page, which must be built at the cache's revision or later.
+    pub fn begin_page(&mut self) -> Option<PageCursor> {
+        let cursor = *self.warming.cursors.front()?;
+        self.warming.pending =
+            Some(PendingPage { cursor, positions: Default::default(), changes: Default::default() });
+        self.warming.record_position(self.position);
+        Some(cursor)
+    }
+
+    /// The other shards come first, so that one that is down does not keep them out of the cache.
+    pub fn abandon_page(&mut self) {
+        if self.warming.pending.take().is_some() {
+            self.warming.cursors.rotate_left(1);
+        }
+    }
+
+    /// Installs `page`, which a replica built at `position` and `log_time`, or returns false if the cache has not
+    /// passed that position since [`Self::begin_page`].
+    pub fn install_page(&mut self, page: &CachePage, position: Position, log_time: UnixMillis) -> bool {
+        let Some(pending) = self.warming.pending.take_if(|pending| pending.positions.contains(position))
+        else {
+            return false;
+        };
+        self.advance_log_time(self.log_time.max(log_time));
+        let mut offers = decode_values::<PageOffer>(&page.offers).peekable();
+        while offers.peek().is_some() {
+            let group: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
+                offers.by_ref().take(PREFETCH_GROUP_SIZE).collect();
+            self.offers.prefetch_offers(group.iter().map(|offer| offer.0), true);
+            for &(offer_id, mut state, terms) in &group {
+                match pending.changes.get(&offer_id) {
+                    // The cache has had the newer terms, even if it has evicted them.
+                    Some(&(.., terms_version)) if terms_version > state.terms_version => continue,
+                    Some((revision, change, _)) => apply_progress(&mut state, *revision, change),
+                    None => {}
+                }
+                self.offers.insert_offer(offer_id, &state, &[terms]);
+            }
+        }
+        let cursors = &mut self.warming.cursors;
+        cursors.pop_front();
+        // No id is answered before one page of its shard, so every shard gets an early turn.
+        let index = if self.ids.add_earlier_ids(page) { cursors.len() } else { 0 };
+        if let Some(first_id) = page.next_id {
+            cursors.insert(index, PageCursor { first_id, ..pending.cursor });
+        }
+        true
+    }
+}

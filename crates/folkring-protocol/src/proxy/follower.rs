@@ -1,0 +1,205 @@
+//! Supplies the proxy's [`Cache`] with the committed log, and with pages of what was logged before it started.
+
+use folkring_book::Revision;
+
+use super::cache::Cache;
+use super::replicas::ReplicaSelector;
+use crate::batch::{LogGeneration, Position};
+use crate::codec::{decode_value, encode_value};
+use crate::map::REPLICA_COUNT;
+use crate::relay::{group_parts, send_parts};
+use crate::stream::{GapPolicy, StreamEvent, Subscriber};
+use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
+use crate::{Context, Instant, Message, NodeId, Role};
+
+/// Keeps the names of page requests apart from those of validation rounds.
+const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
+
+struct PageRequest {
+    name: BatchName,
+    deadline: Instant,
+    reply: Option<ValidationReply>,
+}
+
+pub(super) struct LogFollower {
+    subscriber: Subscriber,
+    pub(super) cache: Option<Cache>,
+    /// The map from which the cache's budget was derived.
+    map_version: u64,
+    page_request: Option<PageRequest>,
+    page_count: u64,
+    failed_page_count: u64,
+    next_page_at: Instant,
+    /// When the cache started or last installed a page.
+    progress_at: Instant,
+}
+
+/// Proxies that have a machine to themselves use two thirds of its memory, and otherwise a quarter.
+fn compute_budget_bytes(context: &Context) -> usize {
+    let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
+    let map = context.map();
+    let neighbours = map.nodes.values().filter(|spec| map.is_local || Some(spec.machine_id) == machine_id);
+    let proxy_count = neighbours.clone().filter(|spec| spec.role == Role::Proxy).count();
+    let limit_bytes = context.machine_memory_bytes.map_or(u64::MAX, |memory_bytes| {
+        let share_bytes =
+            if neighbours.count() == proxy_count { memory_bytes / 3 * 2 } else { memory_bytes / 4 };
+        share_bytes / proxy_count.max(1) as u64
+    });
+    context.settings.proxy_cache_bytes.min(limit_bytes).try_into().unwrap_or(usize::MAX)
+}
+
+impl LogFollower {
+    pub(super) fn new(context: &Context) -> Self {
+        Self {
+            subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            cache: None,
+            map_version: 0,
+            page_request: None,
+            page_count: 0,
+            failed_page_count: 0,
+            next_page_at: context.now,
+            progress_at: context.now,
+        }
+    }
+
+    /// Returns the cache unless it lags: it must hear the leader's log, and have applied `min_revision`.
+    pub(super) fn get_current_cache(&self, context: &Context, min_revision: Revision) -> Option<&Cache> {
+        self.cache
+            .as_ref()
+            .filter(|cache| cache.position().revision >= min_revision && self.subscriber.is_current(context))
+    }
+
+    /// Whether another proxy should be preferred for now. It is false without progress, so that nothing waits for a
+    /// proxy that lacks a log source or a shard.
+    pub(super) fn is_warming(&self, context: &Context) -> bool {
+        context.settings.proxy_cache_bytes > 0
+            && !self.cache.as_ref().is_some_and(Cache::is_warm)
+            && context.now < self.progress_at + context.settings.health_timeout()
+    }
+
+    /// The log that the cache has followed may be lost, and then no source continues it.
+    pub(super) fn observe_generation(&mut self, context: &mut Context, generation: LogGeneration) {
+        if self
+            .cache
+            .as_ref()
+            .is_some_and(|cache| LogGeneration::from_index(cache.position().index) < generation)
+        {
+            self.restart_stream(context);
+        }
+    }
+
+    fn restart_stream(&mut self, context: &mut Context) {
+        context.count_event("proxy_cache_resets");
+        (self.cache, self.page_request) = (None, None);
+        self.subscriber.restart_at(None, None);
+    }
+
+    fn start_cache(&mut self, context: &Context, position: Position) {
+        self.cache =
+            Some(Cache::new(position, context.map(), &context.settings, compute_budget_bytes(context)));
+        (self.page_request, self.progress_at) = (None, context.now);
+    }
+
+    pub(super) fn handle_link_down(&mut self, peer: NodeId) {
+        self.subscriber.handle_link_down(peer);
+    }
+
+    /// Returns whether the cache has advanced.
+    pub(super) fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) -> bool {
+        // A feed relay's batches may lack request ids, and nothing in them shows that.
+        if matches!(message, Message::FromPublisher(_))
+            && context.map().nodes.get(&from).is_none_or(|spec| spec.role.is_feed_relay())
+        {
+            return false;
+        }
+        self.subscriber.handle_message(context, from, message);
+        let mut has_advanced = false;
+        while let Some(event) = self.subscriber.take_event() {
+            has_advanced = true;
+            match (event, &mut self.cache) {
+                (StreamEvent::Batch(batch), Some(cache)) if cache.can_apply_batch(&batch) => {
+                    cache.apply_batch(&batch)
+                }
+                (StreamEvent::Batch(batch), _) => {
+                    context.count_event("proxy_cache_resets");
+                    self.start_cache(context, batch.position);
+                }
+                (StreamEvent::Started(position), _) => self.start_cache(context, position),
+                (StreamEvent::Truncated, _) => self.restart_stream(context),
+            }
+        }
+        has_advanced
+    }
+
+    pub(super) fn is_page_request(name: BatchName) -> bool {
+        name.sequence >= FIRST_PAGE_SEQUENCE
+    }
+
+    pub(super) fn handle_page_replies(&mut self, name: BatchName, mut replies: Vec<ValidationReply>) {
+        if let Some(request) = self.page_request.as_mut().filter(|request| request.name == name) {
+            request.reply = replies.pop();
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context, selector: &ReplicaSelector) {
+        if context.settings.proxy_cache_bytes == 0 {
+            return;
+        }
+        self.subscriber.poll(context);
+        let Some(cache) = &mut self.cache else { return };
+        if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
+            cache.set_max_bytes(compute_budget_bytes(context));
+        }
+        if let Some(is_installed) =
+            self.page_request.as_ref().and_then(|request| request.try_finish(context, cache))
+        {
+            self.page_request = None;
+            if is_installed {
+                context.count_event("proxy_cache_pages");
+                (self.progress_at, self.next_page_at) =
+                    (context.now, context.now + context.get_tick_length());
+            } else {
+                context.count_event("proxy_cache_failed_pages");
+                cache.abandon_page();
+                self.failed_page_count += 1;
+                self.next_page_at = context.now + context.settings.stream_heartbeat();
+            }
+        }
+        if self.page_request.is_none() && !cache.is_warm() && context.is_due(self.next_page_at) {
+            self.request_page(context, selector);
+        }
+    }
+
+    fn request_page(&mut self, context: &mut Context, selector: &ReplicaSelector) {
+        let Some(cache) = &mut self.cache else { return };
+        let Some(check) = cache.begin_page().map(Check::CachePage) else { return };
+        // Cursors also rotate after a failure, so a plain rotation could give one of them the same replica every time.
+        let rank = (self.failed_page_count.wrapping_mul(0x9e37_79b9) >> 16) as usize % REPLICA_COUNT;
+        let replica = selector.rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
+        let part = ValidationPart {
+            replica,
+            min_revision: cache.position().revision,
+            checks: encode_value(&check).into(),
+        };
+        self.page_count += 1;
+        let sequence = FIRST_PAGE_SEQUENCE + self.page_count;
+        let name = BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence };
+        send_parts(context, name, group_parts(context, vec![part]));
+        let deadline = context.now + context.settings.read_attempt_timeout();
+        context.request_poll(deadline);
+        self.page_request = Some(PageRequest { name, deadline, reply: None });
+    }
+}
+
+impl PageRequest {
+    /// Returns whether the page was installed, or `None` while the reply or the log up to its position is awaited.
+    fn try_finish(&self, context: &mut Context, cache: &mut Cache) -> Option<bool> {
+        match self.reply.as_ref().filter(|reply| reply.position.index <= cache.position().index) {
+            Some(reply) => Some(matches!(
+                reply.answers.as_deref().map(decode_value),
+                Some(Answer::CachePage(page)) if cache.install_page(&page, reply.position, reply.log_time)
+            )),
+            None => context.is_due(self.deadline).then_some(false),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Compares the answers of a proxy's cache with the committed log at the cache's position.
+//!
+//! The certifier corrects many wrong answers, so the clients' results alone would show few of them.
+
+use folkring_book::{Offer, OfferChange, OfferId};
+use folkring_protocol::batch::LogGeneration;
+use folkring_protocol::proxy::Cache;
+use folkring_protocol::validation::{Answer, Check};
+
+use super::CommittedLog;
+
+const RECENT_TRANSACTION_COUNT: usize = 8;
+
+impl CommittedLog {
+    /// Checks the id and the offers of one recent and one arbitrary transaction, which `sample_number` selects.
+    pub(crate) fn verify_cache(&self, cache: &Cache, sample_number: u64) {
+        let position = cache.position();
+        assert!(
+            self.positions.get(&position.index).is_none_or(|&logged| logged == position),
+            "a cache is at the uncommitted {position:?}"
+        );
+        if LogGeneration::from_index(position.index) != self.generations.current
+            || position.revision > self.last_revision
+        {
+            return;
+        }
+        let applied_count = self.transactions.partition_point(|logged| logged.revision <= position.revision);
+        for sampled_count in [applied_count.min(RECENT_TRANSACTION_COUNT), applied_count] {
+            let Some(age) = (sample_number as usize).checked_rem(sampled_count) else { return };
+            let logged = &self.transactions[applied_count - 1 - age];
+            let id_answer = logged.request_key.and_then(|key| cache.answer_check(Check::Id(key)));
+            assert_eq!(
+                id_answer, None,
+                "a cache at {position:?} lacks the id of revision {}",
+                logged.revision
+            );
+            logged.changes.iter().for_each(|change| self.verify_cached_offer(cache, change.offer_id()));
+        }
+    }
+
+    fn verify_cached_offer(&self, cache: &Cache, offer_id: OfferId) {
+        let Some(answer) = cache.answer_check(Check::Offer(offer_id)) else { return };
+        let Answer::Offer { state, identity, wants, .. } = answer else {
+            panic!("a cache answered {answer:?} for offer {offer_id}")
+        };
+        let position = cache.position();
+        let mut versions =
+            self.offers[&offer_id].iter().rev().filter(|offer| offer.version <= position.revision);
+        let cached = Offer::from_parts(offer_id, identity, wants, &state);
+        assert_eq!(Some(&cached), versions.clone().next(), "a cache at {position:?} has a wrong offer");
+        let has_new_terms = |offer: &&Offer| {
+            self.find_transaction(offer.version)
+                .is_some_and(|logged| matches!(logged.changes[..], [OfferChange::Whole(_)]))
+        };
+        assert_eq!(
+            Some(state.terms_version),
+            versions.find(has_new_terms).map(|offer| offer.version),
+            "{cached:?}"
+        );
+    }
+}
