@@ -256,9 +256,6 @@ impl<W> WriteScheduler<W> {
                 (!write.retry.has_unknown_attempt()).then(|| (write.sent_us, now_us - write.sent_us));
             self.record_progress(gateway, sample, now_us);
         }
-        if !self.has_write_in_flight() {
-            self.send_time_us = self.send_time_us.map(|time_us| time_us.min(now_us));
-        }
         Some(FinishedWrite {
             started_us: write.retry.started_us(),
             sent_us: write.sent_us,
@@ -308,7 +305,8 @@ impl<W> WriteScheduler<W> {
 
     fn queue_write(&mut self, sequence: u64, route: Route, now_us: u64) {
         self.unsent[route as usize].push(sequence);
-        if self.unsent[route as usize].len() >= self.max_batch_write_count || !self.has_write_in_flight() {
+        let is_lone_write = !self.has_planned_batch() && !self.has_write_in_flight();
+        if is_lone_write || self.unsent[route as usize].len() >= self.max_batch_write_count {
             self.send_time_us = Some(now_us);
         } else if self.send_time_us.is_none() {
             let latency_us = self.selector.get_recent_latency_us();

@@ -227,6 +227,20 @@ fn lone_write_leaves_at_once() {
 }
 
 #[test]
+fn planned_batch_waits_for_its_tick_after_the_last_result() {
+    let mut client = create_client(0, RetryPolicy::default());
+    client.pacer.handle_feedback(5_000, 5_000);
+    client.submit_write((), Route::Usual, 0);
+    let tag = client.poll_batch(0).unwrap().tags[0];
+    assert!(client.poll_batch(0).is_none());
+    client.submit_write((), Route::Usual, 100);
+    client.handle_verdict(0, tag, true, 2_000).unwrap();
+    client.submit_write((), Route::Usual, 2_100);
+    assert!(client.poll_batch(2_100).is_none());
+    assert_eq!(client.poll_batch(4_900).unwrap().tags.len(), 2);
+}
+
+#[test]
 fn refusal_of_a_retransmission_leaves_the_write_unknown() {
     let mut client = create_client(0, RetryPolicy { request_timeout_us: 0, ..RetryPolicy::default() });
     client.submit_write((), Route::Usual, 0);
