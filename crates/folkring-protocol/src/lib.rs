@@ -9,6 +9,7 @@ mod catch_up;
 pub mod certification;
 pub mod codec;
 mod context;
+mod delay;
 pub mod gateway;
 mod keepalive;
 pub mod map;

@@ -21,6 +21,7 @@ mod tests;
 use bytes::Bytes;
 use folkring_storage::Result;
 
+use self::certifier::Certifier;
 use self::consensus::Consensus;
 pub use self::consensus::{DurableMark, SequencerMessage};
 use self::entry::{AppliedState, EntryHeader, LogEntry};
@@ -59,6 +60,8 @@ pub const COMMIT_INDEX_GAUGE: &str = "sequencer_commit_index";
 pub struct Sequencer {
     consensus: Consensus,
     leader: Option<Leader>,
+    /// For the next term that this sequencer leads. Clearing its tables would otherwise lengthen each handover.
+    spare_certifier: Option<Certifier>,
     /// Messages for the leader that arrived between its election and its first commit.
     deferred_messages: Vec<(NodeId, Message)>,
     publication: Publication,
@@ -76,6 +79,7 @@ impl Sequencer {
         Ok(Self {
             consensus,
             leader: None,
+            spare_certifier: Some(create_certifier(context)),
             deferred_messages: Vec::new(),
             publication: Publication::default(),
             map_sender: MapSender::default(),
@@ -100,6 +104,7 @@ impl Sequencer {
         if self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader()).is_some() {
             tracing::info!(term, "this sequencer is no longer the leader");
             self.publication.clear_subscriptions();
+            self.spare_certifier = Some(create_certifier(context));
         }
         if !self.consensus.is_leader() {
             return self.deferred_messages.clear();
@@ -108,7 +113,9 @@ impl Sequencer {
             return;
         }
         if state.map.version > 0 {
-            self.leader = Some(Leader::new(context, &self.consensus));
+            let certifier =
+                self.spare_certifier.take().expect("a sequencer has a leader or a spare_certifier");
+            self.leader = Some(Leader::new(context, &self.consensus, certifier));
             for (from, message) in std::mem::take(&mut self.deferred_messages) {
                 self.handle_message(context, from, message);
             }
@@ -186,6 +193,10 @@ impl Sequencer {
         };
         Some(detail.to_owned())
     }
+}
+
+fn create_certifier(context: &Context) -> Certifier {
+    Certifier::new(context.settings.window_entries, Default::default())
 }
 
 fn publish_map(context: &mut Context, state: &AppliedState) {
@@ -284,6 +295,7 @@ impl RoleMachine for Sequencer {
         context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());
         self.consensus.log_mut().start_write(context);
         self.consensus.log_mut().poll_retention(context);
+        self.consensus.stamp_messages(context);
     }
 
     fn get_status(&self, _context: &Context) -> RoleStatus {

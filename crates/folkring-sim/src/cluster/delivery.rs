@@ -62,9 +62,9 @@ impl Cluster {
             return;
         };
         let maximum_latency = self.config.maximum_network_latency / if sender == recipient { 8 } else { 1 };
-        let machine_delay = network.machine_delays.get(&sender).filter(|_| sender != recipient).unwrap_or(&0);
+        let added_delay = network.select_added_delay(random, sender, recipient);
         let earliest_time =
-            sent_at + machine_delay + random.random_range(maximum_latency / 4..=maximum_latency);
+            sent_at + added_delay + random.random_range(maximum_latency / 4..=maximum_latency);
         let delay = network.select_arrival_time(random, &envelope, earliest_time) - self.now;
         let Envelope { from, to, message } = envelope;
         if random.random_bool(network.duplication_probability) {

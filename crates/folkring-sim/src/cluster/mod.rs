@@ -167,12 +167,18 @@ impl Cluster {
     /// Delivers `input` to whichever process runs the node after `delay`.
     pub(crate) fn schedule_input(&mut self, delay: Microseconds, node_id: NodeId, input: Input) {
         let event = ScheduledEvent { node_id, start_count: None, event: Event::Input(input) };
-        self.queue.schedule_event(self.now + delay, event);
+        self.enqueue_event(delay, event);
     }
 
     fn schedule_event(&mut self, delay: Microseconds, node_id: NodeId, event: Event) {
         let start_count = Some(self.hosts[&node_id].start_count);
-        self.queue.schedule_event(self.now + delay, ScheduledEvent { node_id, start_count, event });
+        self.enqueue_event(delay, ScheduledEvent { node_id, start_count, event });
+    }
+
+    fn enqueue_event(&mut self, delay: Microseconds, event: ScheduledEvent) {
+        let (time, host) = (self.now + delay, self.hosts.get(&event.node_id));
+        let time = host.map_or(time, |host| self.network.skip_stall(host.machine_id, time));
+        self.queue.schedule_event(time, event);
     }
 
     pub(crate) fn get_next_time(&self) -> Microseconds {

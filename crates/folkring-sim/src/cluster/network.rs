@@ -2,19 +2,22 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
 use folkring_protocol::{Channel, MachineId, Message, NodeId, codec::encode_value};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
-use crate::{Microseconds, Random, SECOND};
+use crate::{MILLISECOND, Microseconds, Random, SECOND};
 
 /// A tunnelled network forgets a path that has carried nothing for this long.
 pub const CONNECTION_IDLE_TIMEOUT: Microseconds = 30 * SECOND;
 
 /// A real link fails when its data stays unacknowledged for this long.
 const MAX_TRANSMISSION_BACKLOG: Microseconds = 3 * SECOND / 2;
+
+const RETRANSMISSION_DELAY: Microseconds = 30 * MILLISECOND;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -66,11 +69,17 @@ pub struct Network {
     pub blocked_connections: BTreeSet<(NodeId, NodeId)>,
     /// Added to each message that a machine sends to another, as the backlog of a slow machine is.
     pub machine_delays: BTreeMap<MachineId, Microseconds>,
+    /// The same for directed `(sender, recipient)` pairs.
+    pub link_delays: BTreeMap<(MachineId, MachineId), Microseconds>,
+    /// The share of a machine's packets that are lost. TCP repeats each, which also delays the later messages.
+    pub packet_loss_probabilities: BTreeMap<MachineId, f64>,
     /// The time to open a connection, which serves both directions, or to use one that was idle for 30 s.
     pub connection_delay: Microseconds,
     /// Counted only with [`crate::SimulationConfig::counts_traffic`].
     pub traffic: BTreeMap<MachineId, Traffic>,
     interfaces: BTreeMap<MachineId, Interface>,
+    /// The start of each stall of a machine, by its end.
+    stalls: BTreeMap<(MachineId, Microseconds), Microseconds>,
     filter: Option<MessageFilter>,
     held_messages: Vec<Envelope>,
     last_arrivals: BTreeMap<(NodeId, NodeId, Channel), Microseconds>,
@@ -101,6 +110,9 @@ impl Network {
         self.time_source.offset_ms = 0;
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
         self.machine_delays.clear();
+        self.link_delays.clear();
+        self.packet_loss_probabilities.clear();
+        self.stalls.clear();
         self.interfaces.clear();
         self.connection_delay = 0;
         self.blocked_links.clear();
@@ -115,6 +127,41 @@ impl Network {
 
     pub fn remove_bandwidth_limit(&mut self, machine_id: MachineId) {
         self.interfaces.remove(&machine_id);
+    }
+
+    /// Stops the machine for `stolen_share` of `interval`, in stalls of 3 to 40 ms, as a busy hypervisor does.
+    pub fn add_stalls(&mut self, machine_id: MachineId, interval: Range<Microseconds>, stolen_share: f64) {
+        let mut random = Random::seed_from_u64(interval.start + u64::from(machine_id.0));
+        let mut time = interval.start;
+        while time < interval.end {
+            let duration = 3e3 * (40.0_f64 / 3.0).powf(random.random());
+            let start = time + (duration * (1.0 / stolen_share - 1.0) * random.random_range(0.0..2.0)) as u64;
+            time = start + duration as u64;
+            self.stalls.insert((machine_id, time), start);
+        }
+    }
+
+    /// The first time from `time` on at which the machine runs.
+    pub(super) fn skip_stall(&self, machine_id: MachineId, time: Microseconds) -> Microseconds {
+        let next_stall = self.stalls.range((machine_id, time)..=(machine_id, Microseconds::MAX)).next();
+        next_stall.filter(|&(_, &start)| start <= time).map_or(time, |(&(_, end), _)| end)
+    }
+
+    /// What the faults add to the latency of one message.
+    pub(super) fn select_added_delay(
+        &self,
+        random: &mut Random,
+        sender: MachineId,
+        recipient: MachineId,
+    ) -> Microseconds {
+        if sender == recipient {
+            return 0;
+        }
+        let is_lost =
+            self.packet_loss_probabilities.get(&sender).is_some_and(|&loss| random.random_bool(loss));
+        self.machine_delays.get(&sender).unwrap_or(&0)
+            + self.link_delays.get(&(sender, recipient)).unwrap_or(&0)
+            + u64::from(is_lost) * RETRANSMISSION_DELAY
     }
 
     /// Returns when `message` has passed the interfaces of both machines, or `None` if a backlog loses it.

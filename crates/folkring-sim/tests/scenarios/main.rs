@@ -22,6 +22,7 @@ mod placement;
 mod recovery;
 mod restarts;
 mod retries;
+mod slow_machines;
 mod slow_nodes;
 mod snapshots;
 mod surviving_disks;

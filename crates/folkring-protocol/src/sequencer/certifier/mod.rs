@@ -68,6 +68,13 @@ impl Certifier {
         }
     }
 
+    /// Replaces the `revision` with which an unused certifier was created.
+    pub fn start_at(&mut self, revision: Revision) {
+        self.revision = revision;
+        self.offers.set_floor(revision);
+        self.request_ids.set_floor(revision);
+    }
+
     /// The revision of the last transaction, committed or not.
     pub fn revision(&self) -> Revision {
         self.revision

@@ -44,6 +44,11 @@ impl<V> Window<V> {
         Self { floor, sets, ring: Vec::new(), next_ring_index: 0 }
     }
 
+    pub fn set_floor(&mut self, floor: Revision) {
+        assert!(self.ring.is_empty(), "stamps are relative to the floor, so a used window must keep it");
+        self.floor = floor;
+    }
+
     fn get_set_index(&self, key: u64) -> usize {
         let hash = (key ^ key >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         ((u128::from(hash) * self.sets.len() as u128) >> 64) as usize

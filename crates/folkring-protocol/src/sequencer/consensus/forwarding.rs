@@ -73,7 +73,8 @@ impl Consensus {
     /// Sends the output of one step. Its forwardable appends differ only in their recipient.
     pub(super) fn route_messages(&mut self, context: &mut Context, messages: &mut Vec<LibraryMessage>) {
         let mut appends: Vec<_> = messages.extract_if(.., |message| self.is_forwardable(message)).collect();
-        appends.sort_unstable_by_key(|append| append.to);
+        // A slow follower ends its chain, where it delays no other.
+        appends.sort_unstable_by_key(|append| (self.delays.is_slow_follower(RaftId(append.to)), append.to));
         let chain_count = if context.now < self.chain_switch.single_chain_until {
             1
         } else {

@@ -7,6 +7,7 @@
 mod acceptance;
 mod catch_up;
 mod clock;
+mod delays;
 mod durable_mark;
 mod forwarding;
 mod peers;
@@ -27,6 +28,7 @@ use raft::{ProgressState, Raft, StateRole};
 use self::catch_up::CatchUpTimers;
 pub(super) use self::clock::CLOCK_TOLERANCE_MS;
 use self::clock::{BoundedClock, JumpDetector};
+use self::delays::Delays;
 pub use self::durable_mark::DurableMark;
 use self::durable_mark::MarkQueue;
 use self::forwarding::ChainSwitch;
@@ -66,6 +68,7 @@ pub(super) struct Consensus {
     jump_detector: JumpDetector,
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
+    delays: Delays,
     held_messages: VecDeque<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
 }
@@ -96,6 +99,7 @@ impl Consensus {
             jump_detector: JumpDetector::default(),
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
+            delays: Delays::default(),
             held_messages: VecDeque::new(),
             committed_batches: Vec::new(),
         };
@@ -179,7 +183,7 @@ impl Consensus {
             context.count_event("sequencer_forwarded_appends");
             context.send_message(next, Message::Sequencer(forwarded));
         }
-        let SequencerMessage { epoch, sender, recipient_incarnation, route, body } = message;
+        let SequencerMessage { epoch, sender, recipient_incarnation, route, timing, body } = message;
         let is_from_sender = sender.raft_id.node_id() == from || route.is_forwarded;
         if epoch != self.applied().position.revision.epoch() || !is_from_sender {
             return context.count_event("sequencer_foreign_messages_dropped");
@@ -189,6 +193,7 @@ impl Consensus {
             return;
         }
         self.observe_peer(context, sender);
+        self.delays.record_message(context, from, timing, self.get_leader() == Some(from));
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
         match body {
             Body::Raft(message) => {
@@ -199,7 +204,7 @@ impl Consensus {
                 }
             }
             Body::AcceptDisk if is_for_this_incarnation => self.recovery.accept_disk(context, sender.log_end),
-            Body::RequestLeadership => self.begin_handover(context, sender.raft_id),
+            Body::RequestLeadership => _ = self.begin_handover(context, sender.raft_id),
             Body::Hello => self.report_superseded_id(context, sender),
             Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),
             Body::AcceptDisk => {}
@@ -338,6 +343,7 @@ impl Consensus {
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             route: Route::default(),
+            timing: Default::default(),
             body,
         }
     }

@@ -18,7 +18,7 @@ const HEARTBEAT_TICKS: usize = 3;
 const STAGGER_TICKS: usize = 2;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// After a handover that did not succeed, the leader serves for this long before it tries again.
-const HANDOVER_RETRY_TICKS: usize = 8 * ELECTION_TICKS;
+const HANDOVER_RETRY_TICKS: usize = 4 * ELECTION_TICKS;
 
 #[derive(Default)]
 pub(super) struct Timers {
@@ -32,7 +32,9 @@ pub(super) struct Timers {
     previous_persisted_index: u64,
     /// Consecutive ticks at which this leader's disk was stalled, or lacked what was committed a tick earlier.
     disk_lag_ticks: usize,
+    /// When the last handover began, or its successor last acknowledged a further entry.
     handover_tick: Option<usize>,
+    successor_match_index: u64,
     leader_probe_tick: usize,
 }
 
@@ -45,7 +47,12 @@ impl Consensus {
             if self.get_leader().is_some() {
                 self.timers.failed_election_count = 0;
             }
-            if self.is_leader() { self.tick_leader(context) } else { self.tick_follower(context) }
+            if self.is_leader() {
+                self.tick_leader(context)
+            } else {
+                self.tick_follower(context)
+            }
+            self.measure_delays(context);
         }
         if self.is_leader() {
             self.load_old_entries(context);
@@ -119,7 +126,7 @@ impl Consensus {
         }
     }
 
-    fn send_hello(&self, context: &mut Context, to: NodeId) {
+    pub(super) fn send_hello(&self, context: &mut Context, to: NodeId) {
         context.send_message(to, Message::Sequencer(self.build_message(context, to, Body::Hello)));
     }
 
@@ -145,9 +152,7 @@ impl Consensus {
         if tick_count.is_multiple_of(2 * ELECTION_TICKS) {
             self.expire_snapshots();
         }
-        if self.timers.handover_tick.is_some_and(|start| tick_count >= start + ELECTION_TICKS / 2) {
-            self.raft.abort_leader_transfer();
-        }
+        self.abort_stalled_handover();
         // A stalled leader cannot load old entries for a lagging follower, so the commit index can stop too.
         let persisted_index = self.raft.raft_log.persisted;
         let is_disk_stalled = persisted_index == self.timers.previous_persisted_index
@@ -172,19 +177,30 @@ impl Consensus {
         Some(peer.is_response_recovering)
     }
 
-    /// Transfers leadership to the most current eligible voter, if the others can elect it without this one.
-    pub fn hand_over_leadership(&mut self, context: &mut Context, is_eligible: impl Fn(RaftId) -> bool) {
+    /// A leader with a slow link needs time to deliver its backlog, so only a successor without progress is abandoned.
+    fn abort_stalled_handover(&mut self) {
+        let Some(successor) = self.raft.lead_transferee else { return };
+        let (match_index, timers) = (self.get_match_index(RaftId(successor)), &mut self.timers);
+        if std::mem::replace(&mut timers.successor_match_index, match_index) < match_index {
+            timers.handover_tick = Some(timers.tick_count);
+        }
+        if timers.handover_tick.is_some_and(|start| timers.tick_count >= start + ELECTION_TICKS / 2) {
+            self.raft.abort_leader_transfer();
+        }
+    }
+
+    /// The voters that the others can elect without this one.
+    pub(super) fn list_successors(&self) -> Vec<RaftId> {
         let get_flag =
             |voter| self.get_responsive_flag(voter, 2 * HEARTBEAT_TICKS).filter(|_| voter != self.raft_id());
-        let candidates = self
-            .membership
-            .voters
-            .iter()
-            .copied()
-            .filter(|&voter| get_flag(voter) == Some(false) && is_eligible(voter));
-        if let Some(successor) = candidates.max_by_key(|&voter| self.get_match_index(voter))
-            && self.membership.is_quorum(get_flag)
-        {
+        let voters = self.membership.voters.iter().copied().filter(|_| self.membership.is_quorum(get_flag));
+        voters.filter(|&voter| get_flag(voter) == Some(false)).collect()
+    }
+
+    /// Transfers leadership to the most current eligible voter.
+    pub fn hand_over_leadership(&mut self, context: &mut Context, is_eligible: impl Fn(RaftId) -> bool) {
+        let candidates = self.list_successors().into_iter().filter(|&voter| is_eligible(voter));
+        if let Some(successor) = candidates.max_by_key(|&voter| self.get_match_index(voter)) {
             self.begin_handover(context, successor);
         }
     }
@@ -198,14 +214,17 @@ impl Consensus {
         }
     }
 
-    pub(super) fn begin_handover(&mut self, context: &mut Context, successor: RaftId) {
+    /// Returns whether the handover has begun.
+    pub(super) fn begin_handover(&mut self, context: &mut Context, successor: RaftId) -> bool {
         let tick_count = self.timers.tick_count;
         let is_too_early =
             self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
-        if !is_too_early && self.is_leader() && self.membership.voters.contains(&successor) {
-            context.count_event("sequencer_handovers");
-            self.timers.handover_tick = Some(tick_count);
-            self.step_message(context, build_local_message(MessageType::MsgTransferLeader, successor.0));
+        if is_too_early || !self.is_leader() || !self.membership.voters.contains(&successor) {
+            return false;
         }
+        context.count_event("sequencer_handovers");
+        self.timers.handover_tick = Some(tick_count);
+        self.step_message(context, build_local_message(MessageType::MsgTransferLeader, successor.0));
+        true
     }
 }

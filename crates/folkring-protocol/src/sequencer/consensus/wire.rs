@@ -34,6 +34,8 @@ pub struct SequencerMessage {
     /// The recipient's incarnation, as the sender last saw it.
     pub(super) recipient_incarnation: Option<u64>,
     pub(super) route: Route,
+    /// The exception: it is set when the message leaves.
+    pub(super) timing: super::delays::Timing,
     pub(super) body: Body,
 }
 
@@ -79,7 +81,7 @@ pub(super) struct Sender {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Raft(Box<RaftMessage>),
-    /// From a sequencer that hears no leader. It is how a leader learns of a new Raft id.
+    /// From a sequencer that hears no leader, which is how a leader learns of a new Raft id, or to measure a delay.
     Hello,
     /// The operator has accepted the recipient's disk. The sender has the longest log.
     AcceptDisk,

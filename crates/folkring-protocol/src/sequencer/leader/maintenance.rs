@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::Leader;
 use crate::admin::AdminCommand;
@@ -11,11 +10,9 @@ use crate::sequencer::Completion;
 use crate::sequencer::consensus::Consensus;
 use crate::sequencer::controller::{self, Controller, Observations};
 use crate::sequencer::entry::EntryHeader;
-use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId, Pacer};
+use crate::{ClusterMap, Context, DiskLane, Message, NodeId, Pacer};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
-/// Bounds the rate of handovers when leading is itself what makes a machine contended.
-const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(30);
 
 /// The result of a controller run that observed the log at `term` and `index`.
 pub(in crate::sequencer) struct Plan {
@@ -34,7 +31,6 @@ pub(super) struct Maintenance {
     replies: Vec<(NodeId, Message)>,
     controller: Controller,
     is_planning: bool,
-    leading_since: Option<Instant>,
     check_pacer: Pacer,
     controller_pacer: Pacer,
     resume_index_pacer: Pacer,
@@ -67,26 +63,12 @@ impl Leader {
             Some(build_map_header(map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
-            self.leave_contended_machine(context, consensus);
             plan_membership(context, consensus)
         } else {
             None
         };
         if let Some(header) = header.filter(|_| consensus.can_propose()) {
             self.maintenance.change_index = self.propose_entry(context, consensus, header);
-        }
-    }
-
-    fn leave_contended_machine(&mut self, context: &mut Context, consensus: &mut Consensus) {
-        let leading_since = *self.maintenance.leading_since.get_or_insert(context.now);
-        let get_contention = |node_id| Some(self.health.get_report(context, node_id)?.contention_percent);
-        let voters = consensus.applied().membership.list_voters();
-        let best = voters.filter_map(|voter| Some((get_contention(voter.node_id())?, voter))).min();
-        if let Some((own_percent, (new_percent, successor))) = get_contention(context.node_id).zip(best)
-            && context.now >= leading_since + MIN_LEADERSHIP_DURATION
-            && controller::is_move_worthwhile(own_percent, new_percent)
-        {
-            consensus.hand_over_leadership(context, |voter| voter == successor);
         }
     }
 

@@ -47,7 +47,7 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(context: &mut Context, consensus: &Consensus) -> Self {
+    pub fn new(context: &mut Context, consensus: &Consensus, mut certifier: Certifier) -> Self {
         let (term, state) = (consensus.term(), consensus.applied());
         tracing::info!(term, index = state.index(), "this sequencer is the leader");
         context.count_event("sequencer_elections_won");
@@ -59,7 +59,7 @@ impl Leader {
                 context.send_message(node_id, Message::Leader { term, leader: context.node_id });
             }
         }
-        let mut certifier = Certifier::new(context.settings.window_entries, state.position.revision);
+        certifier.start_at(state.position.revision);
         certifier.time_rewinds = state.map.extension.time_rewinds.clone();
         Self {
             term,
@@ -220,9 +220,7 @@ impl Leader {
             }
             self.run_maintenance(context, consensus);
         }
-        if let Some(latency) =
-            self.verdicts.release_verdicts(context, consensus.applied(), &mut self.durability)
-        {
+        if let Some(latency) = self.verdicts.release_verdicts(context, consensus, &mut self.durability) {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
             self.tick_controller.record_entry(context, latency, load_percent);
         }

@@ -8,7 +8,7 @@ use folkring_book::{Revision, UnixMillis};
 
 use super::durability::DurabilityTracker;
 use crate::certification::VerdictBatch;
-use crate::sequencer::entry::AppliedState;
+use crate::sequencer::consensus::Consensus;
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Stage, StageTimes};
 
@@ -81,10 +81,10 @@ impl VerdictQueue {
     pub fn release_verdicts(
         &mut self,
         context: &mut Context,
-        state: &AppliedState,
+        consensus: &Consensus,
         tracker: &mut DurabilityTracker,
     ) -> Option<Duration> {
-        let mut entry_latency = None;
+        let (state, mut entry_latency) = (consensus.applied(), None);
         while let Some(mut pending) =
             self.uncommitted.pop_front_if(|first| first.entry_index <= state.index())
         {
@@ -93,7 +93,8 @@ impl VerdictQueue {
             self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
         }
         self.committed.retain_mut(|pending| {
-            if !tracker.is_durable(&pending.shard_revisions) {
+            // During a handover the proxy does the waiting, because it would have to repeat a batch without verdicts.
+            if consensus.can_propose() && !tracker.is_durable(&pending.shard_revisions) {
                 if !context.is_due(pending.queued_at + context.settings.verdict_hold_timeout()) {
                     return true;
                 }

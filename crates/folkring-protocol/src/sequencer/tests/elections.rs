@@ -106,12 +106,15 @@ fn busy_leader_sends_one_message_per_entry_and_follower() {
 }
 
 #[test]
-fn leader_on_a_contended_machine_hands_over_to_the_least_contended_voter() {
-    let mut group = Group::start(5, build_settings());
-    for (index, percent) in [30, 9, 20, 2, 8].into_iter().enumerate() {
-        group.get_node(index).context.set_gauge(crate::status::CONTENTION_GAUGE, percent);
+fn saturated_leader_hands_over_once_to_the_least_loaded_voter() {
+    let mut group = Group::start(5, crate::Settings { batch_interval_us: 8_000, ..build_settings() });
+    for (index, percent) in [100, 82, 95, 40, 80].into_iter().enumerate() {
+        group.get_node(index).context.load_percent = percent;
     }
-    group.run_for(70_000);
+    for _ in 0..200 {
+        group.find_leader().map(|leader| group.post_offer(leader, 0));
+        group.run_for(100);
+    }
     assert_eq!((group.find_leader(), group.count_events("sequencer_handovers")), (Some(3), 1));
 }
 

@@ -1,0 +1,181 @@
+//! Moves the leadership, and the forwarding of appends, away from a voter that is alive but slow.
+//!
+//! Every message between sequencers carries timestamps from which its recipient computes a round-trip time. While the
+//! log is busy, voters that have nothing else to tell each other exchange `Hello`s. A voter's *quorum delay* is the
+//! round-trip time to the farthest member of its nearest majority, which is what a commit would take if it led.
+//! The leader compares its own with each follower's by the rule of [`crate::delay`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkring_book::Revision;
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use crate::delay::{
+    COMPARISON_PERIOD, DelayMeter, SlownessDetector, compute_switch_pause, estimate_saturation_delay,
+};
+use crate::sequencer::membership::RaftId;
+use crate::{Action, Context, Instant, Message, NodeId};
+
+/// Nothing is measured when the log has gained no transaction for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer round trip results from the timestamps of an earlier process.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// A handover has helped once the new leader has not been suspected for this many consecutive periods.
+const CONFIRMATION_PERIOD_COUNT: u32 = 8;
+
+/// Describes one hop. The two clocks are unrelated, but their difference cancels out in the sum of both transit times.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Timing {
+    sent_at_us: u32,
+    /// The arrival time less the `sent_at_us` of the last message in the other direction.
+    reverse_transit_us: Option<u32>,
+    quorum_delay: Option<Duration>,
+    futile_handover_count: u8,
+}
+
+#[derive(Default)]
+struct Link {
+    sent_at: Instant,
+    transit_us: Option<u32>,
+    round_trip: DelayMeter,
+    /// What the peer has reported in this period.
+    quorum_delay: Option<Duration>,
+    mean_quorum_delay: Duration,
+    /// Whether this leader is slower than the peer, and the reverse.
+    leader_detector: SlownessDetector,
+    follower_detector: SlownessDetector,
+}
+
+#[derive(Default)]
+pub(super) struct Delays {
+    links: BTreeMap<NodeId, Link>,
+    quorum_delay: Option<Duration>,
+    period_end: Instant,
+    revision: Revision,
+    /// At the last three ticks, oldest first.
+    commit_indexes: [u64; 3],
+    busy_until: Instant,
+    /// Consecutive handovers that have not helped. Followers copy the leader's, so a successor inherits it.
+    futile_handover_count: u8,
+    /// When this voter began to lead, or last began a handover.
+    switched_at: Instant,
+    unsuspected_period_count: u32,
+}
+
+impl Delays {
+    pub fn record_message(&mut self, context: &Context, from: NodeId, timing: Timing, is_from_leader: bool) {
+        let link = self.links.entry(from).or_default();
+        let transit_us = (context.now.0 as u32).wrapping_sub(timing.sent_at_us);
+        (link.transit_us, link.quorum_delay) = (Some(transit_us), timing.quorum_delay);
+        let round_trip = (timing.reverse_transit_us)
+            .map(|reverse_us| Duration::from_micros(reverse_us.wrapping_add(transit_us).into()));
+        if let Some(round_trip) = round_trip.filter(|&round_trip| round_trip < MAX_ROUND_TRIP) {
+            link.round_trip.record_delay(round_trip);
+        }
+        if is_from_leader {
+            self.futile_handover_count = timing.futile_handover_count;
+        }
+    }
+
+    pub fn is_slow_follower(&self, follower: RaftId) -> bool {
+        self.links.get(&follower.node_id()).is_some_and(|link| link.follower_detector.is_slow())
+    }
+}
+
+impl Consensus {
+    /// Fills in the [`Timing`] of the messages that are about to leave. Call it at the end of each poll.
+    pub fn stamp_messages(&mut self, context: &mut Context) {
+        let Delays { ref mut links, quorum_delay, futile_handover_count, .. } = self.delays;
+        for action in &mut context.actions {
+            if let Action::Send { to, message: Message::Sequencer(message) } = action {
+                let link = links.entry(*to).or_default();
+                link.sent_at = context.now;
+                let (sent_at_us, reverse_transit_us) = (context.now.0 as u32, link.transit_us);
+                message.timing =
+                    Timing { sent_at_us, reverse_transit_us, quorum_delay, futile_handover_count };
+            }
+        }
+    }
+
+    /// Runs at each tick of the election timer.
+    pub(super) fn measure_delays(&mut self, context: &mut Context) {
+        let (now, revision) = (context.now, self.applied().position.revision);
+        if std::mem::replace(&mut self.delays.revision, revision) != revision {
+            self.delays.busy_until = now + IDLE_TIMEOUT;
+        }
+        self.delays.commit_indexes.rotate_left(1);
+        self.delays.commit_indexes[2] = self.applied().index();
+        let is_busy = now < self.delays.busy_until;
+        let voters = self.membership.voters.iter().map(|voter| voter.node_id());
+        let peers: Vec<_> = voters.filter(|&voter| is_busy && voter != context.node_id).collect();
+        self.delays.links.retain(|peer, _| peers.contains(peer));
+        for &peer in &peers {
+            if now >= self.delays.links.entry(peer).or_default().sent_at + HELLO_INTERVAL {
+                self.send_hello(context, peer);
+            }
+        }
+        if now < self.delays.period_end {
+            return;
+        }
+        self.delays.period_end = now + COMPARISON_PERIOD;
+        let mut round_trips: Vec<_> =
+            self.delays.links.values_mut().filter_map(|link| link.round_trip.take_delay()).collect();
+        round_trips.sort_unstable();
+        let farthest = round_trips.get(peers.len().saturating_sub(1) / 2);
+        self.delays.quorum_delay = farthest.map(|&delay| delay + estimate_saturation_delay(context));
+        let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);
+        context.set_gauge("sequencer_quorum_delay_us", quorum_delay_us);
+        if !self.is_leader() {
+            (self.delays.switched_at, self.delays.unsuspected_period_count) = (now, 0);
+        }
+        self.compare_voters();
+        if self.can_propose() && is_busy {
+            self.hand_over_if_slow(context);
+        }
+    }
+
+    /// Followers compare too, so that a new leader already knows which voter is slow.
+    fn compare_voters(&mut self) {
+        let (own_delay, is_leader) = (self.delays.quorum_delay, self.is_leader());
+        for link in self.delays.links.values_mut() {
+            let peer_delay = link.quorum_delay.take();
+            link.leader_detector.compare_delays(own_delay, peer_delay.filter(|_| is_leader));
+            link.follower_detector.compare_delays(peer_delay, own_delay);
+            let bounded_delay = peer_delay.unwrap_or(Duration::MAX).min(COMPARISON_PERIOD);
+            link.mean_quorum_delay = (link.mean_quorum_delay * 15 + bounded_delay) / 16;
+        }
+    }
+
+    fn hand_over_if_slow(&mut self, context: &mut Context) {
+        let delays = &mut self.delays;
+        let is_suspected = delays.links.values().any(|link| link.leader_detector.is_suspected());
+        delays.unsuspected_period_count = if is_suspected { 0 } else { delays.unsuspected_period_count + 1 };
+        if delays.unsuspected_period_count >= CONFIRMATION_PERIOD_COUNT {
+            delays.futile_handover_count = 0;
+        }
+        if context.now < delays.switched_at + compute_switch_pause(delays.futile_handover_count) {
+            return;
+        }
+        let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
+            let link = self.delays.links.get(&voter.node_id())?;
+            // A voter with a slow disk sends its `Hello`s promptly, but acknowledges late.
+            let is_current = self.get_match_index(voter) >= self.delays.commit_indexes[0];
+            (link.leader_detector.is_slow()
+                && is_current
+                && context.map().is_node_in_service(voter.node_id()))
+            .then_some((link.mean_quorum_delay, voter))
+        });
+        if let Some((_, successor)) = faster_voters.min()
+            && self.begin_handover(context, successor)
+        {
+            let delays = &mut self.delays;
+            tracing::info!(delay = ?delays.quorum_delay, to = successor.node_id().0, "this leader is slow");
+            context.count_event("sequencer_slow_leader_handovers");
+            delays.futile_handover_count = delays.futile_handover_count.saturating_add(1);
+            delays.switched_at = context.now;
+        }
+    }
+}

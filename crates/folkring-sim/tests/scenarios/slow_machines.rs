@@ -1,0 +1,117 @@
+//! No single slow machine slows the cluster, and nothing flaps when all machines are slow or far apart.
+//!
+//! Hops and syncs take as long as on one-core machines. All times are virtual.
+
+use folkring_protocol::{MachineId, NodeId};
+use folkring_sim::{BudgetRun, Cluster, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig};
+
+use crate::slow_nodes::get_counter;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    SendDelayMs(u64),
+    /// The share of its undisturbed traffic, in both directions together, that the machine can send.
+    Bandwidth(f64),
+    StolenShare(f64),
+}
+
+const FAULTS: [Fault; 4] =
+    [Fault::SendDelayMs(20), Fault::SendDelayMs(60), Fault::Bandwidth(0.3), Fault::StolenShare(0.5)];
+
+fn start_cluster(seed: u64) -> BudgetRun {
+    let mut config = SimulationConfig {
+        seed,
+        maximum_network_latency: 1_500,
+        maximum_disk_latency: 2 * MILLISECOND,
+        maximum_poll_delay: 300,
+        ..BudgetRun::build_config(40)
+    };
+    config.settings.batch_interval_us = 5_000;
+    BudgetRun::from_simulation(Simulation::new(config), 0.1)
+}
+
+fn measure_p99(run: &mut BudgetRun) -> Microseconds {
+    let latencies = run.measure_traffic(SECOND).latencies;
+    latencies.get(latencies.len() * 99 / 100).copied().unwrap_or(SECOND)
+}
+
+/// Call it after one second of measurement.
+fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
+    let network = &mut cluster.network;
+    match fault {
+        Fault::SendDelayMs(delay_ms) => _ = network.machine_delays.insert(machine_id, delay_ms * MILLISECOND),
+        Fault::Bandwidth(share) => {
+            network.limit_bandwidth(machine_id, network.traffic[&machine_id].byte_count as f64 * 8e-6 * share)
+        }
+        Fault::StolenShare(share) => {
+            network.add_stalls(machine_id, cluster.now..cluster.now + 60 * SECOND, share)
+        }
+    }
+}
+
+/// Requires that from 2 s after each fault, every second's p99 is within twice that before it.
+fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: usize) {
+    for (seed, fault) in (0..).zip(FAULTS) {
+        let mut run = start_cluster(seed);
+        let quiet_p99 = measure_p99(&mut run);
+        let cluster = &mut run.simulation.cluster;
+        inject_fault(cluster, cluster.hosts[&select_node(cluster)].machine_id, fault);
+        let p99s = [(); 4].map(|()| measure_p99(&mut run));
+        let handover_count = get_counter(&run, "sequencer_handovers");
+        let description = format!("{fault:?}: p99 {quiet_p99} us, then {p99s:?}; {handover_count} handovers");
+        println!("{description}");
+        assert!(p99s[2..].iter().all(|&p99| p99 <= 2 * quiet_p99), "{description}");
+        assert_eq!(handover_count, expected_handover_count, "{description}");
+    }
+}
+
+#[test]
+fn slow_leader_is_replaced() {
+    verify_faults(|cluster| cluster.find_leader().unwrap(), 1);
+}
+
+#[test]
+fn handover_pauses_clearing_for_a_few_round_trips() {
+    let mut run = start_cluster(0);
+    let quiet_p99 = measure_p99(&mut run);
+    let cluster = &mut run.simulation.cluster;
+    inject_fault(cluster, cluster.hosts[&cluster.find_leader().unwrap()].machine_id, Fault::SendDelayMs(4));
+    let max_latency = *run.measure_traffic(5 * SECOND).latencies.last().unwrap();
+    println!("the quiet p99 is {quiet_p99} us, and the slowest write took {max_latency} us");
+    assert_eq!(get_counter(&run, "sequencer_handovers"), 1);
+    assert!(max_latency < quiet_p99 + 40 * MILLISECOND);
+    assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
+}
+
+const SWITCH_COUNTERS: [&str; 3] =
+    ["sequencer_handovers", "gateway_slow_path_switches", "stream_slow_source_switches"];
+
+#[test]
+fn distant_failure_domains_cost_at_most_four_round_trips_and_cause_no_switch() {
+    for round_trip in [2 * MILLISECOND, 20 * MILLISECOND] {
+        let mut run = start_cluster(0);
+        let quiet_p99 = measure_p99(&mut run);
+        let Cluster { map, network, .. } = &mut run.simulation.cluster;
+        for (&sender, machine) in &map.machines {
+            let remote = map.machines.iter().filter(|(_, other)| other.zone != machine.zone);
+            network.link_delays.extend(remote.map(|(&recipient, _)| ((sender, recipient), round_trip / 2)));
+        }
+        let p99s = [(); 6].map(|()| measure_p99(&mut run));
+        println!("round trip {round_trip} us: p99 {quiet_p99} us, then {p99s:?}");
+        assert!(p99s[2..].iter().all(|&p99| p99 <= quiet_p99 + 4 * round_trip));
+        assert_eq!(SWITCH_COUNTERS.map(|name| get_counter(&run, name)), [0; 3]);
+    }
+}
+
+#[test]
+fn roles_stay_when_all_machines_are_slow() {
+    for (fault, max_counts) in [(Fault::SendDelayMs(20), [0; 3]), (Fault::StolenShare(0.3), [1, 10, 10])] {
+        let mut run = start_cluster(0);
+        let cluster = &mut run.simulation.cluster;
+        cluster.map.clone().machines.keys().for_each(|&machine_id| inject_fault(cluster, machine_id, fault));
+        run.measure_traffic(10 * SECOND);
+        let counts = SWITCH_COUNTERS.map(|name| get_counter(&run, name));
+        println!("{fault:?}: {SWITCH_COUNTERS:?} are {counts:?}");
+        assert!(counts.iter().zip(max_counts).all(|(&count, max_count)| count <= max_count));
+    }
+}
