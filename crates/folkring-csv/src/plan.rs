@@ -50,7 +50,10 @@ impl ImportPlan {
         match row_match {
             Match::Absent => self.absent_count += 1,
             Match::Equal => self.unchanged_count += 1,
-            Match::Different(offer) if offer.give_good == *give_good => self.add_change(row, offer),
+            Match::Different(offer) if offer.give_good == *give_good => {
+                check_total_quantity(row, offer)?;
+                self.add_change(row, offer);
+            }
             Match::Different(offer) => {
                 let cause = format!(
                     "{give_good} differs from {} in open offer {}, which also has offer_ref {reference:?}; give_good cannot \
@@ -103,6 +106,20 @@ impl ImportPlan {
         lines.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
         lines.join("\n")
     }
+}
+
+/// An export states remainders, and an edit sets the lifetime total. Editing an offer to its exported quantity would
+/// subtract its fills twice, and close it if at least half is filled.
+fn check_total_quantity(row: &Row, offer: &Offer) -> crate::Result<()> {
+    if offer.filled_quantity == 0 || row.terms.quantity != offer.remaining_quantity() {
+        return Ok(());
+    }
+    let cause = format!(
+        "{} is the remainder of open offer {}, as an export states it, but an edit sets the total, which includes \
+         filled_quantity {}; write {} to keep that remainder, or lower the total with `folkring offer edit`",
+        row.terms.quantity, offer.offer_id, offer.filled_quantity, offer.quantity
+    );
+    Err(Column::Quantity.build_error(row.number, cause))
 }
 
 impl fmt::Display for RowChange {

@@ -76,3 +76,18 @@ fn finds_one_corrected_row_in_a_file_of_many_members_that_exceeds_the_buffers() 
     let plan = import_rows(&cluster, &rows, "--dry-run").unwrap();
     assert_eq!([&plan["changed_count"], &plan["unchanged_count"], &plan["absent_count"]], [1, 1, 119_996]);
 }
+
+#[test]
+fn exported_remainder_does_not_replace_the_total_of_its_offer() {
+    let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, path) = (Api::for_gateway(&cluster, 0), directory.path().join("offers.csv"));
+    import_rows(&cluster, "a,1,2,100,3,1,1\n", "").unwrap();
+    api.change_offer(&list_open_offers(&api)[0], "fill", json!({ "quantity": 60 })).expect_success();
+    let expected = list_open_offers(&api);
+    run_command(cluster.directory(), &format!("export {}", path.display())).unwrap();
+    let result = run_command(cluster.directory(), &format!("import {} --update", path.display()));
+    assert_eq!(list_open_offers(&api), expected);
+    let message = result.unwrap_err();
+    assert!(message.contains("row 2, column quantity") && message.contains("write 100"), "{message}");
+    assert_eq!(import_rows(&cluster, "a,1,2,100,3,1,2\n", "--update").unwrap()["updated_count"], 1);
+}
