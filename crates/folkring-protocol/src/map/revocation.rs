@@ -152,6 +152,14 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// Makes this the first map of a log that was recovered from the shards. Tokens may name a revocation that only the
+    /// lost log had. The revocation version must not be below theirs, or a revocation of their subject would omit them.
+    pub(crate) fn skip_to_version(&mut self, version: u64) {
+        self.version = version - 1;
+        self.record_revocation("");
+        self.version = version;
+    }
+
     /// The leader increments `version` when it proposes the changed map.
     fn record_revocation(&mut self, token_id_or_subject: &str) {
         let recent = &mut self.extension.revocation_versions.recent;

@@ -4,6 +4,7 @@
 use folkring_book::{Effect, Operation, VersionCheck, WriteResult};
 use folkring_protocol::{
     Message, NodeId, Role, admin::AdminCommand, batch::LogGeneration, gateway::ReadRequest,
+    map::TokenIdentity,
 };
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 
@@ -241,4 +242,28 @@ fn committed_loop_that_only_the_sequencers_have_is_kept() {
             assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
         });
     }
+}
+
+#[test]
+fn first_revocation_after_a_recovery_covers_tokens_that_name_a_lost_revocation() {
+    run_scenario(|fixture| {
+        let token = TokenIdentity {
+            token_id: "0",
+            subject: "leaked",
+            issued_at: 0,
+            expires_at: u64::MAX,
+            // The issuer has seen a revocation that only the sequencers had.
+            revocation_version: fixture.cluster.map.version + 1,
+        };
+        let lost = fixture.list_sequencers();
+        lose_log(fixture, &lost);
+        recover_from_shards(fixture);
+        assert!(!fixture.cluster.map.is_token_revoked(token));
+        let max_revocation_version = fixture.cluster.map.get_revocation_version();
+        let command =
+            AdminCommand::RevokeIssuedTokens { subject: token.subject.into(), max_revocation_version };
+        fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+        fixture.run_for(SECOND);
+        assert!(fixture.cluster.map.is_token_revoked(token));
+    });
 }

@@ -181,7 +181,8 @@ fn build_state(
         (state.log_time, state.id_horizon, state.fill_horizon) =
             (replica.log_time, replica.id_horizon, replica.fill_horizon);
     }
-    let map = ClusterMap { version: generation.first_map_version(), ..ClusterMap::clone(&survey.map) };
+    let mut map = ClusterMap::clone(&survey.map);
+    map.skip_to_version(generation.first_map_version());
     state.start_generation(position, &Arc::new(map), membership);
     state
 }
