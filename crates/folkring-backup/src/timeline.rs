@@ -10,7 +10,7 @@ use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::restore::find_export_time;
 
-use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId, trace_log};
+use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
 use crate::{Archive, Catalog, Manifest};
 
 pub struct Timeline<'a> {
@@ -77,15 +77,19 @@ impl Timeline<'_> {
     }
 
     /// The transactions after `point` may only appear later than `time` because the clocks were ahead. If so, the log
-    /// time was set back before it had advanced by the distance from `point` to `time`, so that much log is read.
+    /// time was set back before it had advanced by the distance from `point` to `time`, so that much log is read. The
+    /// correction can lie in a gap of the log, or after its end, where only a snapshot reveals it.
     async fn skip_clock_errors(
         &self,
         mut point: (Revision, UnixMillis),
         time: UnixMillis,
     ) -> Result<(Revision, UnixMillis)> {
         let mut end_time = None;
-        for range in trace_log(&self.catalog.log_ranges, point.0, Revision(u64::MAX)).1 {
+        for &range in &self.catalog.log_ranges {
             let after_revision = point.0;
+            if range.last_revision <= after_revision {
+                continue;
+            }
             for batch in self
                 .read_batches(range)
                 .await?
@@ -97,6 +101,16 @@ impl Timeline<'_> {
                 } else if batch.log_time >= *end_time.get_or_insert(batch.log_time + (time - point.1)) {
                     return Ok(point);
                 }
+            }
+        }
+        let Some(end_time) = end_time else { return Ok(point) };
+        let snapshots = &self.catalog.snapshots;
+        for &snapshot in &snapshots[snapshots.partition_point(|snapshot| snapshot.revision <= point.0)..] {
+            match self.read_snapshot_time(snapshot).await {
+                Ok(snapshot_time) if snapshot_time <= time => point = (snapshot.revision, snapshot_time),
+                Ok(snapshot_time) if snapshot_time >= end_time => break,
+                // A restore skips a damaged snapshot too.
+                _ => {}
             }
         }
         Ok(point)
@@ -141,13 +155,10 @@ mod tests {
     use super::*;
     use crate::archive::encode_object;
 
-    #[tokio::test]
-    async fn finds_the_last_revision_of_a_time_across_a_clock_error_but_not_across_a_gap() {
-        let directory = tempfile::tempdir().unwrap();
+    /// Writes one log object for each revision and log time of `entries`.
+    async fn write_log(directory: &tempfile::TempDir, entries: &[(u64, UnixMillis)]) -> Archive {
         let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
-        // The clocks were 45 ms ahead for revisions 3 to 5, and revision 9 is lost.
-        let entries = [(1, 10), (2, 20), (3, 75), (4, 85), (5, 95), (6, 60), (7, 70), (8, 100), (10, 120)];
-        for (revision, log_time) in entries {
+        for &(revision, log_time) in entries {
             let [previous, position] = [revision - 1, revision]
                 .map(|revision| Position { revision: Revision(revision), ..Position::default() });
             let batch =
@@ -155,6 +166,25 @@ mod tests {
             let range = LogRange { after_revision: previous.revision, last_revision: position.revision };
             archive.write_bytes(&range.format_name(LOG_PREFIX), encode_object(&vec![batch])).await.unwrap();
         }
+        archive
+    }
+
+    #[tokio::test]
+    async fn finds_a_time_after_a_clock_error_that_ends_in_a_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let entries = [(1, 10), (2, 9_020), (3, 9_021), (4, 9_022), (8, 60), (9, 70)];
+        let archive = write_log(&directory, &entries).await;
+        let catalog = Catalog::read(&archive).await.unwrap();
+        let timeline = Timeline { archive: &archive, catalog: &catalog };
+        assert_eq!(timeline.find_revision(65).await.unwrap(), Revision(8));
+    }
+
+    #[tokio::test]
+    async fn finds_the_last_revision_of_a_time_across_a_clock_error_but_not_across_a_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        // The clocks were 45 ms ahead for revisions 3 to 5, and revision 9 is lost.
+        let entries = [(1, 10), (2, 20), (3, 75), (4, 85), (5, 95), (6, 60), (7, 70), (8, 100), (10, 120)];
+        let archive = write_log(&directory, &entries).await;
         let mut catalog = Catalog::read(&archive).await.unwrap();
         catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
         let timeline = Timeline { archive: &archive, catalog: &catalog };
