@@ -4,7 +4,7 @@
 //! fills. The stores scan only forward, so a newest-first page first searches for the start of its range. Each page does a
 //! bounded amount of work and can be empty. `journal/member-queries.md` has the alternatives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::{ControlFlow, RangeInclusive};
 
@@ -44,6 +44,18 @@ impl PageRange {
 
     fn is_empty(self) -> bool {
         self.first > self.last
+    }
+
+    /// The first part, in `order`, that does not continue across one of `boundaries`. A boundary is the last revision
+    /// of its part.
+    fn select_first_part(self, order: Order, boundaries: &BTreeSet<u64>) -> Self {
+        let mut inner_boundaries = boundaries.range(self.first..self.last);
+        match order {
+            Order::OldestFirst => inner_boundaries.next().map_or(self, |&last| Self { last, ..self }),
+            Order::NewestFirst => {
+                inner_boundaries.next_back().map_or(self, |last| Self { first: last + 1, ..self })
+            }
+        }
     }
 
     /// `remaining` is the range of this page and all later ones.
@@ -248,6 +260,7 @@ pub(super) fn read_member_fills(
     revision: Revision,
     scan: Scan,
     selection: FillSelection,
+    time_boundaries: &BTreeSet<u64>,
 ) -> ReadResult<ShardReply> {
     let FillSelection { member_id, order, after_revision, start_time, end_time } = selection;
     let (slot, limit, mut fills) = (scan.cursor.slot, scan.limit as usize, Vec::new());
@@ -257,6 +270,11 @@ pub(super) fn read_member_fills(
     if range.is_empty() {
         return Ok(range.build_reply(remaining, slot, ScanItems::Fills(fills)));
     }
+    // The search by time needs revisions whose log time does not decrease.
+    if (start_time, end_time) != (0, UnixMillis::MAX) {
+        range = range.select_first_part(order, time_boundaries);
+    }
+    let monotonic_range = range;
     let build_keys = |range: PageRange| {
         build_fill_key(slot, member_id, Revision(range.first))
             ..=build_fill_key(slot, member_id, Revision(range.last))
@@ -297,12 +315,12 @@ pub(super) fn read_member_fills(
     }
     // The page starts within the time range, so a fill outside it is beyond its other end, as all later ones are.
     if fills.extract_if(.., |fill| !(start_time..end_time).contains(&fill.committed_at)).count() > 0 {
-        range = remaining;
+        range = monotonic_range;
     }
     Ok(range.build_reply(remaining, slot, ScanItems::Fills(apply_order(order, fills))))
 }
 
-/// Returns a revision that separates the fills in `range` before `time` from the others. The log time never decreases.
+/// Returns a revision that separates the fills in `range` before `time` from the others. Their times must ascend.
 fn find_revision_at_time(
     view: &HistoryView,
     build_keys: impl Fn(PageRange) -> RangeInclusive<HistoryKey>,

@@ -150,9 +150,12 @@ impl ShardState {
             ScanTable::Fills => {
                 self.plan_read(DiskLane::Background, move |history| read_all_fills(history, revision, scan))
             }
-            ScanTable::MemberFills(selection) => self.plan_read(DiskLane::Read, move |history| {
-                read_member_fills(history, revision, scan, selection)
-            }),
+            ScanTable::MemberFills(selection) => {
+                let time_boundaries = self.metadata.horizons.list_time_boundaries();
+                self.plan_read(DiskLane::Read, move |history| {
+                    read_member_fills(history, revision, scan, selection, &time_boundaries)
+                })
+            }
             ScanTable::Backup => self.plan_export(revision, scan),
         }
     }

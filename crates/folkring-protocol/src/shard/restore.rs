@@ -73,7 +73,9 @@ impl StateDigest {
 /// The log time at which a replica exported `chunk`. Only the last chunks of a slot state it.
 pub fn find_export_time(chunk: &[u8]) -> Option<UnixMillis> {
     decode_values::<SlotRecord>(chunk).find_map(|record| match record {
-        SlotRecord::Horizons { log_time, .. } => Some(log_time),
+        SlotRecord::Horizons { log_time, .. } | SlotRecord::Format2Horizons { log_time, .. } => {
+            Some(log_time)
+        }
         _ => None,
     })
 }
@@ -87,6 +89,8 @@ pub struct ClusterRestore {
     /// For each shard, the slots that the log changes. Empty if it changes all.
     log_slots: Vec<SlotSet>,
     archive: Option<Archive>,
+    /// Of the last batch that was applied.
+    log_time: Option<UnixMillis>,
 }
 
 impl ClusterRestore {
@@ -111,7 +115,14 @@ impl ClusterRestore {
                 file_system,
             ));
         }
-        Ok(Self { map, step_count: settings.shard_step_count, shards, log_slots: Vec::new(), archive: None })
+        Ok(Self {
+            map,
+            step_count: settings.shard_step_count,
+            shards,
+            log_slots: Vec::new(),
+            archive: None,
+            log_time: None,
+        })
     }
 
     pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), RestoreError> {
@@ -145,9 +156,14 @@ impl ClusterRestore {
                 }
             }
         }
+        // A snapshot does not state the time of its last transaction.
+        let is_time_boundary = self.log_time.replace(batch.log_time).is_none_or(|time| batch.log_time < time);
         for (index, ((state, file_system), (slice, _))) in self.shards.iter_mut().zip(slices).enumerate() {
             let slice = CommittedBatch { transactions: slice.into_bytes(), control: None, ..*batch };
             state.apply_transactions(&slice, self.log_slots.get(index), after_revision)?;
+            if is_time_boundary {
+                state.metadata.horizons.record_time_boundary(batch.previous.revision);
+            }
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state, &**file_system)?;
         }

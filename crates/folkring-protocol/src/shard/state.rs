@@ -16,8 +16,9 @@ use super::slots::SlotOwnership;
 use crate::ShardId;
 use crate::batch::Position;
 
-/// No revision has this bit.
-const EPOCH_START_FLAG: u64 = 1 << 63;
+/// No revision has these bits.
+const EPOCH_START_FLAG: u64 = 0b10 << 62;
+const TIME_BOUNDARY_FLAG: u64 = 0b11 << 62;
 
 /// The parts of the history that are missing on purpose.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,7 +30,8 @@ pub struct Horizons {
     /// Receipts up to this revision may have been deleted.
     pub receipt_revision: Revision,
     /// For each earlier epoch, the revision after which its transactions were abandoned. Also the first revision
-    /// of each later epoch, with [`EPOCH_START_FLAG`]; release 0.1.0 did not record those.
+    /// of each later epoch, with [`EPOCH_START_FLAG`]; release 0.1.0 did not record those. Also each revision
+    /// after which the log time may have decreased, with [`TIME_BOUNDARY_FLAG`].
     pub restored_revisions: BTreeSet<Revision>,
 }
 
@@ -50,6 +52,18 @@ impl Horizons {
         self.restored_revisions.extend([last_revision, Revision(first_revision.0 | EPOCH_START_FLAG)]);
     }
 
+    /// Records that transactions after `revision` may have an earlier log time than those up to it.
+    pub fn record_time_boundary(&mut self, revision: Revision) {
+        self.restored_revisions.insert(Revision(revision.0 | TIME_BOUNDARY_FLAG));
+    }
+
+    /// The revisions after which the log time may have decreased. A restored cluster starts from its own clocks.
+    pub fn list_time_boundaries(&self) -> BTreeSet<u64> {
+        let epoch_ends = self.restored_revisions.range(..Revision(EPOCH_START_FLAG));
+        let revisions = epoch_ends.chain(self.restored_revisions.range(Revision(TIME_BOUNDARY_FLAG)..));
+        revisions.map(|revision| revision.0 & !TIME_BOUNDARY_FLAG).collect()
+    }
+
     /// Returns the first position at or after `revision` from which receipts can be followed. A consumer at
     /// an abandoned position may have settled loops that this cluster does not have.
     pub fn find_receipt_position(&self, revision: Revision) -> Revision {
@@ -58,7 +72,7 @@ impl Horizons {
             return self.receipt_revision.max(revision);
         };
         let next_end = self.restored_revisions.range(end.next()..flag).next().unwrap_or(&flag);
-        let next_start = (self.restored_revisions.range(flag..))
+        let next_start = (self.restored_revisions.range(flag..Revision(TIME_BOUNDARY_FLAG)))
             .map(|flagged| Revision(flagged.0 - EPOCH_START_FLAG))
             .find(|start| end < *start && start <= next_end)
             .unwrap_or(Revision::from_epoch(end.epoch() + 1));
