@@ -176,7 +176,7 @@ fn main() {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
     let offer_count = parse_argument(1, 3_000_000);
-    let options = TopologyOptions { is_local: true, shard_count: Some(1), ..TopologyOptions::default() };
+    let options = TopologyOptions { shard_count: Some(1), ..TopologyOptions::default() };
     let map = Arc::new(plan_cluster(vec![Default::default(); 3], &options).unwrap());
     let mut generator = Generator::new(1);
     (generator.model, generator.member_count, generator.permanent_id_share) = (None, 3_000_000, 0.0);

@@ -27,6 +27,9 @@ pub enum AdminCommand {
     /// roles once the machines run.
     AddMachines {
         addresses: Vec<MachineAddress>,
+        /// Indexed like `addresses`. A machine without an entry has one core.
+        #[serde(default)]
+        core_counts: Vec<u16>,
     },
     /// Moves every other role to other machines. The machine is drained when it has only a gateway.
     DrainMachine {

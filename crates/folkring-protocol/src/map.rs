@@ -1,6 +1,7 @@
 //! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
 
 mod extension;
+mod layout;
 mod revocation;
 mod time_rewinds;
 
@@ -10,6 +11,7 @@ use folkring_book::{SLOT_COUNT, Slot, define_id};
 use serde::{Deserialize, Serialize};
 
 pub use self::extension::MapExtension;
+pub use self::layout::{Layout, Load, Plan};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
@@ -58,22 +60,22 @@ pub enum Retirement {
     Remove,
 }
 
-/// A relay's level in the distribution tree.
+/// What a relay carries. The retired tiers occur only in maps of storage format 2, from which the controller removes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RelayTier {
-    /// The top of one zone.
+    /// The whole log, for proxies and feed relays.
     Zone,
-    /// Above several storage machines, of whose slots it receives a slice.
+    /// Retired.
     StorageGroup,
     /// On a storage machine, above its shards.
     Machine,
-    /// Above the `Trunk` relays of one zone.
+    /// Retired.
     FeedRoot,
-    /// Above several `FeedGroup` relays.
+    /// Retired.
     Trunk,
-    /// Above several `Feed` relays.
+    /// Retired.
     FeedGroup,
-    /// Above several gateways.
+    /// The gateways' projection of the log.
     Feed,
 }
 
@@ -127,7 +129,7 @@ pub struct NodeSpec {
     pub port_index: u16,
     /// Where the node subscribes to the log: the preferred source, then alternates.
     pub log_sources: Vec<LogSource>,
-    /// Where the node sends client requests or expiries: the preferred proxy or relay, then alternates.
+    /// Where the node sends client requests or expiries: the preferred proxy, then alternates.
     pub request_targets: Vec<NodeId>,
     /// The relay through which validation reaches this node.
     pub validation_relay: Option<NodeId>,
@@ -229,22 +231,10 @@ impl ClusterMap {
 
     /// The node to which `sender` passes a validation request for `replica`.
     pub fn get_validation_hop(&self, sender: NodeId, replica: NodeId) -> NodeId {
-        let mut hop = replica;
-        while let Some(relay) = self.nodes.get(&hop).and_then(|spec| spec.validation_relay) {
-            if relay == sender {
-                return hop;
-            }
-            hop = relay;
-        }
-        // A relay that is not on the replica's path must not forward upward. It stands in for a relay of another
-        // zone, or has another map than the proxy.
-        match self.nodes.get(&sender).map(|spec| spec.role) {
-            Some(Role::Relay(RelayTier::StorageGroup)) => {
-                self.nodes.get(&replica).and_then(|spec| spec.validation_relay).unwrap_or(replica)
-            }
-            Some(Role::Relay(_)) | None => replica,
-            Some(_) => hop,
-        }
+        let relay = self.nodes.get(&replica).and_then(|spec| spec.validation_relay);
+        // A relay never forwards to another, even if its map differs from the proxy's.
+        let is_relay = self.nodes.get(&sender).is_none_or(|spec| matches!(spec.role, Role::Relay(_)));
+        relay.filter(|_| !is_relay).unwrap_or(replica)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::map::{LogSource, MachineAddress, RelayTier};
+use folkring_protocol::map::{Load, LogSource, MachineAddress, RelayTier};
 use folkring_protocol::topology::{TopologyError, TopologyOptions, collect_relayed_slots, plan_cluster};
 use folkring_protocol::{ClusterMap, NodeId, Role};
 
@@ -75,7 +75,9 @@ fn fan_out_does_not_grow_with_the_cluster() {
             spec.log_sources
                 .first()
                 .inspect(|source| *subscribers.entry(format!("{source:?}")).or_default() += 1);
-            spec.request_targets.first().inspect(|&&target| *submitters.entry(target).or_default() += 1);
+        }
+        for gateway in map.list_write_gateways() {
+            *submitters.entry(map.nodes[&gateway].request_targets[0]).or_default() += 1;
         }
         assert!(subscribers.get("Leader").is_none_or(|&count| count <= 6), "{machine_count} machines");
         assert!(
@@ -106,17 +108,12 @@ fn children_of_a_failed_relay_use_different_alternates() {
 
 #[test]
 fn storage_relays_receive_only_their_share_of_the_slots() {
-    for machine_count in [50, 100, 300, 650, 1000] {
-        let map = plan_machines(machine_count, 3).unwrap();
-        for tier in [RelayTier::StorageGroup, RelayTier::Machine] {
-            let relays: Vec<_> = map.list_nodes(Role::Relay(tier)).collect();
-            let count_slots = |&relay: &NodeId| collect_relayed_slots(&map, relay).unwrap().iter().count();
-            let expected = if relays.is_empty() { 0 } else { 3 * map.slot_owners.len() };
-            assert_eq!(
-                relays.iter().map(count_slots).sum::<usize>(),
-                expected,
-                "{machine_count} machines, {tier:?}"
-            );
-        }
+    for (machine_count, scale) in [(60, 1), (100, 3), (300, 10), (1000, 12)] {
+        let mut options = TopologyOptions::default();
+        options.plan.load = Load::from_scale(scale);
+        let map = plan_cluster(vec![Default::default(); machine_count], &options).unwrap();
+        let count_slots = |relay| collect_relayed_slots(&map, relay).unwrap().iter().count();
+        let slot_count: usize = map.list_nodes(Role::Relay(RelayTier::Machine)).map(count_slots).sum();
+        assert_eq!(slot_count, 3 * map.slot_owners.len(), "{machine_count} machines");
     }
 }

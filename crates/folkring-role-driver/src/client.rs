@@ -42,10 +42,18 @@ fn create_stubs(layout: &Layout, gateway: NodeId) -> Result<[Stub; 2]> {
 /// Returns only if a write stream fails. The clients have a thread of their own.
 pub async fn run_clients(driver: Arc<Driver>, gateway: NodeId) -> Result<()> {
     let (_stop_on_drop, stop) = tokio::sync::oneshot::channel::<()>();
+    let (map, takes_writes) = (&driver.layout.map, driver.layout.request_shares.contains_key(&gateway));
+    // The one feed of a write gateway measures its lag.
+    let feed_count = if takes_writes {
+        1
+    } else {
+        map.layout().plan.load.feed_count.div_ceil(map.list_feed_gateways().len() as u64)
+    };
     let clients = async move {
+        let feeds = (0..feed_count).map(|_| follow_feed(driver.clone(), gateway));
         tokio::select! {
-            result = follow_feed(driver.clone(), gateway) => result,
-            result = send_requests(driver.clone(), gateway) => result,
+            result = futures::future::try_join_all(feeds) => result.map(drop),
+            result = send_requests(driver.clone(), gateway), if takes_writes => result,
             _ = stop => Ok(()),
         }
     };

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_protocol::map::{MachineAddress, RelayTier};
-use folkring_protocol::topology::{DEDICATED_MACHINE_COUNT, TopologyOptions, plan_cluster};
+use folkring_protocol::map::{Load, MachineAddress, RelayTier};
+use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
 use folkring_server::bundle::{ClusterConfig, SavedMap};
 use folkring_server::deployment::{DEFAULT_BASE_PORT, parse_host_list};
@@ -22,15 +22,17 @@ const MIN_SUBMITTED_SHARE: f64 = 0.1;
 pub(crate) const LEADER: &str = "leader";
 pub(crate) const FOLLOWER: &str = "follower";
 
-/// Writes the directory of a cluster with `machine_count` machines. Each of `targets` is `ROLE=HOST[:BASE_PORT]`.
+/// Writes the directory of a cluster with `machine_count` machines that is planned for `scale`.
+/// Each of `targets` is `ROLE=HOST[:BASE_PORT]`.
 pub fn create_cluster_directory(
     directory: &ClusterDirectory,
     driver: &str,
     targets: &[String],
     machine_count: u16,
+    scale: u8,
     settings: &[String],
 ) -> Result<()> {
-    let mut map = plan_hosted_cluster(&parse_address(driver)?, machine_count)?;
+    let mut map = plan_hosted_cluster(&parse_address(driver)?, machine_count, scale)?;
     let mut role_names = BTreeMap::new();
     for target in targets {
         let (role_name, host) = target
@@ -48,6 +50,7 @@ pub fn create_cluster_directory(
     let mut config = ClusterConfig { loopback_tls: true, ..ClusterConfig::default() };
     // The initial book goes only to the stored shards, whose slots the controller would therefore move away.
     config.settings.insert("hot_shard_writes_per_s".into(), u32::MAX.into());
+    config.settings.insert("proxy_cache_bytes".into(), 0.into());
     config.assign_settings(settings)?;
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map, config)?;
@@ -55,22 +58,28 @@ pub fn create_cluster_directory(
 }
 
 fn parse_address(text: &str) -> Result<MachineAddress> {
-    parse_host_list(text, DEFAULT_BASE_PORT)?.pop().context("a host is empty")
+    parse_host_list(text, DEFAULT_BASE_PORT)?.pop().map(|host| host.address).context("a host is empty")
 }
 
-fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16) -> Result<ClusterMap> {
-    let machine_counts =
-        DEDICATED_MACHINE_COUNT as u16..=(u16::MAX - driver.base_port) / PORTS_PER_HOSTED_MACHINE;
+fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16, scale: u8) -> Result<ClusterMap> {
+    let max_count = (u16::MAX - driver.base_port) / PORTS_PER_HOSTED_MACHINE;
     ensure!(
-        machine_counts.contains(&machine_count),
-        "machine_count {machine_count} is outside the range {machine_counts:?}, which the driver's base port limits"
+        machine_count <= max_count,
+        "machine_count {machine_count} exceeds {max_count}, which the driver's base port allows"
     );
     let addresses = (0..machine_count).map(|index| MachineAddress {
         client_port: driver.client_port + index * PORTS_PER_HOSTED_MACHINE,
         base_port: driver.base_port + index * PORTS_PER_HOSTED_MACHINE,
         ..driver.clone()
     });
-    Ok(plan_cluster(addresses.collect(), &TopologyOptions::default())?)
+    let mut options = TopologyOptions::default();
+    options.plan.load = Load::from_scale(scale.into());
+    let map = plan_cluster(addresses.collect(), &options)?;
+    ensure!(
+        RoleCounts::new(&map).sharing == Sharing::None,
+        "machine_count {machine_count} is too small to give each role its own machine at scale {scale}"
+    );
+    Ok(map)
 }
 
 /// Prefers a zone without a target, so that no target feeds another, and then the node with the most neighbours.
@@ -102,8 +111,7 @@ fn format_role_name(map: &ClusterMap, node_id: NodeId) -> String {
         Role::Sequencer if map.list_nodes(Role::Sequencer).next() == Some(node_id) => LEADER.into(),
         Role::Sequencer => FOLLOWER.into(),
         Role::Shard(_) | Role::Relay(RelayTier::Machine) => "storage".into(),
-        Role::Relay(tier) => format!("{tier:?}-relay").to_lowercase(),
-        role => role.as_str().into(),
+        _ => map.describe_job(node_id).replace(' ', "-"),
     }
 }
 
@@ -153,9 +161,10 @@ impl Layout {
             .filter(|&relay| self.find_target(relay).is_some())
             .map(|relay| self.map.get_zone(relay))
             .collect();
-        let gateway_share = 1.0 / self.map.list_nodes(Role::Gateway).count() as f64;
+        let gateways = self.map.list_write_gateways();
+        let gateway_share = 1.0 / gateways.len() as f64;
         let mut shares = BTreeMap::new();
-        for gateway in self.map.list_nodes(Role::Gateway) {
+        for gateway in gateways {
             let proxy = self.list_request_path(gateway).last().expect("the path starts with gateway");
             if self.list_path_targets(gateway).next().is_some()
                 || validating_zones.contains(&self.map.get_zone(proxy))

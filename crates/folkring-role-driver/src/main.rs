@@ -19,9 +19,12 @@ enum Command {
         /// The machines to measure, such as `leader=a.example`
         #[arg(value_name = "ROLE=HOST[:BASE_PORT]", required = true)]
         targets: Vec<String>,
-        /// The size of the cluster, from which its layout follows
+        /// The size of the cluster
         #[arg(long, default_value_t = 650)]
         machine_count: u16,
+        /// The scale for which the layout is planned
+        #[arg(long, default_value_t = 10)]
+        scale: u8,
         /// Override a setting
         #[arg(long = "set", value_name = "NAME=VALUE")]
         settings: Vec<String>,
@@ -36,13 +39,16 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Init { directory, driver, targets, machine_count, settings } => create_cluster_directory(
-            &ClusterDirectory::new(directory),
-            &driver,
-            &targets,
-            machine_count,
-            &settings,
-        ),
+        Command::Init { directory, driver, targets, machine_count, scale, settings } => {
+            create_cluster_directory(
+                &ClusterDirectory::new(directory),
+                &driver,
+                &targets,
+                machine_count,
+                scale,
+                &settings,
+            )
+        }
         Command::Run { directory, options } => {
             run_steps(&ClusterDirectory::new(directory), &options, |step| {
                 print!("{step}");

@@ -103,6 +103,8 @@ pub struct MachineStatus {
 pub struct NodeStatus {
     pub node_id: u32,
     pub role: String,
+    /// What the node does, more precisely than `role`.
+    pub job: String,
     pub pid: Option<u32>,
     pub shard_id: Option<u32>,
     pub is_leader: bool,

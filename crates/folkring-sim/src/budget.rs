@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use folkring_book::{Edit, MemberId, Offer, OfferChange, OfferId, Operation, StateEdit};
-use folkring_protocol::{MachineId, Role, Settings, ShardId, topology::TopologyOptions};
+use folkring_protocol::{MachineId, Role, Settings, ShardId, map::Load, topology::TopologyOptions};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig, Workload};
@@ -47,9 +47,12 @@ impl BudgetRun {
         Self::from_simulation(Simulation::new(Self::build_config(machine_count)), scale)
     }
 
+    /// The cluster is planned for scale 1, or from 300 machines on for scale 10.
     pub fn build_config(machine_count: usize) -> SimulationConfig {
+        let mut topology = TopologyOptions::default();
+        topology.plan.load = Load::from_scale(if machine_count < 300 { 1 } else { 10 });
         SimulationConfig {
-            topology: TopologyOptions::default(),
+            topology,
             // The simulator has no CPU load, from which the leader would derive a tick of about this length.
             settings: Settings {
                 stale_filter_entries: 0,
@@ -135,7 +138,7 @@ impl BudgetRun {
     }
 
     fn submit_load(&mut self, duration: Microseconds, generate: fn(&mut Self) -> Operation) {
-        let mut gateways = self.simulation.cluster.list_nodes(Role::Gateway);
+        let mut gateways = self.simulation.cluster.map.list_write_gateways();
         gateways.retain(|&gateway| self.simulation.cluster.is_running(gateway));
         for _ in 0..duration / MILLISECOND {
             self.index_new_offers();

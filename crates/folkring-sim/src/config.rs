@@ -77,16 +77,17 @@ impl SimulationConfig {
     /// Selects small limits often, so that a short run reaches eviction, truncation and compaction.
     pub(crate) fn generate(random: &mut Random) -> Self {
         let machine_counts: &[usize] =
-            if random.random_bool(0.1) { &[20, 22, 36] } else { &[3, 3, 3, 4, 6, 9] };
+            if random.random_bool(0.1) { &[15, 28, 42] } else { &[3, 3, 3, 4, 6, 9] };
         let mut config =
             Self::new(random.random(), select_value(random, machine_counts), random.random_range(1..=4));
-        config.topology.is_local = random.random();
-        config.topology.storage_group_count =
+        config.topology.core_counts = vec![if random.random() { 4 } else { 1 }; config.machine_count];
+        config.topology.plan.storage_group_count =
             Some(random.random_range(1..=if config.machine_count < 6 { 1 } else { 2 }));
-        // Nine storage groups get `StorageGroup` relays, and make the zones subscribe to followers.
-        if config.machine_count == 36 && random.random() {
-            config.machine_count = 54;
-            (config.topology.storage_group_count, config.topology.shard_count) = (Some(9), Some(9));
+        // With so few gateways needed, 28 machines have standby proxies and zone relays, and 42 also feed relays.
+        if config.machine_count > 15 {
+            config.topology.core_counts.clear();
+            let plan = &mut config.topology.plan;
+            (plan.write_gateway_count, plan.load.feed_count) = (Some(4), 0);
         }
         config.maximum_network_latency = select_value(random, &[100, 1_000, 5_000]);
         config.maximum_disk_latency = select_value(random, &[200, 2_000, 20_000]);

@@ -302,6 +302,7 @@ impl FaultInjector {
                 let machine_count = cluster.random.random_range(1..=3);
                 self.added_machine_count += machine_count;
                 AdminCommand::AddMachines {
+                    core_counts: Vec::new(),
                     addresses: (first_index..first_index + machine_count)
                         .map(create_machine_address)
                         .collect(),

@@ -17,6 +17,7 @@ pub struct MapExtension {
     pub is_growth_pending: bool,
     pub revocation_versions: RevocationVersions,
     pub time_rewinds: super::TimeRewinds,
+    pub layout: super::Layout,
 }
 
 /// To change a released layout, freeze its variant's type and append another variant.

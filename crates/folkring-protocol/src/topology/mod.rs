@@ -1,27 +1,30 @@
-//! Derives roles and links from a list of machines.
+//! Derives roles and links from a list of machines and the load that they should carry.
 //!
-//! Below [`DEDICATED_MACHINE_COUNT`] machines, roles share machines. From there on each machine has one job,
-//! and tiers of relays appear as needed to keep every node's fan-out near [`FAN_OUT`].
+//! `capacity` says how many nodes each job needs, `placement` on which machines they run, `jobs` which gateways
+//! and proxies are on the write path, and `links` who talks to whom. The controller applies the same four steps to a
+//! running cluster. Machines that the load does not need run feed gateways, and are the spares for every other job.
 
+mod capacity;
+mod costs;
+mod jobs;
 mod links;
+mod parents;
+pub(crate) mod placement;
+mod storage_links;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::SLOT_COUNT;
-use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-pub use self::links::{assign_links, collect_relayed_slots};
-use crate::map::{MachineAddress, MachineSpec, NodeSpec, REPLICA_COUNT, RelayTier, ShardSpec};
+pub use self::capacity::{RoleCounts, Sharing, estimate_capacity};
+pub use self::jobs::{Fitness, assign_jobs};
+pub use self::links::{assign_links, transfer_links};
+use self::placement::{Placement, group_nodes_by_machine};
+pub use self::storage_links::collect_relayed_slots;
+use crate::map::{MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT};
 use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
-pub const DEDICATED_MACHINE_COUNT: usize = 20;
-pub const FAN_OUT: usize = 8;
-/// From this size on, the cluster is laid out for a log of 20 MB/s, where bytes rather than messages limit a relay.
-pub const LARGE_MACHINE_COUNT: usize = 300;
-const LARGE_FAN_OUT: usize = 4;
-/// A `StorageGroup` relay also exchanges every proxy's validation rounds with each child.
-const STORAGE_FAN_OUT: usize = 3;
 pub const MAX_MACHINE_COUNT: usize = 2_000;
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// Shard replicas on one storage machine, unless the shard count is given.
@@ -30,13 +33,12 @@ const MIN_DEFAULT_SHARD_COUNT: usize = 8;
 pub const MIN_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 5;
 
-/// Overrides of the derived counts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct TopologyOptions {
-    pub is_local: bool,
     pub shard_count: Option<usize>,
-    pub storage_group_count: Option<usize>,
-    pub proxy_count: Option<usize>,
+    pub plan: Plan,
+    /// Indexed like the addresses. A machine without an entry has one core.
+    pub core_counts: Vec<u16>,
 }
 
 #[derive(Debug, Error, PartialEq, Eq)]
@@ -46,67 +48,9 @@ pub enum TopologyError {
     #[error("shard count {0} is outside the range 1 to {MAX_SHARD_COUNT}")]
     ShardCount(usize),
     #[error(
-        "{0} machines are too few for the requested storage groups and proxies, or a failure domain is too small"
+        "{0} machines are too few for the requested storage groups, proxies and write gateways, or a failure domain is too small"
     )]
     TooFewMachines(usize),
-}
-
-/// How many machines each job gets. A storage group is three machines with the same shards.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RoleCounts {
-    pub storage_group_count: usize,
-    pub proxy_count: usize,
-    /// Relays on machines of their own.
-    pub relay_counts: Vec<(RelayTier, usize)>,
-}
-
-impl RoleCounts {
-    pub fn new(machine_count: usize, options: &TopologyOptions) -> Self {
-        if machine_count < DEDICATED_MACHINE_COUNT {
-            return Self {
-                storage_group_count: options.storage_group_count.unwrap_or(machine_count / 6).max(1),
-                proxy_count: options.proxy_count.unwrap_or(3).max(1),
-                relay_counts: Vec::new(),
-            };
-        }
-        let storage_group_count = options
-            .storage_group_count
-            .unwrap_or((machine_count / 16).clamp(2, FAN_OUT).max(machine_count / 25).min(24))
-            .max(1);
-        let proxy_count = options.proxy_count.unwrap_or((machine_count / 50).clamp(1, 4) * 3).max(1);
-        let is_large = machine_count >= LARGE_MACHINE_COUNT;
-        let fan_out = if is_large { LARGE_FAN_OUT } else { FAN_OUT };
-        let count_parents =
-            |child_count: usize| child_count.div_ceil(fan_out * REPLICA_COUNT) * REPLICA_COUNT;
-        let storage_machine_count = storage_group_count * REPLICA_COUNT;
-        let storage_relay_count = if storage_group_count > FAN_OUT {
-            storage_group_count.div_ceil(STORAGE_FAN_OUT) * REPLICA_COUNT
-        } else {
-            0
-        };
-        let mut relay_counts =
-            vec![(RelayTier::Zone, REPLICA_COUNT), (RelayTier::StorageGroup, storage_relay_count)];
-        let relay_count: usize = relay_counts.iter().map(|(_, count)| count).sum();
-        let edge_count =
-            machine_count.saturating_sub(MAX_VOTER_COUNT + storage_machine_count + proxy_count + relay_count);
-        if edge_count + storage_machine_count > FAN_OUT * REPLICA_COUNT {
-            let feed_relay_count = count_parents(edge_count * (fan_out - 1) / fan_out);
-            relay_counts.push((RelayTier::Feed, feed_relay_count));
-            if is_large {
-                let mut child_count = feed_relay_count;
-                for tier in [RelayTier::FeedGroup, RelayTier::Trunk, RelayTier::FeedRoot] {
-                    if child_count > REPLICA_COUNT {
-                        child_count = count_parents(child_count);
-                        relay_counts.push((tier, child_count));
-                    }
-                }
-            } else if feed_relay_count > FAN_OUT * REPLICA_COUNT / 2 {
-                relay_counts.push((RelayTier::FeedGroup, count_parents(feed_relay_count)));
-            }
-        }
-        relay_counts.sort_unstable();
-        Self { storage_group_count, proxy_count, relay_counts }
-    }
 }
 
 /// Five sequencers tolerate one that is down and another that restarts. The result is three for fewer machines
@@ -138,23 +82,24 @@ pub fn plan_cluster(
     if !(REPLICA_COUNT..=MAX_MACHINE_COUNT).contains(&machine_count) {
         return Err(TopologyError::MachineCount(machine_count));
     }
-    let counts = RoleCounts::new(machine_count, options);
-    let default_shard_count = (counts.storage_group_count * SHARDS_PER_GROUP).max(MIN_DEFAULT_SHARD_COUNT);
-    let shard_count = options.shard_count.unwrap_or(default_shard_count);
-    if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
+    if let Some(shard_count) = options.shard_count.filter(|count| !(1..=MAX_SHARD_COUNT).contains(count)) {
         return Err(TopologyError::ShardCount(shard_count));
     }
     let zones = assign_zones(&addresses);
     let machines = addresses.into_iter().zip(zones).map(|(address, zone)| MachineSpec { address, zone });
     let mut map = ClusterMap {
         version: 1,
-        is_local: options.is_local,
         machines: (0..).map(MachineId).zip(machines).collect(),
         next_node_id: NodeId(1),
-        slot_owners: (0..SLOT_COUNT).map(|slot| ShardId((slot * shard_count / SLOT_COUNT) as u16)).collect(),
         ..ClusterMap::default()
     };
-    place_nodes(&mut map, &counts, shard_count).ok_or(TopologyError::TooFewMachines(machine_count))?;
+    map.extension.layout.plan = options.plan;
+    (0..).zip(&options.core_counts).for_each(|(index, &count)| map.set_core_count(MachineId(index), count));
+    let counts =
+        place_nodes(&mut map, options.shard_count).ok_or(TopologyError::TooFewMachines(machine_count))?;
+    map.slot_owners =
+        (0..SLOT_COUNT).map(|slot| ShardId((slot * map.shards.len() / SLOT_COUNT) as u16)).collect();
+    assign_jobs(&mut map, &counts, |_| Fitness::default());
     assign_links(&mut map);
     Ok(map)
 }
@@ -182,77 +127,33 @@ fn assign_zones(addresses: &[MachineAddress]) -> Vec<u8> {
     zones
 }
 
-/// Hands out machines, alternating between zones. A small cluster reuses them in the same order.
-#[derive(Clone)]
-struct MachinePool {
-    zones: [VecDeque<MachineId>; REPLICA_COUNT],
-    next_zone: usize,
-    reuses_machines: bool,
-}
-
-impl MachinePool {
-    fn take_from_zone(&mut self, zone: usize) -> Option<MachineId> {
-        let machine_id = self.zones[zone].pop_front()?;
-        if self.reuses_machines {
-            self.zones[zone].push_back(machine_id);
-        }
-        Some(machine_id)
-    }
-
-    fn take_machine(&mut self) -> Option<MachineId> {
-        (0..REPLICA_COUNT).find_map(|_| {
-            self.next_zone += 1;
-            self.take_from_zone((self.next_zone - 1) % REPLICA_COUNT)
-        })
-    }
-}
-
 /// The roles on the commit path come first, so a host list sorted by speed gives them the fastest machines.
-fn place_nodes(map: &mut ClusterMap, counts: &RoleCounts, shard_count: usize) -> Option<()> {
-    let reuses_machines = map.machines.len() < DEDICATED_MACHINE_COUNT;
-    let mut pool = MachinePool { zones: Default::default(), next_zone: 0, reuses_machines };
-    for (&machine_id, machine) in &map.machines {
-        pool.zones[usize::from(machine.zone)].push_back(machine_id);
+fn place_nodes(map: &mut ClusterMap, shard_count: Option<usize>) -> Option<RoleCounts> {
+    let voter_count = compute_voter_count(map);
+    let mut placement = Placement::new(map, |_| true, &BTreeSet::new());
+    for _ in 0..voter_count {
+        placement.add_node(placement.select_host(Role::Sequencer, None)?, Role::Sequencer);
     }
-    for _ in 0..MIN_VOTER_COUNT {
-        add_node(map, pool.take_machine()?, Role::Sequencer);
-    }
-    // Where roles share machines, the further voters share with storage, so that the first leader does not.
-    let mut shared_pool = pool.clone();
-    let voter_pool = if reuses_machines { &mut shared_pool } else { &mut pool };
-    for _ in MIN_VOTER_COUNT..compute_voter_count(map) {
-        add_node(map, voter_pool.take_machine()?, Role::Sequencer);
-    }
-    let group_count = counts.storage_group_count.min(shard_count);
+    let group_count = placement.counts.storage_group_count;
+    let shard_count = shard_count
+        .unwrap_or((group_count * SHARDS_PER_GROUP).clamp(MIN_DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT));
+    let group_count = group_count.min(shard_count);
     for group_index in 0..group_count {
-        let machine_ids = [pool.take_from_zone(0)?, pool.take_from_zone(1)?, pool.take_from_zone(2)?];
-        let group_shard_count = (group_index + 1) * shard_count / group_count - map.shards.len();
-        add_storage_group(map, machine_ids, group_shard_count);
+        let group_shard_count = (group_index + 1) * shard_count / group_count - placement.map.shards.len();
+        placement.add_storage_group(group_shard_count, &BTreeSet::new())?;
     }
-    let relay_roles = counts.relay_counts.iter().map(|&(tier, count)| (Role::Relay(tier), count));
-    for (role, count) in [(Role::Proxy, counts.proxy_count)].into_iter().chain(relay_roles) {
+    for (role, count) in placement.list_stateless_counts() {
         for _ in 0..count {
-            add_node(map, pool.take_machine()?, role);
+            placement.add_node(placement.select_host(role, None)?, role);
         }
     }
-    let mut gateway_machines: Vec<_> = pool.zones.into_iter().flatten().collect();
-    gateway_machines.sort_unstable();
-    for &machine_id in &gateway_machines {
-        add_node(map, machine_id, Role::Gateway);
+    let counts = placement.counts;
+    for (machine_id, node_ids) in group_nodes_by_machine(map) {
+        if node_ids.is_empty() || counts.sharing == Sharing::Full {
+            add_node(map, machine_id, Role::Gateway);
+        }
     }
-    (!gateway_machines.is_empty()).then_some(())
-}
-
-/// Adds a relay and `shard_count` new shards, without slots, on one machine of each zone.
-pub fn add_storage_group(map: &mut ClusterMap, machine_ids: [MachineId; REPLICA_COUNT], shard_count: usize) {
-    for machine_id in machine_ids {
-        add_node(map, machine_id, Role::Relay(RelayTier::Machine));
-    }
-    for _ in 0..shard_count {
-        let role = Role::Shard(ShardId(map.shards.len() as u16));
-        let replicas = machine_ids.map(|machine_id| add_node(map, machine_id, role));
-        map.shards.push(ShardSpec { replicas });
-    }
+    (map.list_nodes(Role::Gateway).count() >= counts.write_gateway_count).then_some(counts)
 }
 
 /// Adds a node on the machine's lowest free port. Call [`assign_links`] after the last change.

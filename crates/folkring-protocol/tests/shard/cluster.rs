@@ -55,9 +55,8 @@ pub fn create_settings() -> Settings {
 }
 
 pub fn create_map(shard_count: usize) -> ClusterMap {
-    let options =
-        TopologyOptions { is_local: true, shard_count: Some(shard_count), ..TopologyOptions::default() };
-    plan_cluster(vec![MachineAddress::default(); 3], &options).unwrap()
+    let options = TopologyOptions { shard_count: Some(shard_count), ..TopologyOptions::default() };
+    ClusterMap { is_local: true, ..plan_cluster(vec![MachineAddress::default(); 3], &options).unwrap() }
 }
 
 impl Cluster {

@@ -1,9 +1,10 @@
-//! Host lists. Each line is `HOST[:BASE_PORT] [FAILURE_DOMAIN]`; a slash may replace the space.
+//! Host lists. Each line is `HOST[:BASE_PORT] [FAILURE_DOMAIN] [cores=N]`; a slash may replace a space.
 //!
 //! A machine's gateway listens on its base port, and its nodes on the ports that follow.
 
 use std::collections::BTreeMap;
 use std::net::Ipv6Addr;
+use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, ensure};
 use folkring_protocol::ClusterMap;
@@ -15,17 +16,35 @@ use crate::addresses::parse_loopback_address;
 pub const DEFAULT_BASE_PORT: u16 = 7400;
 /// The ports reserved for each machine at least, because the controller adds nodes later.
 const MIN_PORT_COUNT: u32 = 100;
+const SEPARATORS: [char; 3] = [' ', '\t', '/'];
+
+#[derive(Debug)]
+pub struct Host {
+    pub address: MachineAddress,
+    pub core_count: Option<NonZeroU16>,
+}
 
 /// Parses `text`, ignoring empty lines and comments that start with `#`.
-pub fn parse_host_list(text: &str, default_base_port: u16) -> Result<Vec<MachineAddress>> {
+pub fn parse_host_list(text: &str, default_base_port: u16) -> Result<Vec<Host>> {
     let entries = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
     (entries.filter(|entry| !entry.is_empty()))
         .map(|entry| parse_host(entry, default_base_port).with_context(|| format!("invalid host {entry:?}")))
         .collect()
 }
 
-fn parse_host(entry: &str, default_base_port: u16) -> Result<MachineAddress> {
-    let (authority, failure_domain) = entry.split_once([' ', '\t', '/']).unwrap_or((entry, ""));
+fn parse_host(entry: &str, default_base_port: u16) -> Result<Host> {
+    let (entry, core_count) =
+        match entry.rsplit_once(SEPARATORS).map(|(rest, last)| (rest, last.strip_prefix("cores="))) {
+            Some((rest, Some(count))) => {
+                (rest, Some(count.parse().with_context(|| format!("invalid core count {count:?}"))?))
+            }
+            _ => (entry, None),
+        };
+    Ok(Host { address: parse_address(entry, default_base_port)?, core_count })
+}
+
+fn parse_address(entry: &str, default_base_port: u16) -> Result<MachineAddress> {
+    let (authority, failure_domain) = entry.split_once(SEPARATORS).unwrap_or((entry, ""));
     let has_port = !authority.ends_with(']') && authority.parse::<Ipv6Addr>().is_err();
     let (host, port) = match authority.rsplit_once(':').filter(|_| has_port) {
         Some((host, port)) => (host, port.parse().with_context(|| format!("invalid port {port:?}"))?),
@@ -74,9 +93,11 @@ mod tests {
 
     #[test]
     fn parses_ports_domains_and_ipv6_addresses() {
-        let text = "# hosts\r\nA.example\n\nb.example:9000\track 1 # spare\n::1/east\n[::1]:9100\n";
-        let addresses = parse_host_list(text, 7400).unwrap();
-        let actual: Vec<_> = (addresses.iter())
+        let text =
+            "# hosts\r\nA.example\n\nb.example:9000\track 1 cores=8 # spare\n::1/east\n[::1]:9100/cores=2\n";
+        let hosts = parse_host_list(text, 7400).unwrap();
+        assert!(hosts.iter().map(|host| host.core_count).eq([0, 8, 0, 2].map(NonZeroU16::new)));
+        let actual: Vec<_> = (hosts.iter().map(|host| &host.address))
             .map(|address| (address.host.as_str(), address.client_port, address.failure_domain.as_str()))
             .collect();
         let expected = [
@@ -90,15 +111,19 @@ mod tests {
 
     #[test]
     fn names_the_invalid_entry() {
-        for entry in ["a.example:0", "a.example:65535", "a.example:x", "http://a.example", "a,b", ":7400"] {
+        for entry in
+            ["a.example:0", "a.example:65535", "a.example:x", "http://a.example", "a,b", ":7400", "a cores=0"]
+        {
             assert!(parse_host_list(entry, 7400).unwrap_err().to_string().contains(entry));
         }
     }
 
     #[test]
     fn rejects_overlapping_ports_and_unreachable_hosts() {
-        let check_hosts =
-            |text| check_addresses(&ClusterMap::default(), &parse_host_list(text, 7400).unwrap());
+        let check_hosts = |text| {
+            let addresses = parse_host_list(text, 7400).unwrap().into_iter().map(|host| host.address);
+            check_addresses(&ClusterMap::default(), &Vec::from_iter(addresses))
+        };
         assert!(check_hosts("a.example\nb.example\na.example:7500").is_ok());
         assert!(check_hosts("a.example\nb.example\na.example:7499").is_err());
         assert!(check_hosts("a.example\nlocalhost").is_err());

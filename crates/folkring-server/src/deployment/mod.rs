@@ -1,13 +1,11 @@
 //! Operating a cluster of several hosts: host lists, the first start, rolling restarts and key rotation.
 
-mod capacity;
 mod first_start;
 mod hosts;
 mod restart;
 mod restore;
 mod rotation;
 
-pub use self::capacity::{Capacity, estimate_capacity};
 pub use self::first_start::initialize_machine;
 pub use self::hosts::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
 pub use self::restart::restart_machines;

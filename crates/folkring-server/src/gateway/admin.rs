@@ -8,7 +8,7 @@ use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
 use super::reads::read_core;
-use crate::addresses::list_endpoints;
+use crate::addresses::{format_endpoint, list_endpoints};
 use crate::token::{MAX_SUBJECT_BYTES, decode_expiry};
 
 const TOKEN_ID_LENGTH: usize = 32;
@@ -16,11 +16,15 @@ const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 
 impl Service {
     pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
-        let endpoints = list_endpoints(&self.cluster, &self.core.view.borrow().map);
+        let map = self.core.view.borrow().map.clone();
+        let [write_endpoints, read_endpoints] =
+            [map.list_write_gateways(), map.list_feed_gateways()].map(|gateways| {
+                gateways.into_iter().map(|gateway| format_endpoint(&self.cluster, &map, gateway)).collect()
+            });
         Ok(v1::GatewayList {
-            write_endpoints: endpoints.clone(),
-            read_endpoints: endpoints.clone(),
-            endpoints,
+            write_endpoints,
+            read_endpoints,
+            endpoints: list_endpoints(&self.cluster, &map),
             cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
         })
     }

@@ -42,9 +42,11 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
     config.fault_injection |= options.fault_injection;
     if !bundle.exists() {
         let shard_count = Some(options.shard_count as usize);
-        let topology = TopologyOptions { is_local: true, shard_count, ..TopologyOptions::default() };
+        let topology = TopologyOptions { shard_count, ..TopologyOptions::default() };
         let addresses = allocate_addresses(&[], options.machine_count as usize)?;
-        return directory.create_cluster(plan_cluster(addresses, &topology)?, config);
+        let mut map = plan_cluster(addresses, &topology)?;
+        map.is_local = true;
+        return directory.create_cluster(map, config);
     }
     if !options.settings.is_empty() {
         check_settings(&config.build_settings(&*directory.read_map()?)?)?;

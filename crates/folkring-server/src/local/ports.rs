@@ -64,7 +64,7 @@ mod tests {
         let other_addresses: Vec<_> = (CLIENT_PORTS.filter(|port| !ports.contains(port)))
             .map(|client_port| MachineAddress { client_port, ..Default::default() })
             .collect();
-        let options = TopologyOptions { is_local: true, ..Default::default() };
+        let options = TopologyOptions::default();
         let _reservations = reserve_ports(&plan_cluster(addresses, &options).unwrap());
         assert!(allocate_addresses(&other_addresses, 1).is_err());
         bind_tcp((Ipv4Addr::LOCALHOST, ports[0]).into()).unwrap();

@@ -180,8 +180,9 @@ mod tests {
 
     #[test]
     fn only_replicas_of_one_machine_share_a_core_and_only_on_a_large_host() {
-        let options = TopologyOptions { is_local: true, shard_count: Some(8), ..Default::default() };
+        let options = TopologyOptions { shard_count: Some(8), ..Default::default() };
         let mut map = plan_cluster(vec![Default::default(); 3], &options).unwrap();
+        map.is_local = true;
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (&node_id, spec) in &map.nodes {
             groups.entry(select_core_index(&map, node_id, 32).unwrap()).or_default().push(spec);

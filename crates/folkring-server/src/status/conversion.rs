@@ -43,7 +43,7 @@ convert_status!(
 );
 convert_status!(
     NodeStatus,
-    fields: [node_id, role, shard_id, is_leader, healthy, is_health_unknown, revision, detail, counters],
+    fields: [node_id, role, job, shard_id, is_leader, healthy, is_health_unknown, revision, detail, counters],
     lists: []
 );
 

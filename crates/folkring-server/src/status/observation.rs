@@ -101,7 +101,11 @@ impl Observation {
     ) -> Vec<MachineStatus> {
         let mut nodes_by_machine = BTreeMap::<MachineId, Vec<_>>::new();
         for (&node_id, spec) in &map.nodes {
-            let node = NodeStatus { is_leader: leader == Some(node_id), ..self.build_node(node_id, spec) };
+            let node = NodeStatus {
+                job: map.describe_job(node_id).into(),
+                is_leader: leader == Some(node_id),
+                ..self.build_node(node_id, spec)
+            };
             nodes_by_machine.entry(spec.machine_id).or_default().push(node);
         }
         let machines = map.machines.iter().map(|(machine_id, spec)| {

@@ -42,10 +42,10 @@ fn traffic_is_bounded_on_a_thousand_machines() {
 }
 
 #[test]
-fn traffic_is_bounded_when_a_zone_loses_a_storage_group_relay_and_a_third_of_its_storage() {
+fn traffic_is_bounded_when_a_zone_loses_its_top_relay_and_a_third_of_its_storage() {
     let mut run = BudgetRun::new(1_000, 1.0);
     let cluster = &mut run.simulation.cluster;
-    let relays = cluster.list_nodes(Role::Relay(RelayTier::StorageGroup));
+    let relays = cluster.list_nodes(Role::Relay(RelayTier::Zone));
     let relay = relays.into_iter().find(|&relay| cluster.map.get_zone(relay) == Some(0)).unwrap();
     cluster.crash_node(relay, CrashKind::PowerLoss);
     for shard in cluster.map.clone().shards.iter().step_by(3 * SHARDS_PER_GROUP) {

@@ -80,7 +80,7 @@ fn run_command(fixture: &mut Fixture, command: AdminCommand) {
 
 fn add_machines(fixture: &mut Fixture, final_count: usize) {
     let addresses = (fixture.cluster.map.machines.len()..final_count).map(create_machine_address).collect();
-    run_command(fixture, AdminCommand::AddMachines { addresses });
+    run_command(fixture, AdminCommand::AddMachines { addresses, core_counts: Vec::new() });
 }
 
 fn stop_machine(fixture: &mut Fixture, machine_id: MachineId) {
@@ -95,8 +95,8 @@ fn has_only_gateway(map: &ClusterMap, machine_id: MachineId) -> bool {
 
 #[test]
 fn cluster_grows_from_3_to_20_machines() {
-    run_change(
-        3,
+    run_configured_change(
+        |config| config.topology.plan.load.open_offer_count *= 2,
         |fixture| add_machines(fixture, 20),
         |map| {
             map.list_nodes(Role::Sequencer).count() == 5
@@ -129,7 +129,7 @@ fn all_original_machines_are_removed_at_once() {
 
 #[test]
 fn dead_sequencer_storage_relay_and_proxy_machines_are_replaced() {
-    let machine_ids = [0, 6, 13, 14].map(MachineId);
+    let machine_ids = [0, 6, 8, 14].map(MachineId);
     run_change(
         24,
         |fixture| machine_ids.iter().for_each(|&machine_id| stop_machine(fixture, machine_id)),
@@ -141,13 +141,15 @@ fn dead_sequencer_storage_relay_and_proxy_machines_are_replaced() {
 fn zone_is_replaced_after_a_long_outage_but_not_after_a_short_one() {
     let mut fixture = Fixture::new(SimulationConfig::new(0, 24, 2));
     let original = expect_commit(fixture.execute_proposal(None));
+    let first_map = fixture.cluster.map.clone();
     let zone: Vec<_> = (0..24).step_by(3).map(MachineId).collect();
     zone.iter().for_each(|&machine_id| stop_machine(&mut fixture, machine_id));
     fixture.run_workload(60, SECOND);
     fixture.cluster.clear_faults();
     fixture.wait_until_healthy();
     fixture.run_workload(5, SECOND);
-    assert_eq!(fixture.cluster.map.version, 1);
+    assert!(fixture.cluster.map.nodes.keys().eq(first_map.nodes.keys()));
+    assert_eq!(fixture.cluster.map.next_node_id, first_map.next_node_id);
 
     zone.iter().for_each(|&machine_id| stop_machine(&mut fixture, machine_id));
     fixture.run_workload(100, SECOND);
@@ -191,7 +193,7 @@ fn slots_move_away_from_a_hot_shard() {
 #[test]
 fn slots_move_away_from_a_full_disk() {
     let configure = |config: &mut SimulationConfig| {
-        (config.machine_count, config.topology.storage_group_count) = (6, Some(2));
+        (config.machine_count, config.topology.plan.storage_group_count) = (6, Some(2));
         config.settings.rebalance_interval_ms = 1_000;
     };
     let start_change = |fixture: &mut Fixture| {

@@ -2,11 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use folkring_protocol::{
-    Message, NodeId, Role,
-    map::{LogSource, RelayTier},
-    stream::PublisherMessage,
-};
+use folkring_protocol::{Message, NodeId, map::LogSource, stream::PublisherMessage};
 use folkring_sim::FailoverStage::{AllFeedsResumed, FirstAcknowledgement, LastSlowResult};
 use folkring_sim::{
     BudgetRun, CrashKind, FailoverOptions, FailureSignal, MILLISECOND, MessageFate, Microseconds, SECOND,
@@ -80,11 +76,11 @@ fn failed_follower_with_several_subscribers_does_not_depose_the_leader() {
 }
 
 #[test]
-fn relay_tells_its_gateways_that_its_proxy_has_closed_the_connection() {
+fn write_gateways_of_a_large_cluster_leave_a_proxy_that_has_closed_the_connection() {
     let mut run = BudgetRun::new(450, 0.1);
     let cluster = &mut run.simulation.cluster;
     cluster.config.link_down_probability = 1.0;
-    let proxy = cluster.map.nodes[&cluster.list_nodes(Role::Relay(RelayTier::Feed))[0]].request_targets[0];
+    let proxy = cluster.map.nodes[&cluster.map.list_write_gateways()[0]].request_targets[0];
     crash_node(&mut run, proxy);
     let report = run.measure_traffic(500 * MILLISECOND);
     assert!(*report.latencies.last().unwrap() < 150 * MILLISECOND, "{report}");

@@ -9,7 +9,7 @@ use crate::fixture::{Fixture, carries_log, run_configured_scenario};
 
 fn configure_nine_groups(config: &mut SimulationConfig) {
     config.machine_count = 54;
-    (config.topology.storage_group_count, config.topology.shard_count) = (Some(9), Some(9));
+    (config.topology.plan.storage_group_count, config.topology.shard_count) = (Some(9), Some(9));
     config.settings.revision_retention_ms = 500;
 }
 

@@ -41,10 +41,14 @@ fn count_lagging_gateways(run: &mut BudgetRun) -> usize {
 
 #[test]
 fn only_the_children_of_a_slow_relay_leave_it() {
-    let mut run = BudgetRun::new(320, 0.02);
-    for tier in [RelayTier::Feed, RelayTier::FeedGroup, RelayTier::Trunk] {
-        let map = run.simulation.cluster.map.clone();
-        let relay = map.list_nodes(Role::Relay(tier)).last().unwrap();
+    let mut run = BudgetRun::new(380, 0.02);
+    let map = run.simulation.cluster.map.clone();
+    // A relay of each level, in different zones.
+    for (height, gateway) in (1..=3).zip(map.list_write_gateways()) {
+        let mut ancestors =
+            std::iter::successors(Some(gateway), |child| map.nodes[child].log_sources[0].as_relay());
+        let relay = ancestors.nth(height).unwrap();
+        assert_eq!(map.nodes[&relay].role, Role::Relay(RelayTier::Feed));
         let child_count = map
             .nodes
             .values()
@@ -53,15 +57,15 @@ fn only_the_children_of_a_slow_relay_leave_it() {
         let previous_count = get_counter(&run, "stream_slow_source_switches");
         delay_node(&mut run, relay);
         run.measure_traffic(300 * MILLISECOND);
-        assert!(count_lagging_gateways(&mut run) >= child_count, "{tier:?}");
+        assert!(count_lagging_gateways(&mut run) >= child_count, "height {height}");
         run.measure_traffic(4 * SECOND);
-        assert_eq!(count_lagging_gateways(&mut run), 0, "{tier:?}");
+        assert_eq!(count_lagging_gateways(&mut run), 0, "height {height}");
         assert_eq!(
             get_counter(&run, "stream_slow_source_switches") - previous_count,
             child_count,
-            "{tier:?}"
+            "height {height}"
         );
-        assert!(measure_max_latency(&mut run, SECOND) < MAX_NORMAL_LATENCY, "{tier:?}");
+        assert!(measure_max_latency(&mut run, SECOND) < MAX_NORMAL_LATENCY, "height {height}");
     }
 }
 
@@ -71,7 +75,8 @@ fn gateways_leave_a_slow_proxy_and_return_after_it_recovers() {
     let map = run.simulation.cluster.map.clone();
     let proxy = map.list_nodes(Role::Proxy).next().unwrap();
     let gateway_count = map
-        .list_nodes(Role::Gateway)
+        .list_write_gateways()
+        .into_iter()
         .filter(|gateway| map.nodes[gateway].request_targets[0] == proxy)
         .count();
     let count_requests =

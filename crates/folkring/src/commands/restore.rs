@@ -15,7 +15,7 @@ use folkring_server::deployment::{StagedRestore, check_addresses};
 use folkring_server::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
 use serde_json::json;
 
-use super::cluster::{ArchiveOption, HostOptions};
+use super::cluster::{ArchiveOption, HostOptions, PlanOptions};
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
 
@@ -25,6 +25,8 @@ pub struct Arguments {
     location: String,
     #[command(flatten)]
     hosts: HostOptions,
+    #[command(flatten)]
+    plan: PlanOptions,
     /// The revision to restore [default: the newest in the archive]
     #[arg(long)]
     revision: Option<u64>,
@@ -49,14 +51,17 @@ pub struct Arguments {
 }
 
 fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
-    let mut addresses = arguments.hosts.read_addresses()?;
+    let (mut addresses, core_counts) = arguments.hosts.read_hosts()?;
     let is_local = addresses.is_empty();
     if is_local {
         addresses = allocate_addresses(&[], arguments.machine_count as usize)?;
     }
-    let options =
-        TopologyOptions { is_local, shard_count: arguments.shard_count, ..TopologyOptions::default() };
-    let map = plan_cluster(addresses, &options)?;
+    let options = TopologyOptions {
+        shard_count: arguments.shard_count,
+        plan: arguments.plan.build_plan(),
+        core_counts,
+    };
+    let map = ClusterMap { is_local, ..plan_cluster(addresses, &options)? };
     if !is_local {
         check_addresses(&map, &[])?;
     }
@@ -67,8 +72,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     let mut config = ClusterConfig::default();
     config.assign_settings(&arguments.settings)?;
-    config
-        .assign_archive(arguments.archive.resolve_location(arguments.hosts.read_addresses()?.is_empty())?)?;
+    config.assign_archive(arguments.archive.resolve_location(arguments.hosts.read_hosts()?.0.is_empty())?)?;
     let (revision, map, digest, snapshot_errors) = crate::block_on(async {
         let archive = Archive::open_existing(&arguments.location).await?;
         let catalog = Catalog::read(&archive).await?;

@@ -9,7 +9,7 @@ use folkring_server::directory::ClusterDirectory;
 use crate::api::TIMEOUT;
 use crate::support::*;
 
-const MACHINE_COUNT: u16 = 20;
+const MACHINE_COUNT: u16 = 54;
 
 struct Supervisor(Child);
 
@@ -36,7 +36,7 @@ fn drive_roles(
     let targets: Vec<_> =
         (1..).zip(role_names).map(|(index, name)| format!("{name}={}", format_host(index))).collect();
     let settings = SETTINGS.map(String::from);
-    create_cluster_directory(&directory, &format_host(0), &targets, MACHINE_COUNT, &settings).unwrap();
+    create_cluster_directory(&directory, &format_host(0), &targets, MACHINE_COUNT, 1, &settings).unwrap();
     let start_target = |index| {
         let arguments = format!("machine --host {}", format_host(index));
         run_command(&directory, &format!("{arguments} --initialize")).unwrap();
@@ -63,7 +63,7 @@ fn drive_roles(
 
 #[test]
 fn every_kind_of_target_does_its_share_of_the_work() {
-    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "gateway"], |step| {
+    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "write-gateway"], |step| {
         step.targets.iter().all(|target| {
             let name = target.role_name.as_str();
             assert!(target.validation_parts.count_per_s == 0.0 || name == "storage", "{step}");
@@ -92,6 +92,7 @@ fn leader_target_wins_the_election() {
 fn unknown_role_error_lists_the_roles_of_the_layout() {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, targets) = (ClusterDirectory::new(temporary.path()), ["relay=127.0.0.2".to_owned()]);
-    let error = create_cluster_directory(&directory, "127.0.0.1", &targets, MACHINE_COUNT, &[]).unwrap_err();
+    let error =
+        create_cluster_directory(&directory, "127.0.0.1", &targets, MACHINE_COUNT, 1, &[]).unwrap_err();
     assert!(error.to_string().contains("\"zone-relay\""), "{error}");
 }

@@ -16,6 +16,7 @@ pub(in crate::sequencer) fn execute_command(
     now: UnixMillis,
 ) -> Result<(), String> {
     let mut next = map.clone();
+    super::migration::migrate_map(&mut next);
     match command {
         AdminCommand::RevokeToken { token_id, expires_at } => {
             check_name("token_id", &token_id)?;
@@ -29,7 +30,9 @@ pub(in crate::sequencer) fn execute_command(
             check_name("subject", &subject)?;
             next.revoke_subject_by_version(subject, max_revocation_version)?;
         }
-        AdminCommand::AddMachines { addresses } => add_machines(&mut next, addresses)?,
+        AdminCommand::AddMachines { addresses, core_counts } => {
+            add_machines(&mut next, addresses, &core_counts)?
+        }
         AdminCommand::DrainMachine { machine_id } => {
             retire_machine(&mut next, machine_id, Retirement::Drain)?
         }
@@ -64,8 +67,12 @@ fn check_machine_id(map: &ClusterMap, machine_id: MachineId) -> Result<(), Strin
     Ok(())
 }
 
-fn add_machines(map: &mut ClusterMap, addresses: Vec<MachineAddress>) -> Result<(), String> {
-    for address in addresses {
+fn add_machines(
+    map: &mut ClusterMap,
+    addresses: Vec<MachineAddress>,
+    core_counts: &[u16],
+) -> Result<(), String> {
+    for (index, address) in addresses.into_iter().enumerate() {
         check_name("host", &address.host)?;
         let MachineAddress { host, base_port, .. } = &address;
         let mut known_addresses = map.machines.values().map(|machine| &machine.address);
@@ -85,6 +92,7 @@ fn add_machines(map: &mut ClusterMap, addresses: Vec<MachineAddress>) -> Result<
         let machine_id = MachineId(last_id.map_or(0, |last_id| last_id.0 + 1));
         let zone = select_zone(map, &address.failure_domain);
         map.machines.insert(machine_id, MachineSpec { address, zone });
+        map.set_core_count(machine_id, core_counts.get(index).copied().unwrap_or(1));
         add_node(map, machine_id, Role::Gateway);
         map.extension.is_growth_pending = true;
     }

@@ -1,9 +1,9 @@
 //! Nodes that follow from a machine's other roles: the relay above its shards, and its gateway.
 
 use super::Assessment;
-use super::placement::{STORAGE_RELAY, group_nodes_by_machine};
 use crate::map::Retirement;
-use crate::topology::{DEDICATED_MACHINE_COUNT, add_node};
+use crate::topology::placement::{STORAGE_RELAY, group_nodes_by_machine};
+use crate::topology::{Sharing, add_node};
 use crate::{ClusterMap, NodeId, Role};
 
 /// A machine with another role keeps its gateway unless this many healthy machines run only a gateway.
@@ -27,9 +27,9 @@ pub(super) fn adjust_machine_relays(map: &mut ClusterMap) {
     }
 }
 
-/// Every machine without another role runs a gateway, through which it reports health and receives maps. In a
-/// large cluster, a machine that has taken another role stops its gateway.
-pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment) {
+/// Every machine without another role runs a gateway, through which it reports health and receives maps. Unless
+/// `sharing` is full, a machine that has taken another role stops its gateway.
+pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment, sharing: Sharing) {
     let is_healthy = |node_ids: &[NodeId]| {
         !node_ids.is_empty() && node_ids.iter().all(|node_id| assessment.healthy_nodes.contains(node_id))
     };
@@ -43,8 +43,8 @@ pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment) {
             && !map.retired_machines.contains_key(machine_id)
             && !gateways.iter().any(|node_id| assessment.dead_nodes.contains(node_id))
     });
-    let has_too_few_gateways = gateway_machines.clone().next().is_none();
-    let has_spare_gateways = map.machines.len() >= DEDICATED_MACHINE_COUNT
+    let has_too_few_gateways = sharing == Sharing::Full || gateway_machines.clone().next().is_none();
+    let has_spare_gateways = sharing != Sharing::Full
         && gateway_machines.filter(|(_, (gateways, _))| is_healthy(gateways)).count()
             >= MIN_GATEWAY_MACHINE_COUNT;
     for (machine_id, (gateways, others)) in machines {
@@ -52,6 +52,7 @@ pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment) {
         let is_removed = others.is_empty() && retirement == Some(Retirement::Remove);
         if is_removed {
             map.machines.remove(&machine_id);
+            map.extension.layout.core_counts.remove(&machine_id);
         }
         if is_removed || (has_spare_gateways && is_healthy(&others)) {
             gateways.iter().for_each(|gateway| drop(map.nodes.remove(gateway)));

@@ -5,9 +5,9 @@
 
 use std::cmp::Reverse;
 
-use super::placement::{Placement, STORAGE_RELAY};
 use crate::Role;
-use crate::topology::DEDICATED_MACHINE_COUNT;
+use crate::topology::Sharing;
+use crate::topology::placement::{Placement, STORAGE_RELAY};
 
 /// Contention is judged only this often, since every map change costs each machine some work.
 pub(super) const CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(20);
@@ -23,7 +23,7 @@ pub(in crate::sequencer) fn is_move_worthwhile(current_percent: u8, new_percent:
 
 pub(super) fn leave_contended_machines(placement: &mut Placement) {
     let map = &*placement.map;
-    if map.machines.len() < DEDICATED_MACHINE_COUNT || !map.joining_nodes.is_empty() {
+    if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
         return;
     }
     let is_stateless = |role| matches!(role, Role::Proxy | Role::Relay(_)) && role != STORAGE_RELAY;

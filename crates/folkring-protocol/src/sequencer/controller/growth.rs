@@ -1,11 +1,10 @@
-//! Raises each role's count to that of a new cluster of the same size.
+//! Brings each role's count to that of a new cluster with the same machines and plan.
 
-use super::placement::{Placement, STORAGE_RELAY};
-use crate::map::REPLICA_COUNT;
-use crate::topology::{
-    MAX_SHARD_COUNT, RoleCounts, SHARDS_PER_GROUP, TopologyOptions, add_storage_group, compute_voter_count,
-};
-use crate::{MachineId, Role};
+use std::collections::BTreeSet;
+
+use crate::Role;
+use crate::topology::placement::Placement;
+use crate::topology::{MAX_SHARD_COUNT, SHARDS_PER_GROUP, compute_voter_count};
 
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
 const MIN_RUNNING_PERCENT: usize = 90;
@@ -29,39 +28,45 @@ pub(super) fn add_sequencers(placement: &mut Placement) {
     }
 }
 
-/// Runs once after machines were added, because the operator may have chosen lower counts for a new cluster.
-pub(super) fn add_roles(placement: &mut Placement) {
-    let machine_count = placement.map.list_machines_in_service().count();
+/// Runs once after machines were added, because a new cluster may have too few shards for its planned groups.
+pub(super) fn add_storage_groups(placement: &mut Placement) {
     if !placement.map.extension.is_growth_pending || !has_enough_hosts(placement) {
         return;
     }
     placement.map.extension.is_growth_pending = false;
-    let counts = RoleCounts::new(machine_count, &TopologyOptions::default());
-    let count_nodes = |placement: &Placement, role| placement.count_peers(role, None).iter().sum::<usize>();
-    for _ in count_nodes(placement, STORAGE_RELAY) / REPLICA_COUNT..counts.storage_group_count {
+    for _ in placement.map.layout().storage_group_count..placement.counts.storage_group_count {
         let shard_count = SHARDS_PER_GROUP.min(MAX_SHARD_COUNT - placement.map.shards.len());
-        let Some(hosts) = select_storage_hosts(placement).filter(|_| shard_count > 0) else { break };
-        hosts.iter().for_each(|&host| {
-            placement.hosts.entry(host).or_default().extend([STORAGE_RELAY; SHARDS_PER_GROUP])
-        });
-        add_storage_group(placement.map, hosts, shard_count);
-    }
-    let relay_counts = counts.relay_counts.iter().map(|&(tier, count)| (Role::Relay(tier), count));
-    for (role, count) in relay_counts.chain([(Role::Proxy, counts.proxy_count)]) {
-        for _ in count_nodes(placement, role)..count {
-            let Some(host) = placement.select_host(role, None) else { break };
-            placement.add_joining_node(host, role, None);
+        if shard_count == 0 || placement.add_storage_group(shard_count, &BTreeSet::new()).is_none() {
+            break;
         }
     }
 }
 
-/// The least occupied machine without shards in each zone, and among equals the newest.
-fn select_storage_hosts(placement: &Placement) -> Option<[MachineId; REPLICA_COUNT]> {
-    let select_in_zone = |zone_index| {
-        let hosts = placement.hosts.iter().filter(|&(&host, roles)| {
-            placement.get_zone_index(host) == zone_index && !roles.contains(&STORAGE_RELAY)
-        });
-        hosts.rev().min_by_key(|(_, roles)| roles.len()).map(|(&host, _)| host)
-    };
-    Some([select_in_zone(0)?, select_in_zone(1)?, select_in_zone(2)?])
+/// Adds missing proxies and relays, and removes surplus ones from the zones that have the most.
+pub(super) fn adjust_stateless_roles(placement: &mut Placement) {
+    if !has_enough_hosts(placement) {
+        return;
+    }
+    for (role, planned_count) in placement.list_stateless_counts() {
+        let node_count = placement.count_peers(role, None).iter().sum();
+        for _ in node_count..planned_count {
+            let Some(host) = placement.select_host(role, None) else { break };
+            placement.add_joining_node(host, role, None);
+        }
+        if placement.map.list_nodes(role).any(|node_id| placement.map.joining_nodes.contains_key(&node_id)) {
+            continue;
+        }
+        for _ in planned_count..node_count {
+            let (map, peer_counts) = (&*placement.map, placement.count_peers(role, None));
+            let surplus = map.list_nodes(role).max_by_key(|node_id| {
+                let machine_id = map.nodes[node_id].machine_id;
+                (
+                    peer_counts[placement.get_zone_index(machine_id)],
+                    !placement.hosts.contains_key(&machine_id),
+                    map.layout().standby_proxies.contains(node_id),
+                )
+            });
+            placement.map.nodes.remove(&surplus.expect("node_count is above 0"));
+        }
+    }
 }

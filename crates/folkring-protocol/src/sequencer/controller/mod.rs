@@ -8,7 +8,7 @@ mod commands;
 mod companions;
 mod contention;
 mod growth;
-mod placement;
+mod migration;
 mod replacement;
 mod slots;
 #[cfg(test)]
@@ -20,11 +20,11 @@ use std::time::Duration;
 
 pub(super) use self::commands::execute_command;
 pub(super) use self::contention::is_move_worthwhile;
-use self::placement::Placement;
 use super::entry::AppliedState;
 use super::health::HealthTable;
 use crate::stream::DurableReport;
-use crate::topology::assign_links;
+use crate::topology::placement::Placement;
+use crate::topology::{Fitness, assign_jobs, assign_links};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 
 /// When more than a quarter of the machines are silent, the likely cause is shared and temporary.
@@ -43,6 +43,8 @@ pub(super) struct Observations<'a> {
 struct Assessment {
     /// Nodes that serve, and have caught up if they hold data.
     healthy_nodes: BTreeSet<NodeId>,
+    /// Nodes that are not healthy, although they have had the time to report to this leader.
+    impaired_nodes: BTreeSet<NodeId>,
     /// Nodes that have been silent for long enough to be replaced.
     dead_nodes: BTreeSet<NodeId>,
     voters: BTreeSet<NodeId>,
@@ -52,10 +54,24 @@ struct Assessment {
     installed_replicas: BTreeSet<NodeId>,
 }
 
+impl Assessment {
+    /// A node that is not yet in `assessed_map` has not started.
+    fn get_fitness(&self, assessed_map: &ClusterMap, node_id: NodeId) -> Fitness {
+        let spec = assessed_map.nodes.get(&node_id);
+        let contention = spec.and_then(|spec| self.contention_percents.get(&spec.machine_id));
+        Fitness {
+            is_impaired: spec.is_none() || self.impaired_nodes.contains(&node_id),
+            contention_percent: contention.copied().unwrap_or(0),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Controller {
     /// Durations add one `health_interval` per run, so a pause of the leader does not count.
     silences: BTreeMap<NodeId, Duration>,
+    /// The time since most machines were last silent.
+    observed_duration: Duration,
     load_duration: Duration,
     contention_duration: Duration,
     /// The commit index at the previous run. A replica that has not synced it is not caught up.
@@ -76,23 +92,34 @@ impl ControllerRun {
     pub fn plan_map(self) -> Option<ClusterMap> {
         let Self { map: current, assessment, checks_contention, loads } = self;
         let mut map = (*current).clone();
+        migration::migrate_map(&mut map);
         replacement::finish_joins(&mut map, &assessment);
         replacement::remove_surplus_sequencers(&mut map, &assessment);
-        let mut placement = Placement::new(&mut map, &assessment);
-        growth::add_roles(&mut placement);
+        let is_usable = |node_id: &NodeId| {
+            assessment.healthy_nodes.contains(node_id) && !assessment.full_replicas.contains(node_id)
+        };
+        let mut placement = Placement::new(&mut map, is_usable, &assessment.dead_nodes);
+        placement.contention_percents = assessment.contention_percents.clone();
+        growth::add_storage_groups(&mut placement);
+        growth::adjust_stateless_roles(&mut placement);
         growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
         if checks_contention {
             contention::leave_contended_machines(&mut placement);
         }
+        let counts = placement.counts;
         companions::adjust_machine_relays(&mut map);
-        companions::adjust_gateways(&mut map, &assessment);
+        companions::adjust_gateways(&mut map, &assessment, counts.sharing);
+        assign_jobs(&mut map, &counts, |node_id| assessment.get_fitness(&current, node_id));
         slots::finish_moves(&mut map, &assessment);
         slots::fill_empty_shards(&mut map, &assessment);
         if let Some((slot_loads, min_hot_load)) = loads {
             slots::relieve_shards(&mut map, &assessment, &slot_loads, min_hot_load);
         }
-        if map.nodes != current.nodes || map.joining_nodes != current.joining_nodes {
+        if map.nodes != current.nodes
+            || map.joining_nodes != current.joining_nodes
+            || map.layout() != current.layout()
+        {
             tracing::info!(joining_nodes = ?map.joining_nodes, "changing the placement of nodes");
             assign_links(&mut map);
         }
@@ -155,7 +182,17 @@ impl Controller {
         }
         // With a shorter delay, each new node would be replaced before its first report.
         let delay = context.settings.replacement_delay().max(context.settings.health_timeout());
+        let had_silences = !self.silences.is_empty();
         assessment.dead_nodes = select_dead_nodes(&state.map, &mut self.silences, delay);
+        self.observed_duration += context.settings.health_interval();
+        if had_silences && self.silences.is_empty() {
+            self.observed_duration = Duration::ZERO;
+        }
+        if self.observed_duration > context.settings.health_timeout() {
+            let node_ids = state.map.nodes.keys().copied();
+            assessment.impaired_nodes =
+                node_ids.filter(|id| !assessment.healthy_nodes.contains(id)).collect();
+        }
         assessment
     }
 }

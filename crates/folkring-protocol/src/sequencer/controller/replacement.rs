@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Assessment;
-use super::placement::{Placement, STORAGE_RELAY};
 use crate::map::REPLICA_COUNT;
-use crate::topology::{DEDICATED_MACHINE_COUNT, MIN_VOTER_COUNT, compute_voter_count};
+use crate::topology::placement::{Placement, STORAGE_RELAY};
+use crate::topology::{MIN_VOTER_COUNT, Sharing, compute_voter_count, transfer_links};
 use crate::{ClusterMap, NodeId, Role};
 
 /// At most one in this many machines receives nodes at a time, which bounds the copying after a large outage.
@@ -64,12 +64,16 @@ fn is_better_host(
     let (new_count, old_count) = (peer_counts[zone_index], peer_counts[placement.get_zone_index(machine_id)]);
     placement.hosts.contains_key(&machine_id)
         && (new_count < old_count
-            || (new_count == old_count && is_host_empty && needs_own_machine(placement.map, node_id)))
+            || (new_count == old_count
+                && is_host_empty
+                && !placement.is_zone_complete(zone_index)
+                && needs_own_machine(placement, node_id)))
 }
 
-fn needs_own_machine(map: &ClusterMap, node_id: NodeId) -> bool {
+fn needs_own_machine(placement: &Placement, node_id: NodeId) -> bool {
+    let map = &*placement.map;
     let spec = &map.nodes[&node_id];
-    map.machines.len() >= DEDICATED_MACHINE_COUNT
+    placement.counts.sharing != Sharing::Full
         && !matches!(spec.role, Role::Shard(_))
         && map.nodes.iter().any(|(&other, other_spec)| {
             other != node_id && other_spec.machine_id == spec.machine_id && is_movable(map, other)
@@ -93,6 +97,7 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
         let Some(predecessor) = predecessor else { continue };
         if is_ready {
             map.nodes.remove(&predecessor);
+            transfer_links(map, predecessor, node_id);
             if let Role::Shard(shard_id) = role {
                 let replicas = &mut map.shards[shard_id.index()].replicas;
                 *replicas = replicas.map(|replica| if replica == predecessor { node_id } else { replica });

@@ -88,8 +88,11 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     operator.refresh_map()?;
     let is_local = operator.map().is_local;
     let existing: Vec<_> = operator.map().machines.values().map(|machine| machine.address.clone()).collect();
-    let addresses =
-        if is_local { allocate_addresses(&existing, count.unwrap_or(0))? } else { hosts.read_addresses()? };
+    let (addresses, core_counts) = if is_local {
+        (allocate_addresses(&existing, count.unwrap_or(0))?, Vec::new())
+    } else {
+        hosts.read_hosts()?
+    };
     ensure!(
         !addresses.is_empty(),
         "{}",
@@ -99,7 +102,8 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
         let added: Vec<_> = addresses.iter().filter(|address| !existing.contains(address)).cloned().collect();
         check_addresses(operator.map(), &added)?;
     }
-    let map_version = submit_command(&AdminCommand::AddMachines { addresses: addresses.clone() }, globals)?;
+    let map_version =
+        submit_command(&AdminCommand::AddMachines { addresses: addresses.clone(), core_counts }, globals)?;
     operator.refresh_map()?;
     let map = operator.map();
     ensure!(

@@ -1,12 +1,13 @@
 //! `folkring cluster init`.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use folkring_protocol::map::MachineAddress;
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+use folkring_protocol::map::{Load, MachineAddress, Plan};
+use folkring_protocol::topology::{TopologyOptions, estimate_capacity, plan_cluster};
 use folkring_server::bundle::ClusterConfig;
-use folkring_server::deployment::{DEFAULT_BASE_PORT, check_addresses, estimate_capacity, parse_host_list};
+use folkring_server::deployment::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
 use folkring_server::files::read_text;
 use serde_json::json;
 
@@ -21,12 +22,8 @@ pub struct Arguments {
     /// The number of shards [default: 4 per storage group, at least 8]
     #[arg(long = "shards", value_name = "N")]
     shard_count: Option<usize>,
-    /// The number of groups of three storage machines [default: derived from the number of hosts]
-    #[arg(long = "storage-groups", value_name = "N")]
-    storage_group_count: Option<u8>,
-    /// The number of proxies [default: derived from the number of hosts]
-    #[arg(long = "proxies", value_name = "N")]
-    proxy_count: Option<u8>,
+    #[command(flatten)]
+    plan: PlanOptions,
     /// Override a setting
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
@@ -39,32 +36,77 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct HostOptions {
-    /// The machines, each as HOST[:BASE_PORT][/FAILURE_DOMAIN]
+    /// The machines, each as HOST[:BASE_PORT][/FAILURE_DOMAIN][/cores=N]
     #[arg(value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
-    /// A file with one "HOST[:BASE_PORT] [FAILURE_DOMAIN]" per line
+    /// A file with one "HOST[:BASE_PORT] [FAILURE_DOMAIN] [cores=N]" per line
     #[arg(long, value_name = "FILE")]
     hosts_file: Option<PathBuf>,
     /// The port for clients; a machine's nodes listen on the ports that follow it
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
+    /// The number of cores of each host that does not state its own
+    #[arg(long = "cores", value_name = "N", default_value_t = NonZeroU16::MIN)]
+    core_count: NonZeroU16,
 }
 
 impl HostOptions {
-    pub fn read_addresses(&self) -> Result<Vec<MachineAddress>> {
+    /// Returns each host's address and core count.
+    pub fn read_hosts(&self) -> Result<(Vec<MachineAddress>, Vec<u16>)> {
         let text = self.hosts_file.as_deref().map(read_text).transpose()?.unwrap_or_default();
-        parse_host_list(&format!("{text}\n{}", self.hosts.join("\n")), self.base_port)
+        let hosts = parse_host_list(&format!("{text}\n{}", self.hosts.join("\n")), self.base_port)?;
+        Ok(hosts
+            .into_iter()
+            .map(|host| (host.address, host.core_count.unwrap_or(self.core_count).get()))
+            .unzip())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PlanOptions {
+    /// The expected rate of trader writes and proposals together, without bursts
+    #[arg(long, value_name = "N", default_value_t = Load::SCALE_ONE.requests_per_s)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=100_000_000))]
+    requests_per_s: u64,
+    /// The expected number of open offers
+    #[arg(long = "offers", value_name = "N", default_value_t = Load::SCALE_ONE.open_offer_count)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=100_000_000_000))]
+    open_offer_count: u64,
+    /// The expected number of clients that follow the whole book
+    #[arg(long = "feeds", value_name = "N", default_value_t = Load::SCALE_ONE.feed_count)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    feed_count: u64,
+    /// The number of groups of three storage machines [default: derived from the load]
+    #[arg(long = "storage-groups", value_name = "N")]
+    storage_group_count: Option<u8>,
+    /// The number of proxies, not counting those on standby [default: derived from the load]
+    #[arg(long = "proxies", value_name = "N")]
+    proxy_count: Option<u8>,
+    /// The number of gateways to which clients send writes [default: derived from the load]
+    #[arg(long = "write-gateways", value_name = "N")]
+    write_gateway_count: Option<NonZeroU16>,
+}
+
+impl PlanOptions {
+    pub fn build_plan(&self) -> Plan {
+        let Self { requests_per_s, open_offer_count, feed_count, .. } = *self;
+        Plan {
+            load: Load { requests_per_s, open_offer_count, feed_count },
+            storage_group_count: self.storage_group_count.map(|count| count.max(1).into()),
+            proxy_count: self.proxy_count.map(|count| count.max(1).into()),
+            write_gateway_count: self.write_gateway_count.map(|count| count.get().into()),
+        }
     }
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    let (addresses, core_counts) = arguments.hosts.read_hosts()?;
     let options = TopologyOptions {
         shard_count: arguments.shard_count,
-        storage_group_count: arguments.storage_group_count.map(usize::from),
-        proxy_count: arguments.proxy_count.map(usize::from),
-        ..TopologyOptions::default()
+        plan: arguments.plan.build_plan(),
+        core_counts,
     };
-    let map = plan_cluster(arguments.hosts.read_addresses()?, &options)?;
+    let map = plan_cluster(addresses, &options)?;
     check_addresses(&map, &[])?;
     let mut config = ClusterConfig { loopback_tls: arguments.loopback_tls, ..ClusterConfig::default() };
     config.assign_settings(&arguments.settings)?;
@@ -87,10 +129,16 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     });
     globals.print_result(&result, || {
         let machine_roles = map.machines.keys().map(|&machine_id| {
-            format_roles(directory.get_machine(machine_id).list_nodes(&map).map(|(_, role)| role.as_str()))
+            format_roles(
+                directory
+                    .get_machine(machine_id)
+                    .list_nodes(&map)
+                    .map(|(node_id, _)| map.describe_job(node_id)),
+            )
         });
         format!(
-            "{}\nEstimated capacity with 1 core and 4 GiB per machine: {} million open offers, {} requests/s\n\
+            "{}\nEstimated capacity with 4 GiB per core and a third in reserve: \
+             {} million open offers, {} requests/s, {} feeds\n\
              Endpoints: {}\n\n\
              Copy {} to every host, and keep the rest of {} private. Then run on each host:\n  \
              folkring machine --bundle BUNDLE --host HOST --data-directory DIR --initialize   # once\n  \
@@ -98,6 +146,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             format_role_summary(machine_roles),
             capacity.open_offer_count / 1_000_000,
             capacity.requests_per_s,
+            capacity.feed_count,
             format_endpoints(&endpoints),
             bundle.display(),
             directory.path().display()

@@ -10,7 +10,7 @@ mod status;
 use anyhow::Result;
 
 pub use self::archive_option::ArchiveOption;
-pub use self::init::HostOptions;
+pub use self::init::{HostOptions, PlanOptions};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]

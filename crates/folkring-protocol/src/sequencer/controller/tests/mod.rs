@@ -8,7 +8,7 @@ use folkring_book::Slot;
 
 use self::model::Model;
 use crate::admin::AdminCommand;
-use crate::map::{LogSource, MachineAddress};
+use crate::map::{LogSource, MachineAddress, Plan};
 use crate::sequencer::tests::group::build_map;
 use crate::stream::DurableReport;
 use crate::{ClusterMap, MachineId, Role, ShardId};
@@ -21,24 +21,27 @@ fn count_roles(map: &ClusterMap) -> BTreeMap<Role, usize> {
 fn build_add_command(machine_count: usize) -> AdminCommand {
     let build_address =
         |index| MachineAddress { host: format!("added-{index}"), ..MachineAddress::default() };
-    AdminCommand::AddMachines { addresses: (0..machine_count).map(build_address).collect() }
+    AdminCommand::AddMachines {
+        addresses: (0..machine_count).map(build_address).collect(),
+        core_counts: Vec::new(),
+    }
 }
 
 #[test]
 fn gateway_machine_of_the_same_zone_replaces_any_dead_machine() {
-    for machine_id in (0..17).map(MachineId) {
-        let mut model = Model::new(30);
+    for machine_id in (0..24).map(MachineId) {
+        let mut model = Model::new(70);
         let roles = model.list_roles(machine_id);
         model.down_machines.insert(machine_id);
         model.run_for(45);
         model.assert_repaired();
         let map = &model.state.map;
-        let successor = model.get_machine(build_map(30).next_node_id);
+        let successor = model.get_machine(build_map(70).next_node_id);
         assert_eq!(
             (model.list_roles(successor), map.machines[&successor].zone),
             (roles, map.machines[&machine_id].zone)
         );
-        assert_eq!(count_roles(map), count_roles(&build_map(30)));
+        assert_eq!(count_roles(map), count_roles(&build_map(70)));
     }
 }
 
@@ -59,7 +62,7 @@ fn replacement_continues_after_its_target_and_the_leader_fail() {
 }
 
 #[test]
-fn brief_outage_of_a_zone_and_any_outage_of_most_machines_change_nothing() {
+fn brief_outage_of_a_zone_and_any_outage_of_most_machines_move_no_node() {
     let mut model = Model::new(100);
     model.stop_zone(1);
     model.run_for(60);
@@ -70,7 +73,8 @@ fn brief_outage_of_a_zone_and_any_outage_of_most_machines_change_nothing() {
         model.run_for(u64::from(model.down_machines.len().is_multiple_of(4)));
     }
     model.run_for(60);
-    assert_eq!(model.state.map.version, 1);
+    assert!(model.state.map.nodes.keys().eq(build_map(100).nodes.keys()));
+    assert_eq!(model.state.map.next_node_id, build_map(100).next_node_id);
 }
 
 #[test]
@@ -104,7 +108,7 @@ fn lost_zone_is_replaced_and_later_used_again() {
 
 #[test]
 fn grown_cluster_has_the_roles_of_a_planned_one_and_even_shards() {
-    for (machine_count, final_count) in [(50, 100), (3, 25), (20, 320)] {
+    for (machine_count, final_count) in [(50, 100), (3, 33), (20, 320)] {
         let mut model = Model::new(machine_count);
         model.run_command(build_add_command(final_count - machine_count)).unwrap();
         model.run_for(40);
@@ -209,7 +213,7 @@ fn every_original_machine_can_be_removed() {
 
 #[test]
 fn hot_shard_gives_up_slots_and_one_hot_slot_moves_no_more() {
-    let mut model = Model::new(100);
+    let mut model = Model::from_plan(100, Plan { storage_group_count: Some(6), ..Plan::default() });
     model.slot_writes_per_s[..40].fill(1_000);
     model.run_for(200);
     assert!(model.compute_shard_loads().iter().all(|&load| load < 18_000));
@@ -223,7 +227,7 @@ fn hot_shard_gives_up_slots_and_one_hot_slot_moves_no_more() {
 
 #[test]
 fn full_machine_gives_up_slots_and_receives_none() {
-    let mut model = Model::new(30);
+    let mut model = Model::from_plan(30, Plan { storage_group_count: Some(2), ..Plan::default() });
     model.full_machines.insert(model.get_machine(model.state.map.shards[0].replicas[0]));
     model
         .run_command(AdminCommand::MoveSlots {

@@ -8,14 +8,14 @@ use folkring_book::SLOT_COUNT;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::codec::encode_value;
-use crate::map::LogSource;
+use crate::map::{LogSource, Plan};
 use crate::sequencer::controller::{Controller, Observations, execute_command};
 use crate::sequencer::entry::{AppliedState, EntryHeader, LogEntry};
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
-use crate::sequencer::tests::group::build_map;
 use crate::status::{CONTENTION_GAUGE, NodeHealth, NodeStatus, RoleStatus};
 use crate::stream::DurableReport;
+use crate::topology::{TopologyOptions, plan_cluster};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings};
 
 pub const CATCH_UP_S: u64 = 3;
@@ -36,7 +36,22 @@ pub struct Model {
 
 impl Model {
     pub fn new(machine_count: usize) -> Self {
-        let map = build_map(machine_count);
+        Self::from_plan(machine_count, Plan::default())
+    }
+
+    pub fn from_plan(machine_count: usize, plan: Plan) -> Self {
+        let options = TopologyOptions { plan, ..TopologyOptions::default() };
+        let mut model =
+            Self::from_map(plan_cluster(vec![Default::default(); machine_count], &options).unwrap());
+        model.run_for(10);
+        assert_eq!(
+            model.state.map.version, 1,
+            "a planned cluster of {machine_count} machines needs no change"
+        );
+        model
+    }
+
+    pub fn from_map(map: ClusterMap) -> Self {
         let voters = map.list_nodes(Role::Sequencer).map(|node_id| RaftId::new(node_id, 0)).collect();
         let mut model = Self {
             context: Context::new(NodeId(1), 0, Arc::default(), Arc::new(Settings::for_network())),
@@ -52,8 +67,6 @@ impl Model {
             slot_writes_per_s: vec![50; SLOT_COUNT],
         };
         model.commit_map(map);
-        model.run_for(10);
-        assert_eq!(model.state.map.version, 1, "a planned cluster needs no change");
         model
     }
 

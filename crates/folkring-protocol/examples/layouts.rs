@@ -1,0 +1,48 @@
+//! Prints the layout that the capacity model derives for clusters of several sizes.
+
+use folkring_protocol::map::Load;
+use folkring_protocol::topology::{RoleCounts, TopologyOptions, plan_cluster};
+
+/// Machines, cores of each, and scales.
+const CLUSTERS: [(usize, u16, &[u64]); 11] = [
+    (3, 8, &[1]),
+    (9, 8, &[1, 10]),
+    (9, 1, &[1]),
+    (15, 1, &[1]),
+    (25, 1, &[1]),
+    (30, 1, &[1]),
+    (50, 1, &[1, 3]),
+    (100, 1, &[1, 3, 6]),
+    (300, 1, &[10, 12]),
+    (400, 1, &[10]),
+    (650, 1, &[1, 12]),
+];
+
+fn main() {
+    println!(
+        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Zone relays per zone | Feed relays per zone | Sharing | Overcommit |"
+    );
+    println!("{}|", "|---".repeat(11));
+    for (machine_count, core_count, scales) in CLUSTERS {
+        for &scale in scales {
+            let mut options =
+                TopologyOptions { core_counts: vec![core_count; machine_count], ..Default::default() };
+            options.plan.load = Load::from_scale(scale);
+            let map =
+                plan_cluster(vec![Default::default(); machine_count], &options).expect("the size is valid");
+            let counts = RoleCounts::new(&map);
+            println!(
+                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {:?} | {:?} | {:?} | {:.2} |",
+                counts.storage_group_count,
+                counts.active_proxy_count,
+                counts.standby_proxy_count,
+                map.list_write_gateways().len(),
+                map.list_feed_gateways().len(),
+                counts.zone_relay_levels,
+                counts.feed_relay_levels,
+                counts.sharing,
+                counts.overcommit,
+            );
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Converts a map of storage format 2, whose roles followed from the number of machines, to one with a plan.
+//!
+//! The other steps of the controller then reach the planned counts, as they do after any change of the plan.
+
+use crate::map::{Load, REPLICA_COUNT, RelayTier};
+use crate::topology::assign_links;
+use crate::topology::placement::STORAGE_RELAY;
+use crate::{ClusterMap, Role};
+
+/// The sizing rule that was documented for such maps.
+const REQUESTS_PER_S_PER_GROUP: u64 = 30_000;
+
+/// Changes no other map.
+pub(super) fn migrate_map(map: &mut ClusterMap) {
+    if map.layout().storage_group_count > 0 {
+        return;
+    }
+    let group_count = (map.list_nodes(STORAGE_RELAY).count() / REPLICA_COUNT).max(1);
+    let layout = &mut map.extension.layout;
+    layout.storage_group_count = group_count;
+    layout.plan.load.requests_per_s =
+        (group_count as u64 * REQUESTS_PER_S_PER_GROUP).max(Load::SCALE_ONE.requests_per_s);
+    map.nodes.retain(|_, spec| match spec.role {
+        Role::Relay(tier) => {
+            spec.request_targets.clear();
+            matches!(tier, RelayTier::Zone | RelayTier::Feed | RelayTier::Machine)
+        }
+        _ => true,
+    });
+    map.joining_nodes.retain(|node_id, _| map.nodes.contains_key(node_id));
+    assign_links(map);
+}
