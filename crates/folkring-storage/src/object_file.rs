@@ -19,6 +19,8 @@ pub trait ObjectStore: Debug + Send + Sync {
     fn write_object(&self, name: &str, contents: Bytes) -> io::Result<()>;
     /// Returns exactly the bytes at `offsets`.
     fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes>;
+    /// Returns the total length of the objects whose names begin with `directory` and a slash.
+    fn count_bytes(&self, directory: &str) -> io::Result<u64>;
 }
 
 /// Writes an object that is not empty, and reads it back.
@@ -52,6 +54,17 @@ impl ObjectFile {
 
     fn format_part_name(&self, offset: u64) -> String {
         format!("{}/{:08}", self.name, offset / PART_BYTES)
+    }
+
+    /// Fails unless the stored parts add up to `expected_length`.
+    pub fn check_length(&self, expected_length: u64) -> io::Result<()> {
+        match self.store.count_bytes(&self.name)? {
+            length if length == expected_length => Ok(()),
+            length => Err(io::Error::other(format!(
+                "the objects in {} have {length} bytes instead of {expected_length}",
+                self.name
+            ))),
+        }
     }
 
     /// Uploads and verifies the buffered parts that are full, and with `is_complete` also the last one.
@@ -116,6 +129,16 @@ impl MemoryObjectStore {
 }
 
 impl ObjectStore for MemoryObjectStore {
+    fn count_bytes(&self, directory: &str) -> io::Result<u64> {
+        self.check_reachable()?;
+        let (prefix, objects) = (format!("{directory}/"), self.objects.lock());
+        Ok(objects
+            .iter()
+            .filter(|(name, _)| name.starts_with(&prefix))
+            .map(|(_, object)| object.len() as u64)
+            .sum())
+    }
+
     fn write_object(&self, name: &str, contents: Bytes) -> io::Result<()> {
         self.check_reachable()?;
         self.objects.lock().insert(name.to_owned(), contents);

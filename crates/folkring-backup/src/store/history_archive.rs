@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use folkring_storage::{ObjectStore, write_verified_object};
+use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
@@ -21,6 +22,7 @@ use super::Store;
 /// client's request times out.
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_S: u64 = 64 << 10;
+const MAX_LISTING_BYTES: u64 = 16 << 20;
 /// After a timeout, requests fail at once for this long. Each queued read would otherwise wait for its own timeout.
 const FAILURE_DURATION: Duration = Duration::from_secs(1);
 const PROBE_NAME: &str = "history-1/probe";
@@ -97,6 +99,14 @@ impl HistoryArchive {
 }
 
 impl ObjectStore for HistoryArchive {
+    fn count_bytes(&self, directory: &str) -> io::Result<u64> {
+        let prefix = directory.into();
+        self.run_request(MAX_LISTING_BYTES, async move |store| {
+            let objects = store.small_objects.list(Some(&prefix));
+            Ok(objects.try_fold(0, async |total, object| Ok(total + object.size)).await?)
+        })
+    }
+
     fn write_object(&self, name: &str, contents: Bytes) -> io::Result<()> {
         let name = name.to_owned();
         self.run_request(contents.len() as u64, async move |store| {

@@ -5,7 +5,8 @@
 //! computes it again. Every comparison that decides a result still uses the full width.
 
 use folkring_book::{
-    Edit, Effect, Leg, Offer, OfferTerms, Operation, Proposal, RequestKey, Slot, StateEdit, VersionCheck,
+    Edit, Effect, Leg, Offer, OfferStatus, OfferTerms, Operation, Proposal, RequestKey, Slot, StateEdit,
+    VersionCheck,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,9 +74,13 @@ impl LoggedRequest {
         }
     }
 
-    /// The `body_hash` that [`Self::omit_implied_hashes`] omitted from the request that had `effect`.
+    /// The `body_hash` that [`Self::omit_implied_hashes`] omitted from the request that had `effect`, or
+    /// that of a cancel, which only the history omits.
     pub fn compute_implied_body_hash(effect: &Effect) -> u64 {
         let operation = match effect.clone() {
+            Effect::Offer(Offer { member_id, offer_id, status: OfferStatus::Cancelled, .. }) => {
+                Operation::Cancel { member_id, offer_id }
+            }
             Effect::Offer(offer) if offer.offer_id.post_revision() == offer.version => {
                 Operation::Post(OfferTerms {
                     member_id: offer.member_id,

@@ -85,10 +85,12 @@ impl ShardState {
                 let Some(key) = is_stored_here.then(|| transaction.compute_request_key()).flatten() else {
                     continue;
                 };
-                let is_owner_fill = matches!(transaction.detail, Detail::OwnerFill);
-                let filled_offer =
-                    is_owner_fill.then(|| self.offers.get_offer(transaction.changes[0].offer_id));
-                writer.insert_result(build_result_key(&key), key.time_s, transaction, filled_offer.flatten());
+                let change = transaction
+                    .changes
+                    .first()
+                    .filter(|_| matches!(transaction.detail, Detail::OwnerFill | Detail::Cancel { .. }));
+                let offer = change.and_then(|change| self.offers.get_offer(change.offer_id));
+                writer.insert_result(build_result_key(&key), key.time_s, transaction, offer);
                 self.loader.invalidate_key(build_result_key(&key));
                 self.added_permanent_id_count += u64::from(key.time_s.is_none());
             }
@@ -128,7 +130,7 @@ fn apply_changes(
             }
         };
         if !record.is_open() {
-            writer.insert_closed_offer(&record);
+            writer.insert_closed_offer(record);
         }
         if let Detail::OwnerFill = transaction.detail {
             let fill = Fill {

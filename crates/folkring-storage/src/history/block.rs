@@ -15,6 +15,7 @@ use super::{
 };
 
 pub(super) const MAXIMUM_ENTRY_COUNT: usize = 512;
+const TIME_COLUMN_INDEX: usize = 4;
 /// Codes in the revision column. Other revisions follow them.
 const REVISION_IS_LOW: u64 = 0;
 const REVISION_IS_HIGH: u64 = 1;
@@ -34,12 +35,15 @@ impl TimeModel {
     }
 }
 
+/// The padding keeps the words of one row from competing for one cache set.
+type Column = [u64; MAXIMUM_ENTRY_COUNT + 8];
+
 #[derive(Debug)]
 struct Group {
     shape: Shape,
-    /// Row after row. The word of the revision is not yet a code, because the time model needs it.
-    words: Vec<u64>,
-    revision_codes: Vec<u64>,
+    row_count: usize,
+    /// At least one for each word of a row, and then the revisions, which the time model needs.
+    columns: Vec<Column>,
 }
 
 #[derive(Debug, Default)]
@@ -67,14 +71,16 @@ impl BlockEncoder {
     fn add_group(&mut self, shape: Shape) -> usize {
         match self.groups.get_mut(self.group_count) {
             Some(group) => group.shape = shape,
-            None => self.groups.push(Group { shape, words: Vec::new(), revision_codes: Vec::new() }),
+            None => self.groups.push(Group { shape, row_count: 0, columns: Vec::new() }),
         }
+        let columns = &mut self.groups[self.group_count].columns;
+        columns.resize_with(columns.len().max(shape.get_word_count() + 1), || [0; _]);
         self.group_count += 1;
         self.group_count - 1
     }
 
     /// Keys must ascend.
-    #[inline]
+    #[inline(always)]
     pub fn push_entry(&mut self, entry: &HistoryEntry<'_>) {
         let (shape, HistoryEntry { key, revision, time_ms, .. }) = (Shape::from_entry(entry), *entry);
         let group_index = self.groups[..self.group_count].iter().rposition(|group| group.shape == shape);
@@ -89,19 +95,26 @@ impl BlockEncoder {
             prefix_delta.into(),
             if prefix_delta == 0 { key.high - previous_key.high } else { key.high },
             key.low,
-            revision,
+            match revision {
+                _ if revision == key.low => REVISION_IS_LOW,
+                _ if revision == key.high => REVISION_IS_HIGH,
+                _ => revision + FIRST_REVISION_CODE,
+            },
             time_ms,
             key_time_code,
             entry.text.len() as u64,
         ];
         let group = &mut self.groups[group_index];
-        group.words.extend_from_slice(&header);
-        group.words.extend_from_slice(entry.fields);
-        group.revision_codes.push(match revision {
-            _ if revision == key.low => REVISION_IS_LOW,
-            _ if revision == key.high => REVISION_IS_HIGH,
-            _ => revision + FIRST_REVISION_CODE,
-        });
+        let (row_index, (header_columns, field_columns)) =
+            (group.row_count, group.columns.split_at_mut(HEADER_WORD_COUNT));
+        for (column, word) in header_columns.iter_mut().zip(header) {
+            column[row_index] = word;
+        }
+        for (column, &field) in field_columns.iter_mut().zip(entry.fields) {
+            column[row_index] = field;
+        }
+        field_columns[entry.fields.len()][row_index] = revision;
+        group.row_count += 1;
         self.group_indexes.push(group_index as u64);
         if !entry.text.is_empty() {
             self.text.extend_from_slice(entry.text);
@@ -126,22 +139,18 @@ impl BlockEncoder {
         for number in [self.text.len() as u64, first_revision, time_per_revision, group_count as u64] {
             self.bits.write_number(number);
         }
-        for Group { shape, words, revision_codes } in &mut self.groups[..group_count] {
+        for Group { shape, row_count, columns } in &mut self.groups[..group_count] {
+            let (row_count, (columns, revisions)) =
+                (std::mem::take(row_count), columns.split_at_mut(shape.get_word_count()));
             self.bits.write_number(shape.0.into());
-            self.bits.write_number(revision_codes.len() as u64);
-            for (row, revision_code) in
-                words.chunks_exact_mut(shape.get_word_count()).zip(revision_codes.drain(..))
+            self.bits.write_number(row_count as u64);
+            for (time_ms, &revision) in columns[TIME_COLUMN_INDEX].iter_mut().zip(&revisions[0][..row_count])
             {
-                let [_, _, _, revision, time_ms, ..] = row else { unreachable!("a row has a header") };
-                *time_ms = time_ms.wrapping_sub(model.predict_time(*revision));
-                *revision = revision_code;
+                *time_ms = time_ms.wrapping_sub(model.predict_time(revision));
             }
-            for column_index in 0..shape.get_word_count() {
-                self.bits.write_column(words[column_index..].iter().step_by(shape.get_word_count()).copied());
-            }
-            words.clear();
+            columns.iter_mut().for_each(|column| self.bits.write_column(&mut column[..row_count]));
         }
-        self.bits.write_column(self.group_indexes.iter().copied());
+        self.bits.write_column(&mut self.group_indexes);
         let text = if self.text.is_empty() { Vec::new() } else { lz4_flex::block::compress(&self.text) };
         let mut block = [&(text.len() as u32).to_le_bytes()[..], &text].concat();
         self.bits.drain_into(&mut block);

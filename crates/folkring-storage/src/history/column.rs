@@ -14,10 +14,17 @@ use std::hint::select_unpredictable;
 
 /// Holds a width from 0 to 64.
 const WIDTH_BITS: u32 = 7;
-const MAX_SAMPLE_COUNT: usize = 64;
+const MAX_SAMPLE_COUNT: usize = 32;
 /// Follows the last value, so that a reader can always load 16 bytes.
 const PADDING_BYTES: usize = 16;
 
+/// Vector instructions and shifts without flags make encoding faster.
+#[cfg(target_arch = "x86_64")]
+fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("lzcnt")
+}
+
+#[inline(always)]
 fn count_bits(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }
@@ -26,11 +33,10 @@ fn count_bits(value: u64) -> u32 {
 pub(super) struct BitWriter {
     words: Vec<u64>,
     bit_count: usize,
-    /// Scratch space.
-    column: Vec<u64>,
 }
 
 /// Returns the short width with which a sample of the column is smallest, or `long_width` if selectors save nothing.
+#[inline(always)]
 fn select_short_width(values: &[u64], minimum: u64, long_width: u32) -> u32 {
     let (mut counts, sample) = ([0_u8; 65], values.iter().step_by(values.len().div_ceil(MAX_SAMPLE_COUNT)));
     let (mut short_count, mut best) = (0, (sample.len() * 9 / 8, long_width));
@@ -57,68 +63,118 @@ fn find_divisor(values: &[u64], minimum: u64, largest_distance: u64) -> u64 {
     divisor
 }
 
+/// The state of a [`BitWriter`] that a loop keeps in registers.
+struct BitCursor<'a> {
+    words: &'a mut [u64],
+    bit_count: usize,
+    last_word: u64,
+}
+
+impl BitCursor<'_> {
+    /// `value` must fit in `width` bits.
+    #[inline(always)]
+    fn write_bits(&mut self, value: u64, width: u32) {
+        let shift = self.bit_count as u32 % 64;
+        let word = self.last_word | value << shift;
+        self.words[self.bit_count / 64] = word;
+        self.last_word = select_unpredictable(shift + width >= 64, value >> 1 >> (63 - shift), word);
+        self.bit_count += width as usize;
+    }
+
+    /// Returns the writer's new `bit_count`.
+    #[inline(always)]
+    fn finish(self) -> usize {
+        self.words[self.bit_count / 64] = self.last_word;
+        self.bit_count
+    }
+}
+
 impl BitWriter {
-    /// Each item is a value and a width that it fits.
-    #[inline]
-    fn write_values(&mut self, items: impl ExactSizeIterator<Item = (u64, u32)>) {
-        let word_count = self.bit_count / 64 + items.len() + 2;
-        self.words.resize(word_count.max(self.words.len()), 0);
-        let (words, mut bit_count) = (&mut self.words[..], self.bit_count);
-        let mut word = if bit_count == 0 { 0 } else { words[bit_count / 64] };
-        for (value, width) in items {
-            let shift = bit_count as u32 % 64;
-            word |= value << shift;
-            words[bit_count / 64] = word;
-            word = select_unpredictable(shift + width >= 64, value >> 1 >> (63 - shift), word);
-            bit_count += width as usize;
+    #[inline(always)]
+    fn create_cursor(&mut self, max_word_count: usize) -> BitCursor<'_> {
+        let word_count = self.bit_count / 64 + max_word_count + 2;
+        if self.words.len() < word_count {
+            self.words.resize(word_count, 0);
         }
-        words[bit_count / 64] = word;
-        self.bit_count = bit_count;
+        let last_word = if self.bit_count == 0 { 0 } else { self.words[self.bit_count / 64] };
+        BitCursor { words: &mut self.words, bit_count: self.bit_count, last_word }
     }
 
     pub fn write_number(&mut self, value: u64) {
-        self.write_values([(count_bits(value).into(), WIDTH_BITS), (value, count_bits(value))].into_iter());
+        let mut cursor = self.create_cursor(2);
+        cursor.write_bits(count_bits(value).into(), WIDTH_BITS);
+        cursor.write_bits(value, count_bits(value));
+        self.bit_count = cursor.finish();
     }
 
-    /// `values` must not be empty.
-    pub fn write_column(&mut self, values: impl Iterator<Item = u64> + Clone) {
-        let (minimum, maximum) =
-            values.clone().fold((u64::MAX, 0), |(low, high), value| (low.min(value), high.max(value)));
-        self.write_number(minimum);
-        if minimum == maximum {
+    /// Overwrites `values`, which must not be empty.
+    pub fn write_column(&mut self, values: &mut [u64]) {
+        #[cfg(target_arch = "x86_64")]
+        if has_avx2() {
+            #[target_feature(enable = "avx2,bmi2,lzcnt")]
+            fn encode_with_avx2(writer: &mut BitWriter, values: &mut [u64]) {
+                writer.encode_column(values)
+            }
+            // SAFETY: the processor has the enabled features.
+            return unsafe { encode_with_avx2(self, values) };
+        }
+        self.encode_column(values)
+    }
+
+    #[inline(always)]
+    fn encode_column(&mut self, values: &mut [u64]) {
+        let mut varying_bits = 0;
+        for &value in &*values {
+            varying_bits |= value ^ values[0];
+        }
+        if varying_bits == 0 {
+            self.write_number(values[0]);
             return self.write_number(0);
         }
-        let mut buffer = std::mem::take(&mut self.column);
-        buffer.clear();
-        buffer.extend(values);
-        self.write_distances(&mut buffer, minimum, maximum - minimum);
-        self.column = buffer;
-    }
-
-    fn write_distances(&mut self, values: &mut [u64], mut minimum: u64, largest_distance: u64) {
+        let (mut minimum, mut maximum) = (u64::MAX, 0);
+        for &value in &*values {
+            (minimum, maximum) = (minimum.min(value), maximum.max(value));
+        }
+        self.write_number(minimum);
+        let largest_distance = maximum - minimum;
         let divisor = find_divisor(values, minimum, largest_distance);
         if divisor > 1 {
-            values.iter_mut().for_each(|value| *value = (*value - minimum) / divisor);
+            for value in &mut *values {
+                *value = (*value - minimum) / divisor;
+            }
             minimum = 0;
         }
         let long_width = count_bits(largest_distance / divisor);
         let short_width = select_short_width(values, minimum, long_width);
         self.write_number(divisor);
-        self.write_values([(u64::from(short_width << WIDTH_BITS | long_width), 2 * WIDTH_BITS)].into_iter());
+        let (mut cursor, short_mask) = (self.create_cursor(values.len() * 2 + 1), build_mask(short_width));
+        cursor.write_bits((short_width << WIDTH_BITS | long_width).into(), 2 * WIDTH_BITS);
         if short_width == long_width {
             // Two values at once halve the chain of dependent instructions.
             let (pairs, rest) = if long_width <= 32 { values.as_chunks() } else { (&[][..], &*values) };
-            let join_pair =
-                |&[first, second]: &[u64; 2]| (second - minimum) << long_width | (first - minimum);
-            self.write_values(pairs.iter().map(|pair| (join_pair(pair), 2 * long_width)));
-            return self.write_values(rest.iter().map(|value| (value - minimum, long_width)));
+            for &[first, second] in pairs {
+                cursor.write_bits((second - minimum) << long_width | (first - minimum), 2 * long_width);
+            }
+            for value in rest {
+                cursor.write_bits(value - minimum, long_width);
+            }
+        } else {
+            for chunk in values.chunks(64) {
+                let mut selectors = 0;
+                for (index, value) in chunk.iter().enumerate() {
+                    selectors |= u64::from(value - minimum > short_mask) << index;
+                }
+                cursor.write_bits(selectors, chunk.len() as u32);
+            }
+            for value in values {
+                let distance = *value - minimum;
+                cursor.write_bits(
+                    distance,
+                    select_unpredictable(distance > short_mask, long_width, short_width),
+                );
+            }
         }
-        let is_long = |value: u64| value > minimum + build_mask(short_width);
-        let select_bits =
-            |chunk: &[u64]| chunk.iter().rfold(0, |bits, &value| bits << 1 | u64::from(is_long(value)));
-        self.write_values(values.chunks(64).map(|chunk| (select_bits(chunk), chunk.len() as u32)));
-        let select_width = |value| select_unpredictable(is_long(value), long_width, short_width);
-        self.write_values(values.iter().map(|&value| (value - minimum, select_width(value))));
+        self.bit_count = cursor.finish();
     }
 
     /// Moves the bits to the end of `buffer`.
@@ -228,7 +284,7 @@ mod tests {
                 Vec::from_iter((0..value_count).map(generate_value).map(|value| value.wrapping_mul(factor)))
             });
             let mut data = Vec::new();
-            columns.iter().for_each(|column| writer.write_column(column.iter().copied()));
+            columns.iter().for_each(|column| writer.write_column(&mut column.clone()));
             writer.drain_into(&mut data);
             let mut reader = BitReader::new(&data);
             for expected in columns {

@@ -154,13 +154,13 @@ impl Rows {
         self.words[self.starts[index] as usize..].split_first_chunk().expect("a row has a header")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_key(&self, index: usize) -> HistoryKey {
         let (&[first_word, high, low, ..], _) = self.split_row(index);
         HistoryKey::new((first_word >> 48) as u8, (first_word >> 32) as u16, high, low)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_entry(&self, index: usize) -> HistoryEntry<'_> {
         let (&[first_word, _, _, revision, time_ms, key_time, text_range], fields) = self.split_row(index);
         let [field_count, kind, indexing, ..] = first_word.to_le_bytes();

@@ -18,24 +18,25 @@ impl BloomFilter {
         Self { bytes: vec![0; Self::compute_bytes(key_count)] }
     }
 
-    /// Returns the index and mask of each of the key's bytes. The high bits of `hash` select the block, and the low
-    /// 40 bits the positions in it.
-    fn list_probes(&self, hash: u64) -> [(usize, u8); 8] {
+    /// The high bits of `hash` select the block, and the low 40 bits a bit in each of its words.
+    #[inline]
+    fn compute_probe(&self, hash: u64) -> (usize, [u32; 8]) {
         let block_index = ((u128::from(hash) * (self.bytes.len() / BLOCK_BYTES) as u128) >> 64) as usize;
-        std::array::from_fn(|word_index| {
-            let bit_index = (hash >> (5 * word_index)) as usize % 32;
-            (block_index * BLOCK_BYTES + 4 * word_index + bit_index / 8, 1 << (bit_index % 8))
-        })
+        (8 * block_index, std::array::from_fn(|word_index| 1 << ((hash >> (5 * word_index)) % 32)))
     }
 
+    #[inline]
     pub fn insert(&mut self, hash: u64) {
-        self.list_probes(hash).into_iter().for_each(|(index, mask)| self.bytes[index] |= mask);
+        let (word_index, masks) = self.compute_probe(hash);
+        for (word, mask) in self.bytes.as_chunks_mut().0[word_index..][..8].iter_mut().zip(masks) {
+            *word = (u32::from_le_bytes(*word) | mask).to_le_bytes();
+        }
     }
 
+    #[inline]
     pub fn may_contain(&self, hash: u64) -> bool {
-        self.list_probes(hash)
-            .iter()
-            .fold(0, |missing_bits, &(index, mask)| missing_bits | mask & !self.bytes[index])
-            == 0
+        let (word_index, masks) = self.compute_probe(hash);
+        let words = self.bytes.as_chunks().0[word_index..][..8].iter().zip(masks);
+        words.fold(0, |missing_bits, (word, mask)| missing_bits | mask & !u32::from_le_bytes(*word)) == 0
     }
 }

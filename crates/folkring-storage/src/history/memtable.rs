@@ -42,7 +42,7 @@ pub(super) fn prefetch_entries(chunks: &[Arc<Chunk>], entry_indexes: &[u32]) {
 
 /// Prefetches the cache lines of a row of usual size at `start`, which may be any address.
 #[inline]
-fn prefetch_words(start: *const u64) {
+pub(super) fn prefetch_words(start: *const u64) {
     for offset in [0, PREFETCH_WORD_COUNT / 2, PREFETCH_WORD_COUNT] {
         branches::prefetch_read_data::<u64, 0>(start.wrapping_add(offset));
     }

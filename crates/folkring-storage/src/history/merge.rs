@@ -9,12 +9,12 @@ use std::{
 
 use super::{
     entry::{HistoryEntry, HistoryKey, Rows},
-    memtable::{Chunk, get_key, locate_entry, prefetch_entries},
+    memtable::{Chunk, get_key, locate_entry, prefetch_entries, prefetch_words},
     run::{RunFile, read_block},
 };
 use crate::{Result, record::RecordReader};
 
-const PREFETCH_ENTRY_COUNT: usize = 32;
+const PREFETCH_ENTRY_COUNT: usize = 8;
 
 #[derive(Debug)]
 enum Source {
@@ -34,7 +34,7 @@ enum Source {
 
 impl Source {
     /// Moves to the next entry and returns its key.
-    #[inline]
+    #[inline(always)]
     fn read_next_key(&mut self) -> Result<Option<HistoryKey>> {
         match self {
             Self::Closed => Ok(None),
@@ -46,13 +46,20 @@ impl Source {
                     }
                     *next_index = 0;
                 }
+                // Other runs are read before the next row of this one, which leaves time to load it.
+                if let Some(&start) = rows.starts.get(*next_index + 1) {
+                    prefetch_words(rows.words.as_ptr().wrapping_add(start as usize));
+                }
                 *next_index += 1;
                 Ok(Some(rows.get_key(*next_index - 1)))
             }
             Self::Memory { chunks, remaining_indexes, entry_index } => {
                 if remaining_indexes.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
-                    let count = remaining_indexes.len().min(PREFETCH_ENTRY_COUNT);
-                    prefetch_entries(chunks, &remaining_indexes.as_slice()[..count]);
+                    // The group after the next, so that it arrives while the next is read.
+                    prefetch_entries(
+                        chunks,
+                        remaining_indexes.as_slice().chunks(PREFETCH_ENTRY_COUNT).nth(1).unwrap_or_default(),
+                    );
                 }
                 Ok(remaining_indexes.next().map(|index| {
                     *entry_index = index;
@@ -62,7 +69,7 @@ impl Source {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_current_entry(&self) -> HistoryEntry<'_> {
         let (rows, row_index) = match self {
             Self::Closed => unreachable!("a closed source is not queued"),
@@ -135,7 +142,7 @@ impl MergeCursor {
     }
 
     /// After an error the cursor must be discarded.
-    #[inline]
+    #[inline(always)]
     pub fn read_entry(&mut self) -> Result<Option<HistoryEntry<'_>>> {
         loop {
             while let Some((run, source_index)) = self.unopened_runs.pop_if(|(run, _)| {

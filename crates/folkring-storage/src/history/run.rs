@@ -196,6 +196,8 @@ pub struct RunWriter {
     /// Whether the file includes `filter`.
     pub(super) stores_filter: bool,
     written_filter_bytes: usize,
+    /// They enter the filter together, so that their cache misses overlap.
+    block_hashes: Vec<u64>,
 }
 
 impl RunWriter {
@@ -211,14 +213,17 @@ impl RunWriter {
             filter: None,
             stores_filter: false,
             written_filter_bytes: 0,
+            block_hashes: Vec::new(),
         }
     }
 
     /// Keys must be written in ascending order.
-    #[inline]
+    #[inline(always)]
     pub fn write_entry(&mut self, entry: &HistoryEntry<'_>) -> Result<()> {
         match self.last_key.replace(entry.key) {
-            Some(last_key) => assert!(last_key < entry.key, "key {:?} follows {last_key:?}", entry.key),
+            Some(last_key) => {
+                assert!(last_key < entry.key, "key {:?} follows {:?}", { entry.key }, { last_key })
+            }
             None => self.footer.first_key = entry.key,
         }
         extend_range(&mut self.footer.revisions, entry.revision);
@@ -228,9 +233,7 @@ impl RunWriter {
                 Some(time_s) => self.footer.key_times_s.insert(time_s),
                 None => self.footer.has_key_without_time = true,
             }
-            if let Some(filter) = &mut self.filter {
-                filter.insert(entry.key.compute_hash());
-            }
+            self.block_hashes.extend(self.filter.is_some().then(|| entry.key.compute_hash()));
         }
         self.block.push_entry(entry);
         let weight = if entry.key.is_in_index() { INDEX_BLOCK_DIVISOR } else { 1 };
@@ -242,6 +245,9 @@ impl RunWriter {
     /// Writes the pending entries, and then the index page if it lists `page_block_count` blocks.
     fn write_block(&mut self, page_block_count: usize) -> Result<()> {
         let Some(last_key) = self.last_key else { return Ok(()) };
+        if let Some(filter) = &mut self.filter {
+            self.block_hashes.drain(..).for_each(|hash| filter.insert(hash));
+        }
         if self.block.entry_count() > 0 {
             let offset = self.writer.write_record(&self.block.take_block())?;
             self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() });

@@ -179,6 +179,22 @@ impl Archive {
         Ok(self.segments.insert(id, Arc::new(run)))
     }
 
+    /// Reads the footer of every segment, and checks that each of their parts exists with its full length.
+    pub fn check_segments(&self, catalog_ids: impl IntoIterator<Item = CatalogId>) -> Result<()> {
+        let mut segments = BTreeMap::new();
+        for id in catalog_ids {
+            segments
+                .extend(self.list_segments(id, &|_| true)?.into_iter().map(|entry| (entry.object, entry)));
+        }
+        for (object, entry) in segments {
+            self.open_segment(&entry)?;
+            if let Object::Segment { id, file_length, .. } = object {
+                ObjectFile::new(self.store.clone(), &format_segment_name(id)).check_length(file_length)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn open_segments(
         &self,
         id: CatalogId,

@@ -3,7 +3,7 @@
 use folkring_book::store::{StoredOffer, take_want};
 use folkring_book::{
     CompactString, Effect, Fill, Good, MemberFill, MemberId, OfferId, OfferIdentity, OfferState, OfferStatus,
-    Receipt, RequestId, Revision, Slot, UnixMillis, Want,
+    Operation, Receipt, RequestId, Revision, Slot, UnixMillis, Want,
 };
 use folkring_storage::HistoryEntry;
 
@@ -143,11 +143,18 @@ pub enum ResultContent {
 }
 
 pub fn decode_result(mut entry: HistoryEntry<'_>) -> (ResultEntry, ResultContent) {
-    let body_hash = (entry.kind & HAS_BODY_HASH != 0).then(|| take_fields::<1>(&mut entry)[0]);
+    let mut body_hash = (entry.kind & HAS_BODY_HASH != 0).then(|| take_fields::<1>(&mut entry)[0]);
     let build_content = |result| ResultContent::Complete(Box::new(result));
     let content = match entry.kind & KIND_MASK {
         OFFER_RESULT | POST_RESULT => {
             build_content(Ok(Effect::Offer(take_offer(&mut entry, None).into_offer())))
+        }
+        OWNER_FILL_RESULT => {
+            let ([quantity], offer) = (take_fields(&mut entry), take_offer(&mut entry, None).into_offer());
+            let operation =
+                Operation::Fill { member_id: offer.member_id, offer_id: offer.offer_id, quantity };
+            body_hash.get_or_insert_with(|| operation.compute_body_hash(&mut Vec::new()));
+            build_content(Ok(Effect::Offer(offer)))
         }
         CANCEL_RESULT => {
             let [age, was_closed] = take_fields(&mut entry);

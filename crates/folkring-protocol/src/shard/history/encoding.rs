@@ -9,15 +9,15 @@
 //! spend   = age version_age give_good give_quantity
 //! fill    = spend [receive_good receive_quantity proposal_id]
 //! receipt = proposal_id (member spend)*                        text: the solver
-//! result  = [body_hash] (offer | age was_closed | nothing)     text: a rejection
+//! result  = [body_hash] (offer | fill_quantity offer | age was_closed | nothing)     text: a rejection
 //! ```
 //!
 //! A loop's result has no data but its revision, which is the key of its receipt, and a cancel's result refers to the
 //! closed offer. A proposal id is three fields if it is a UUID, and otherwise precedes the text. The ledger hashes
 //! these entries, so they must not depend on anything but the log.
 
-use folkring_book::store::{OfferRecord, take_want};
-use folkring_book::{Fill, OfferId, OfferState, OfferStatus, Revision, UnixMillis};
+use folkring_book::store::OfferRecord;
+use folkring_book::{Fill, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want};
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryStore, Indexing};
 
 use super::keys::{
@@ -25,7 +25,7 @@ use super::keys::{
 };
 use super::ledger::SlotHashes;
 use crate::batch::{Detail, EncodedLoop, Spend, Transaction};
-use crate::codec::{append_value, take_slice, take_varint};
+use crate::codec::{append_value, take_slice, take_value, take_varint};
 
 // The kinds of entries, in the low bits.
 pub(super) const KIND_MASK: u8 = 15;
@@ -39,6 +39,7 @@ pub(super) const CLOSED_OFFER: u8 = 6;
 pub(super) const OWNER_FILL: u8 = 7;
 pub(super) const LOOP_FILL: u8 = 8;
 pub(super) const RECEIPT: u8 = 9;
+pub(super) const OWNER_FILL_RESULT: u8 = 10;
 pub(super) const HAS_BODY_HASH: u8 = 16;
 pub(super) const HAS_UUID: u8 = 32;
 /// The first byte of an encoded `RequestId` that is a UUID.
@@ -81,6 +82,7 @@ pub struct EntryWriter<'a> {
     kind: u8,
     fields: Vec<u64>,
     text: Vec<u8>,
+    scratch: Vec<u8>,
 }
 
 impl<'a> EntryWriter<'a> {
@@ -93,6 +95,7 @@ impl<'a> EntryWriter<'a> {
             kind: 0,
             fields: Vec::with_capacity(48),
             text: Vec::new(),
+            scratch: Vec::new(),
         }
     }
 
@@ -123,11 +126,9 @@ impl<'a> EntryWriter<'a> {
 
     /// `identity` is an encoded `OfferIdentity`. The encoded `Wants` follow it, unless they are in `wants`.
     fn push_offer(&mut self, ages: [u64; 2], state: &OfferState, mut identity: &[u8], wants: Option<&[u8]>) {
-        let [member_id, give_good, reference_length] = [(); 3].map(|()| take_varint(&mut identity));
-        self.text.extend_from_slice(take_slice(&mut identity, reference_length));
-        let wants = &mut wants.unwrap_or(identity);
-        let (want_count, want) = (take_varint(wants), take_want(wants));
-        self.text.extend_from_slice(wants);
+        let (member_id, give_good, reference): (u64, u64, &[u8]) = take_value(&mut identity);
+        let (wants, reference_length) = (&mut wants.unwrap_or(identity), reference.len() as u64);
+        let (want_count, want): (u64, Want) = take_value(wants);
         let filled_quantity = if state.status == OfferStatus::Filled { 0 } else { state.filled_quantity };
         self.fields.extend([
             ages[0],
@@ -142,6 +143,8 @@ impl<'a> EntryWriter<'a> {
         if (state.lot_size, state.minimum_fill, expiry, reference_length, want_count) != (0, 0, None, 0, 1) {
             self.fields.extend([state.lot_size, state.minimum_fill, reference_length, want_count]);
             self.fields.extend(expiry);
+            self.text.extend_from_slice(reference);
+            self.text.extend_from_slice(wants);
         }
     }
 
@@ -208,19 +211,34 @@ impl<'a> EntryWriter<'a> {
         self.insert_entry(key, RECEIPT, Indexing::Point, id_time_s);
     }
 
-    /// `filled_offer` is the offer after the transaction, if that is an owner's fill.
+    /// `offer` is the offer after an owner's fill, and optionally that after a cancel.
     pub fn insert_result(
         &mut self,
         key: HistoryKey,
         id_time_s: Option<u64>,
         transaction: &Transaction,
-        filled_offer: Option<&OfferRecord>,
+        offer: Option<&OfferRecord>,
     ) {
         if let Detail::Loop { body } = transaction.detail {
             let receipt_key = build_revision_key(Table::Receipts, parse_key(key).0, self.revision);
             self.insert_receipt(receipt_key, id_time_s, transaction, body);
         }
-        if let Some(body_hash) = transaction.request.and_then(|request| request.body_hash) {
+        let implied_operation = offer.and_then(|record| {
+            let (member_id, offer_id) = (record.member_id(), record.offer_id());
+            match transaction.detail {
+                Detail::OwnerFill => Some(Operation::Fill {
+                    member_id,
+                    offer_id,
+                    quantity: transaction.changes[0].fill_quantity,
+                }),
+                // The entry of an id without a time is hashed, so it must not depend on the optional argument.
+                _ => id_time_s.map(|_| Operation::Cancel { member_id, offer_id }),
+            }
+        });
+        if let Some(body_hash) = transaction.request.and_then(|request| request.body_hash)
+            && implied_operation
+                .is_none_or(|operation| operation.compute_body_hash(&mut self.scratch) != body_hash)
+        {
             self.kind |= HAS_BODY_HASH;
             self.fields.push(body_hash);
         }
@@ -235,10 +253,11 @@ impl<'a> EntryWriter<'a> {
                 if age == 0 { POST_RESULT } else { OFFER_RESULT }
             }
             Detail::OwnerFill => {
-                let record = filled_offer.expect("an owner's request id is in the slot of its offer");
+                let record = offer.expect("an owner's request id is in the slot of its offer");
                 let age = self.compute_age(record.offer_id().post_revision());
+                self.fields.push(transaction.changes[0].fill_quantity);
                 self.push_offer([age, 0], &record.to_state(), record.get_encoded_terms(), None);
-                OFFER_RESULT
+                OWNER_FILL_RESULT
             }
             Detail::Cancel { offer_id } => {
                 assert_eq!(

@@ -54,10 +54,15 @@ impl Default for SlotHashes {
 fn compute_entry_hash(entry: &HistoryEntry<'_>) -> u64 {
     let HistoryEntry { key, revision, time_ms, kind, fields, text, .. } = *entry;
     let prefix = u64::from(kind) << 24 | u64::from(key.table) << 16 | u64::from(key.slot);
-    let mut words: SmallVec<[[u8; 8]; 48]> = SmallVec::new();
-    words.extend_from_slice(&[prefix, key.high, key.low, revision, time_ms].map(u64::to_le_bytes));
-    words.extend(fields.iter().map(|field| field.to_le_bytes()));
-    let hash = xxh3_64(words.as_flattened());
+    const { assert!(cfg!(target_endian = "little"), "stored hashes cover little-endian words") };
+    let hash = xxh3_64(bytemuck::bytes_of(&[
+        prefix,
+        key.high,
+        key.low,
+        revision,
+        time_ms,
+        xxh3_64(bytemuck::cast_slice(fields)),
+    ]));
     if text.is_empty() { hash } else { xxh3_64_with_seed(text, hash) }
 }
 

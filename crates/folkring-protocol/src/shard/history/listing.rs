@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use folkring_book::{Revision, Slot};
+use folkring_book::{MemberFill, Revision, Slot};
 use folkring_storage::{HistoryEntry, HistoryView};
 
 use super::decoding::{decode_fill, decode_receipt};
@@ -13,8 +13,12 @@ use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
 use crate::shard::query::get_slot_start;
 
-/// Each slot of a fills scan costs a seek in every run. One query makes about this many.
-const MAX_FILL_SCAN_SEEK_COUNT: usize = 256;
+/// Each slot of a fills scan costs a seek in every run. A seek decodes a block of about the first
+/// size, and one query about the second in all.
+const BLOCK_BYTES: u64 = 16 << 10;
+const MAX_FILL_SCAN_BYTES: u64 = 8 << 20;
+/// A query whose page is not full reads this many windows of archived slots.
+const MAX_WINDOW_COUNT: usize = 16;
 /// Marks the second word of a cursor whose scan of the slot is in revision order. No revision has this bit.
 const REVISION_ORDER_FLAG: u64 = 1 << 63;
 const REVISION_BITS: u32 = 52;
@@ -49,21 +53,40 @@ impl<K: Ord + Copy, V> LowestItems<K, V> {
     }
 }
 
-/// Lists a slot by member and then revision, with those as the cursor's key. That order needs all files of the slot for
-/// each page, so a slot that has left the local disk is listed by revision and then member instead.
-pub fn read_all_fills(history: &HistoryReader, revision: Revision, scan: Scan) -> ReadResult<ShardReply> {
-    let ScanCursor { slot: first_slot, key: (high, low) } = scan.cursor;
-    // Fills are hashed, so a slot without hashes has none in the archive.
-    let is_evicted = |slot| {
-        history
-            .coverage
-            .find_evicted_slot(slot, 0)
-            .is_some_and(|archived| archived.hashes != Default::default())
-    };
-    if low & REVISION_ORDER_FLAG != 0 || (high, low) == (0, 0) && is_evicted(first_slot) {
-        return read_fills_by_revision(history, revision, scan);
+/// Fills are hashed, so a slot without hashes has none in the archive.
+fn may_have_evicted_fills(history: &HistoryReader, slot: Slot) -> bool {
+    history.coverage.find_evicted_slot(slot, 0).is_some_and(|archived| archived.hashes != Default::default())
+}
+
+/// Lists a slot by member and then revision. That order needs all files of the slot for each page, so a slot that has
+/// left the local disk is listed by revision and then member instead.
+pub fn read_all_fills(history: &HistoryReader, revision: Revision, mut scan: Scan) -> ReadResult<ShardReply> {
+    let (mut fills, mut window_count, mut was_by_member) = (Vec::new(), 0, false);
+    while scan.limit > 0 && scan.cursor.slot < scan.end_slot && window_count < MAX_WINDOW_COUNT {
+        let ScanCursor { slot, key } = scan.cursor;
+        let is_by_revision =
+            key.1 & REVISION_ORDER_FLAG != 0 || key == (0, 0) && may_have_evicted_fills(history, slot);
+        if std::mem::replace(&mut was_by_member, !is_by_revision) && !is_by_revision {
+            break;
+        }
+        let read_fills = if is_by_revision { read_fills_by_revision } else { read_fills_by_member };
+        let (new_fills, cursor) = read_fills(history, revision, scan)?;
+        scan = Scan { cursor, limit: scan.limit - new_fills.len() as u32, ..scan };
+        window_count += usize::from(is_by_revision);
+        fills.extend(new_fills);
     }
-    let slot_count = MAX_FILL_SCAN_SEEK_COUNT.div_ceil(history.local.list_data_runs().count() + 1);
+    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor: scan.cursor })
+}
+
+type FillPage = (Vec<MemberFill>, ScanCursor);
+
+/// The cursor's key is a member id and a revision.
+fn read_fills_by_member(history: &HistoryReader, revision: Revision, scan: Scan) -> ReadResult<FillPage> {
+    let ScanCursor { slot: first_slot, key: (high, low) } = scan.cursor;
+    let is_evicted = |slot| may_have_evicted_fills(history, slot);
+    let slot_bytes: u64 =
+        history.local.list_data_runs().map(|run| run.extent().file_length.min(BLOCK_BYTES)).sum();
+    let slot_count = MAX_FILL_SCAN_BYTES.div_ceil(slot_bytes.max(1)) as usize;
     let slots = (first_slot.0..scan.end_slot.0).map(Slot).take(slot_count);
     let slots: Vec<_> = slots.take_while(|&slot| slot == first_slot || !is_evicted(slot)).collect();
     let build_range = |&slot: &Slot| {
@@ -88,11 +111,11 @@ pub fn read_all_fills(history: &HistoryReader, revision: Revision, scan: Scan) -
         ControlFlow::Continue(())
     })?;
     let next_cursor = next_cursor.unwrap_or(get_slot_start(Slot(first_slot.0 + slots.len() as u16)));
-    Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor })
+    Ok((fills, next_cursor))
 }
 
 /// The cursor's first word is a revision and the high bits of a member id. The second is the flag and the other bits.
-fn read_fills_by_revision(history: &HistoryReader, revision: Revision, scan: Scan) -> ReadResult<ShardReply> {
+fn read_fills_by_revision(history: &HistoryReader, revision: Revision, scan: Scan) -> ReadResult<FillPage> {
     const SHIFT: u32 = u64::BITS - REVISION_BITS;
     let ScanCursor { slot, key: (high, low) } = scan.cursor;
     let first_key = (high >> SHIFT, high << REVISION_BITS | (low % (1 << REVISION_BITS)));
@@ -118,7 +141,7 @@ fn read_fills_by_revision(history: &HistoryReader, revision: Revision, scan: Sca
     };
     let next_key = fills.next_key.filter(|key| key.0 <= revision.0);
     let next_cursor = next_key.map_or(get_slot_start(Slot(slot.0 + 1)), build_cursor);
-    Ok(ShardReply::Scan { items: ScanItems::Fills(fills.items.into_values().collect()), next_cursor })
+    Ok((fills.items.into_values().collect(), next_cursor))
 }
 
 /// Lists up to `limit` entries of `slots` in a `table` that is ordered by revision, after `after_revision` and up to
