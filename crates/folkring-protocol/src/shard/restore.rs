@@ -34,7 +34,7 @@ pub enum RestoreError {
     )]
     ArchiveMissing,
     #[error("the backup refers to history that cannot be read at the --archive location: {0}")]
-    ArchiveUnreadable(std::io::Error),
+    ArchiveUnreadable(StorageError),
 }
 
 /// Describes the state of any set of slots, whatever shards hold them.
@@ -192,11 +192,12 @@ impl ClusterRestore {
     /// A cluster that cannot read its archive would lack old fills and results.
     fn check_archive(&self) -> Result<(), RestoreError> {
         let slots = self.shards.iter().flat_map(|(state, _)| state.ledger.coverage.slots.values());
-        for catalog_id in BTreeSet::from_iter(slots.map(|archived| archived.catalog_id)) {
-            let archive = self.archive.as_ref().ok_or(RestoreError::ArchiveMissing)?;
-            archive.read_catalog(catalog_id).map_err(RestoreError::ArchiveUnreadable)?;
+        let catalog_ids = BTreeSet::from_iter(slots.map(|archived| archived.catalog_id));
+        if catalog_ids.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let archive = self.archive.as_ref().ok_or(RestoreError::ArchiveMissing)?;
+        archive.check_segments(catalog_ids).map_err(RestoreError::ArchiveUnreadable)
     }
 
     /// `revision` is the last one that was restored.

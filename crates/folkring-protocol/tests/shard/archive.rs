@@ -204,6 +204,10 @@ fn backup_refers_to_the_archive_and_restores_only_with_it() {
     assert!(matches!(restore_replicas(&target, 0), Err(RestoreError::ArchiveMissing)));
     target.archive = Some(Arc::default());
     assert!(matches!(restore_replicas(&target, 0), Err(RestoreError::ArchiveUnreadable(_))));
+    let mut objects = source.get_archive().objects.lock().clone();
+    objects.retain(|name, _| !name.contains("segments"));
+    *target.get_archive().objects.lock() = objects;
+    assert!(matches!(restore_replicas(&target, 0), Err(RestoreError::ArchiveUnreadable(_))));
     target.archive = source.archive.clone();
     (0..3).for_each(|rank| restore_replicas(&target, rank).unwrap());
     generator.position = Position::from_epoch(1);
