@@ -4,6 +4,7 @@
 //! counterexample with all guards and a counterexample without each, which shows that the model is detailed
 //! enough to need the guard. A model is no proof of the implementation; the simulator tests that.
 
+pub mod cache;
 pub mod lost_log;
 pub mod machine_log;
 pub mod old_disk;

@@ -1,53 +1,75 @@
-//! Measures one of 12 proxies at the load of scale 10, and the bytes of its messages.
+//! Measures the CPU time of a proxy and the memory of its cache, with the book of scale 10, and the bytes of its messages.
 //!
-//! `cargo run --release -p folkring-protocol --example proxy_benchmark`
+//! `cargo run --release -p folkring-protocol --example proxy_benchmark -- [hits|text-ids|no-cache] [OFFER_COUNT]`
 //!
 //! The certifier is real. Replicas report that every offer is unchanged. Receiving and sending are not included.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use bytes::Bytes;
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::*;
-use folkring_protocol::batch::TransactionWriter;
+use folkring_protocol::batch::{CommittedBatch, Position, TransactionWriter};
 use folkring_protocol::certification::{Durability, VerdictBatch, VerdictWriter};
 use folkring_protocol::codec::{append_value, decode_values};
 use folkring_protocol::gateway::PreparedWrite;
 use folkring_protocol::message::Origin;
-use folkring_protocol::proxy::Proxy;
+use folkring_protocol::proxy::{Cache, Proxy};
 use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
+use folkring_protocol::stream::{PublisherMessage, SubscriberMessage};
 use folkring_protocol::task::Task;
 use folkring_protocol::topology::plan_cluster;
-use folkring_protocol::validation::{Answer, Check, ValidationPart, ValidationReply, append_offer_answer};
+use folkring_protocol::validation::{
+    Answer, CachePage, Check, PageCursor, ValidationPart, ValidationReply, append_offer_answer,
+    append_page_offer,
+};
 use folkring_protocol::{Action, Context, Message, NodeId, Role, RoleMachine, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TICK: Duration = Duration::from_millis(28);
-const TICK_COUNT: u64 = 1_000;
-const REQUESTS_PER_TICK: u64 = 900;
-const OFFER_COUNT: u64 = 60_000_000;
+const TICK: Duration = Duration::from_millis(6);
+const TICK_COUNT: u64 = 3_000;
+const REQUESTS_PER_TICK: u64 = 500;
+const OFFERS_PER_PAGE: u64 = 2_000;
+/// About a third of the transactions are posts.
+const REVISIONS_PER_OFFER: u64 = 3;
 const LOG_TIME: UnixMillis = 1_800_000_000_000;
 /// Every other node.
 const PEER: NodeId = NodeId(1);
 
-fn build_offer(version: Revision) -> StoredOffer {
-    let member_id = MemberId(version.0 / 2);
+/// Every third offer has been filled.
+fn build_offer(post_revision: Revision, offer_count: u64) -> StoredOffer {
+    let member_id = MemberId(post_revision.0 / REVISIONS_PER_OFFER / 2);
+    let (version, filled_quantity) = match (post_revision.0 / REVISIONS_PER_OFFER) % 3 {
+        0 => (Revision(post_revision.0.midpoint(offer_count * REVISIONS_PER_OFFER)), 400),
+        _ => (post_revision, 0),
+    };
     StoredOffer {
-        offer_id: OfferId::new(version, member_id.slot()),
-        state: OfferState { version, terms_version: version, quantity: 1_200, ..Default::default() },
+        offer_id: OfferId::new(post_revision, member_id.slot()),
+        state: OfferState {
+            version,
+            terms_version: post_revision,
+            quantity: 1_200,
+            filled_quantity,
+            ..Default::default()
+        },
         identity: OfferIdentity { member_id, give_good: Good(9_999), ..Default::default() },
         wants: [Want { good: Good(9_999), limit_give: 1_000_000, limit_receive: 900_000 }].into(),
     }
 }
 
-fn draw_task(random: &mut ChaCha8Rng) -> Task {
+fn draw_task(random: &mut ChaCha8Rng, offer_count: u64, id_time: Option<UnixMillis>) -> Task {
     let (kind, leg_count, id_suffix) =
-        (random.random_range(0..36), random.random_range(3..7), random.random::<u32>());
-    let mut draw_offer = || build_offer(Revision(random.random_range(1..OFFER_COUNT))).into_offer();
+        (random.random_range(0..36), random.random_range(3..7), random.random::<u64>() >> 16);
+    let mut draw_offer = || {
+        build_offer(Revision(random.random_range(1..offer_count) * REVISIONS_PER_OFFER), offer_count)
+            .into_offer()
+    };
     let Offer { offer_id, member_id, give_good, quantity, wants, .. } = draw_offer();
     let operation = match kind {
         0..13 => Operation::Post(OfferTerms { member_id, give_good, quantity, wants, ..Default::default() }),
@@ -66,34 +88,30 @@ fn draw_task(random: &mut ChaCha8Rng) -> Task {
             Operation::Propose(Proposal { legs: legs.take(leg_count).collect(), ..Default::default() })
         }
     };
-    let uuid = format!("{:08x}-{:04x}-7000-8000-{id_suffix:012x}", LOG_TIME >> 16, LOG_TIME as u16);
+    let id = match id_time {
+        Some(time) => format!("{:08x}-{:04x}-7000-8000-{id_suffix:012x}", time >> 16, time as u16),
+        None => format!("id-{id_suffix}"),
+    };
     let request =
-        WriteRequest { subject: "bench-fleet-60".into(), request_id: uuid.as_str().into(), operation };
+        WriteRequest { subject: "bench-fleet-60".into(), request_id: id.as_str().into(), operation };
     Task::Write(PreparedWrite::new(request, &mut Vec::new()).expect("the request is well-formed"))
 }
 
-fn answer_part(part: &ValidationPart, revision: Revision) -> ValidationReply {
-    let mut answers = Vec::new();
-    for check in decode_values(&part.checks) {
-        match check {
-            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => {
-                append_offer_answer(
-                    &mut answers,
-                    check,
-                    &OfferRecord::new(build_offer(offer_id.post_revision())),
-                );
-            }
-            _ => append_value(&mut answers, &Answer::IdAbsent),
-        }
-    }
-    let position = folkring_protocol::batch::Position { revision, ..Default::default() };
-    ValidationReply { replica: part.replica, position, log_time: LOG_TIME, answers: Some(answers.into()) }
+fn read_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("the time is positive")
 }
 
 struct Benchmark {
     proxy: Proxy,
     context: Context,
     certifier: Certifier,
+    offer_count: u64,
+    has_text_ids: bool,
+    position: Position,
+    subscription_id: Option<u64>,
+    unpublished_batches: Vec<CommittedBatch>,
+    page_count: u64,
+    change_count: usize,
     durations: BTreeMap<&'static str, Vec<Duration>>,
     byte_counts: BTreeMap<&'static str, usize>,
 }
@@ -101,30 +119,109 @@ struct Benchmark {
 impl Benchmark {
     /// Delivers `messages`, and returns the replies to what the proxy sends.
     fn run_stage(&mut self, name: &'static str, messages: Vec<Message>) -> Vec<Message> {
-        let start = Instant::now();
+        let start = read_thread_time();
         messages.into_iter().for_each(|message| self.proxy.handle_message(&mut self.context, PEER, message));
         self.proxy.poll(&mut self.context);
-        self.durations.entry(name).or_default().push(start.elapsed());
+        self.durations.entry(name).or_default().push(read_thread_time() - start);
         let actions: Vec<_> = self.context.drain_actions().collect();
         actions.into_iter().filter_map(|action| self.build_reply(action)).collect()
     }
 
+    /// Like a real page, it has offers of all ages. They are not those of the cursor's slots.
+    fn build_page(&mut self, cursor: PageCursor) -> CachePage {
+        let (total_count, mut offers) = (self.offer_count.div_ceil(OFFERS_PER_PAGE), Vec::new());
+        let has_offers = self.page_count < total_count;
+        for index in (self.page_count..self.offer_count).step_by(total_count as usize).filter(|_| has_offers)
+        {
+            let record =
+                OfferRecord::new(build_offer(Revision((index + 1) * REVISIONS_PER_OFFER), self.offer_count));
+            append_page_offer(
+                &mut offers,
+                (record.offer_id(), record.to_state(), record.get_encoded_terms()),
+            );
+        }
+        self.page_count += 1;
+        CachePage {
+            offers: offers.into(),
+            next_id: has_offers.then_some(cursor.first_id),
+            served_slots: (0..SLOT_COUNT as u16).map(Slot).collect(),
+            ..Default::default()
+        }
+    }
+
+    fn answer_part(&mut self, part: &ValidationPart) -> ValidationReply {
+        let mut answers = Vec::new();
+        for check in decode_values(&part.checks) {
+            match check {
+                Check::Leg { offer_id, .. } | Check::Offer(offer_id) => {
+                    let record = OfferRecord::new(build_offer(offer_id.post_revision(), self.offer_count));
+                    append_offer_answer(&mut answers, check, &record);
+                }
+                Check::CachePage(cursor) => {
+                    append_value(&mut answers, &Answer::CachePage(self.build_page(cursor).into()))
+                }
+                _ => append_value(&mut answers, &Answer::IdAbsent),
+            }
+        }
+        ValidationReply {
+            replica: part.replica,
+            position: self.position,
+            log_time: LOG_TIME,
+            answers: Some(answers.into()),
+        }
+    }
+
+    fn publish_batches(&mut self) -> Option<Message> {
+        let batches = std::mem::take(&mut self.unpublished_batches);
+        Some(Message::FromPublisher(PublisherMessage::Batches {
+            subscription_id: self.subscription_id?,
+            batches,
+            sent_index: self.position.index,
+            end: self.position,
+            depth: 0,
+            clock: Default::default(),
+            map_version: self.context.map().version,
+        }))
+    }
+
+    fn append_entry(&mut self, transactions: Bytes) {
+        let previous = self.position;
+        self.position = Position { index: previous.index + 1, revision: self.certifier.revision(), hash: 0 };
+        let log_time = LOG_TIME + previous.index * TICK.as_millis() as u64;
+        let batch =
+            CommittedBatch { previous, position: self.position, log_time, control: None, transactions };
+        batch.visit_transactions(|transaction| self.change_count += transaction.changes.len());
+        self.unpublished_batches.push(batch);
+    }
+
+    fn warm_cache(&mut self) {
+        let mut messages = vec![Message::Leader { term: 1, leader: PEER }];
+        while self.context.settings.proxy_cache_bytes > 0 && !self.proxy.cache().is_some_and(Cache::is_warm) {
+            self.context.now = self.context.now + TICK;
+            messages.extend(self.publish_batches());
+            messages = self.run_stage("pages", messages);
+        }
+        self.byte_counts.clear();
+    }
+
+    fn count_bytes(&mut self, name: &'static str, bytes: &[u8]) {
+        *self.byte_counts.entry(name).or_default() += bytes.len();
+    }
+
     fn build_reply(&mut self, action: Action) -> Option<Message> {
         let Action::Send { message, .. } = action else { return None };
-        let mut count_bytes = |name, bytes: &[u8]| *self.byte_counts.entry(name).or_default() += bytes.len();
         match message {
             Message::Validate { round, parts } => {
-                let replies: Vec<_> =
-                    parts.iter().map(|part| answer_part(part, self.certifier.revision())).collect();
-                parts.iter().for_each(|part| count_bytes("checks", &part.checks));
+                let replies: Vec<_> = parts.iter().map(|part| self.answer_part(part)).collect();
+                parts.iter().for_each(|part| self.count_bytes("checks", &part.checks));
                 replies
                     .iter()
                     .flat_map(|reply| &reply.answers)
-                    .for_each(|bytes| count_bytes("answers", bytes));
+                    .for_each(|bytes| self.count_bytes("answers", bytes));
                 Some(Message::Validated { round, replies })
             }
             Message::Certify { name, term, candidates, .. } => {
-                let (map, mut verdicts) = (self.context.map(), VerdictWriter::default());
+                let (map, mut verdicts) = (self.context.map().clone(), VerdictWriter::default());
                 let (slot_owners, shard_refusals) = (&map.slot_owners, &vec![None; map.shards.len()]);
                 let (transactions, mut shard_revisions) =
                     (&mut TransactionWriter::default(), vec![Revision(0); map.shards.len()]);
@@ -144,8 +241,9 @@ impl Benchmark {
                     },
                 );
                 let (verdicts, commit_revision) = (verdicts.into_bytes(), self.certifier.revision());
-                count_bytes("candidates", &candidates);
-                count_bytes("verdicts", &verdicts);
+                self.count_bytes("candidates", &candidates);
+                self.count_bytes("verdicts", &verdicts);
+                self.append_entry(transactions.take_bytes());
                 let durability = Durability { map_version: map.version, shard_revisions };
                 Some(Message::Verdicts(VerdictBatch {
                     name,
@@ -158,7 +256,11 @@ impl Benchmark {
                 }))
             }
             Message::Responses { responses, .. } => {
-                count_bytes("responses", &responses);
+                self.count_bytes("responses", &responses);
+                None
+            }
+            Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, .. }) => {
+                self.subscription_id = Some(subscription_id);
                 None
             }
             _ => None,
@@ -167,8 +269,10 @@ impl Benchmark {
 
     fn run_tick(&mut self, tick: u64) {
         let (random, mut submissions) = (&mut ChaCha8Rng::seed_from_u64(tick), Vec::new());
-        (0..REQUESTS_PER_TICK)
-            .for_each(|ticket| append_value(&mut submissions, &(ticket, draw_task(random))));
+        let id_time = (!self.has_text_ids).then_some(LOG_TIME + tick * TICK.as_millis() as u64);
+        (0..REQUESTS_PER_TICK).for_each(|ticket| {
+            append_value(&mut submissions, &(ticket, draw_task(random, self.offer_count, id_time)))
+        });
         *self.byte_counts.entry("submissions").or_default() += submissions.len();
         self.context.now = self.context.now + TICK;
         let (origin, submissions) = (Origin { gateway: PEER, incarnation: 1 }, submissions.into());
@@ -180,32 +284,64 @@ impl Benchmark {
             submissions,
         };
         let mut messages = vec![Message::Leader { term: 1, leader: PEER }, submit];
-        for name in ["submissions", "answers", "verdicts"] {
-            assert!(!messages.is_empty(), "the proxy has no {name} to receive in tick {tick}");
-            messages = self.run_stage(name, messages);
+        messages = self.run_stage("submissions", messages);
+        if messages.iter().any(|message| matches!(message, Message::Validated { .. })) {
+            messages = self.run_stage("answers", messages);
         }
+        if let Some(batches) = self.publish_batches() {
+            self.run_stage("log", vec![batches]);
+        }
+        assert!(!messages.is_empty(), "the proxy has no verdicts to receive in tick {tick}");
+        self.run_stage("verdicts", messages);
     }
 }
 
 fn main() {
+    let mode = std::env::args().nth(1).unwrap_or("hits".into());
+    assert!(["hits", "text-ids", "no-cache"].contains(&mode.as_str()), "{mode:?} is not a mode");
+    let offer_count =
+        std::env::args().nth(2).map_or(60_000_000, |text| text.parse().expect("OFFER_COUNT is a number"));
     let map = plan_cluster(vec![Default::default(); 1_000], &Default::default()).expect("the size is valid");
     let node_id = map.list_nodes(Role::Proxy).next().expect("a cluster has a proxy");
-    let settings = Settings::for_network();
-    let context = Context::new(node_id, 1, map.into(), settings.clone().into());
+    let mut settings = Settings::default();
+    settings.proxy_cache_bytes *= u64::from(mode != "no-cache");
+    let context = Context::new(node_id, 1, map.into(), settings.into());
+    let position = Position { revision: Revision(offer_count * REVISIONS_PER_OFFER), ..Default::default() };
     let mut benchmark = Benchmark {
         proxy: Proxy::new(&context),
-        certifier: Certifier::new(settings.window_entries, Revision(OFFER_COUNT)),
+        certifier: Certifier::new(context.settings.window_entries, position.revision),
         context,
+        offer_count,
+        has_text_ids: mode == "text-ids",
+        position,
+        subscription_id: None,
+        unpublished_batches: Vec::new(),
+        page_count: 0,
+        change_count: 0,
         durations: BTreeMap::new(),
         byte_counts: BTreeMap::new(),
     };
+    benchmark.warm_cache();
     (1..=TICK_COUNT).for_each(|tick| benchmark.run_tick(tick));
     for (name, mut durations) in benchmark.durations {
-        // The median ignores the ticks during which the thread was descheduled.
-        let median = *durations.select_nth_unstable(TICK_COUNT as usize / 2).1;
-        let (request_time, core_count) = (median / REQUESTS_PER_TICK as u32, median.div_duration_f64(TICK));
-        println!("handling {name}: {request_time:?} per request, {core_count:.3} core");
+        let (unit, unit_count) = match name {
+            "pages" => ("offer", offer_count),
+            "log" => ("change", benchmark.change_count as u64),
+            _ => ("request", TICK_COUNT * REQUESTS_PER_TICK),
+        };
+        durations.sort_unstable();
+        let mean = durations.iter().sum::<Duration>() / unit_count as u32;
+        let [p99, maximum] = [99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
+        println!(
+            "handling {name}: {mean:?} per {unit}; one step takes {p99:?} at p99, and at most {maximum:?}"
+        );
     }
+    benchmark.proxy.publish_counters(&mut benchmark.context);
+    let get_counter = |name| benchmark.context.counters().get(name).copied().unwrap_or(0);
+    let [cached_count, byte_count, eviction_count] =
+        ["proxy_cache_offers", "proxy_cache_bytes", "proxy_cache_evictions"].map(get_counter);
+    let offer_bytes = byte_count as f64 / cached_count.max(1) as f64;
+    println!("cache: {cached_count} offers of {offer_bytes:.1} bytes, {eviction_count} evictions");
     for (name, byte_count) in benchmark.byte_counts {
         println!("{name}: {} bytes per request", byte_count as u64 / (TICK_COUNT * REQUESTS_PER_TICK));
     }

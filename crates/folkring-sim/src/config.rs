@@ -45,6 +45,7 @@ impl SimulationConfig {
             settings: Settings {
                 stale_filter_entries: 1 << 10,
                 window_entries: 1 << 10,
+                proxy_cache_bytes: 16 << 20,
                 ..Settings::default()
             },
             maximum_network_latency: 400,
@@ -146,6 +147,8 @@ impl SimulationConfig {
                 hot_shard_writes_per_s: [1],
             });
         }
+        config.settings.proxy_cache_bytes =
+            select_value(random, &[0, 300, 2_000, 20_000, 16 << 20, 16 << 20]);
         config
     }
 }

@@ -115,6 +115,7 @@ impl Submitter {
     pub(super) fn send_batch(&mut self, context: &mut Context) {
         let Some(batch) = self.open_batch.take() else { return };
         let name = allocate_batch_name(context, &mut self.last_sequence);
+        context.count_event("proxy_batches");
         let candidates = self.encoder.candidates.take_bytes();
         let positions = std::mem::take(&mut self.positions);
         if let Some(leader) = self.leader.leader() {

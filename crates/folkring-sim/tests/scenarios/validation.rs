@@ -1,5 +1,7 @@
 //! Decisions that are based on lagging, uncommitted or superseded state.
 
+mod cache;
+
 use folkring_book::{Effect, MemberId, OfferStatus, OfferTerms, Operation, RejectionReason};
 use folkring_protocol::{Message, Role};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, SECOND, Workload};

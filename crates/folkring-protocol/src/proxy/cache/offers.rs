@@ -436,7 +436,7 @@ mod tests {
                     let terms = vec![step as u8; random.random_range(1..200)];
                     table.insert_offer(offer_id, &state, &[&terms]);
                     expected.insert(offer_id, (state, terms));
-                } else {
+                } else if expected.get(&offer_id).is_none_or(|(state, _)| state.is_open()) {
                     table.update_state(offer_id, update);
                     expected.entry(offer_id).and_modify(|(state, _)| update(state));
                 }
