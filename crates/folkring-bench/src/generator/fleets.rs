@@ -7,7 +7,6 @@
 //! A worker builds the groups that its own fleets start. The copies go to the following fleets of each class, which
 //! run on other generators and write to other gateways.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use folkring_checker::event::{Operation, VersionCheck};
