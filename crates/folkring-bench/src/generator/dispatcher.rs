@@ -1,6 +1,6 @@
 //! Sends requests at their scheduled times, applies the workload's retry policy and records every attempt.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use folkring_checker::event::{Attempt, Edit, Operation, Outcome, RequestKey, Terms};
@@ -22,6 +22,9 @@ const LATE_RESPONSE_LIMIT_US: u64 = 10_000_000;
 const LOAD_TIMEOUT_US: u64 = 5_000_000;
 /// The longest delay between attempts that the workload's policy does not govern.
 const MAX_UNMEASURED_BACKOFF_US: u64 = 500_000;
+/// Such attempts continue until they have a verdict, so during an outage their number would grow with every second.
+/// After an unknown outcome, a worker therefore retries only this many requests at a time.
+const MAX_RESOLVING_COUNT: usize = 128;
 
 /// Receives the events in the life of requests.
 pub(crate) trait Observer {
@@ -60,6 +63,10 @@ pub(crate) struct Dispatcher {
     timers: TimerQueue<RequestHandle>,
     duplicates: DeferredQueue<WaitingDuplicate>,
     due_requests: Vec<RequestHandle>,
+    /// Due retries that wait until `resolving` has fewer than `MAX_RESOLVING_COUNT` requests.
+    unresolved: VecDeque<RequestHandle>,
+    /// Serial numbers, from the attempt until its verdict or the end of its backoff.
+    resolving: BTreeSet<u32>,
     /// Attempts by `tag - first_tag`, which is also the order of their timeouts.
     attempts: VecDeque<Option<OpenAttempt>>,
     first_tag: u64,
@@ -91,6 +98,8 @@ impl Dispatcher {
             timers: TimerQueue::new(),
             duplicates: DeferredQueue::new(),
             due_requests: Vec::new(),
+            unresolved: VecDeque::new(),
+            resolving: BTreeSet::new(),
             attempts: VecDeque::new(),
             first_tag: 1,
             timed_out_attempts: BTreeMap::new(),
@@ -216,10 +225,29 @@ impl Dispatcher {
         self.due_requests.push(handle);
     }
 
+    fn release_retries(&mut self, now_us: u64) {
+        while let Some((_, handle)) = self.timers.pop_due(now_us) {
+            self.resolving.remove(&handle.serial_number);
+            let is_limited = self.is_pending(handle) && {
+                let request = self.get_request(handle);
+                request.is_in_doubt && (request.has_failed || matches!(request.purpose, Purpose::Load))
+            };
+            if is_limited { self.unresolved.push_back(handle) } else { self.due_requests.push(handle) }
+        }
+        while self.resolving.len() < MAX_RESOLVING_COUNT
+            && let Some(handle) = self.unresolved.pop_front()
+        {
+            if self.is_pending(handle) {
+                self.resolving.insert(handle.serial_number);
+                self.due_requests.push(handle);
+            }
+        }
+    }
+
     /// Sends every due request. Returns whether there was any.
     pub fn send_due_requests(&mut self, now_us: u64, observer: &mut impl Observer) -> bool {
+        self.release_retries(now_us);
         let mut handles = std::mem::take(&mut self.due_requests);
-        handles.extend(std::iter::from_fn(|| self.timers.pop_due(now_us)).map(|timer| timer.1));
         // A late response may have ended a request that waits for its retry.
         handles.retain(|&handle| self.is_pending(handle));
         let first_tag = self.first_tag + self.attempts.len() as u64;
@@ -309,6 +337,9 @@ impl Dispatcher {
             observer.handle_failed_attempt(&response, now_us);
             self.schedule_retry(attempt.handle, &response, now_us, observer)
         };
+        if !is_retried {
+            self.resolving.remove(&attempt.handle.serial_number);
+        }
         let index = attempt.handle.index as usize;
         let request = if is_retried { self.requests[index].1.clone() } else { self.requests.remove(index).1 };
         self.record_attempt(request, attempt.sent_at_us, response.outcome, now_us);

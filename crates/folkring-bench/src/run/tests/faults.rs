@@ -103,6 +103,23 @@ fn outage_longer_than_its_deadline_fails_the_run() {
 }
 
 #[test]
+fn attempt_rate_does_not_grow_while_outcomes_stay_unknown() {
+    let (clock, attempt_counts) = (Clock::start_virtual(), Arc::new(Mutex::new([0_u32; 20])));
+    let (outage_start_us, system_clock, counts) =
+        (clock.get_time_us() + 2_000_000, clock.clone(), attempt_counts.clone());
+    let system = create_system(move |_, _| {
+        let second = system_clock.get_time_us().wrapping_sub(outage_start_us) / 1_000_000;
+        counts.lock().get_mut(second as usize).map_or(Action::Execute, |count| {
+            *count += 1;
+            if *count % 2 == 0 { Action::Discard } else { Action::Answer(Outcome::Unknown) }
+        })
+    });
+    run_in_virtual_time(&create_workload(&["duration_s=26"]), &create_options(), system, clock);
+    let counts = *attempt_counts.lock();
+    assert!(counts[19] > 0 && counts[19] < counts[8] * 5 / 4, "attempts per second: {counts:?}");
+}
+
+#[test]
 fn html_report_shows_an_outage_in_its_plot_and_its_table() {
     let report = run_with_outage(&["duration_s=6", PAUSE, "retries.max_attempts=50"], 0.95..3.0, None);
     let (page, plotted_ms) = (report.render_html(), &report.timeline.cleared_p99_ms);
