@@ -112,12 +112,12 @@ impl FairQueue {
         Some(queued)
     }
 
-    fn remove_timed_out(&mut self, now: Instant, tickets: &mut Vec<u64>) {
+    fn remove_timed_out(&mut self, now: Instant, timed_out: &mut Vec<QueuedWrite>) {
         self.queues.retain(|_, (subject_weight, writes)| {
             while let Some(queued) = writes.pop_front_if(|queued| now >= queued.deadline) {
                 *subject_weight -= queued.write.compute_weight();
                 self.weight -= queued.write.compute_weight();
-                tickets.push(queued.ticket);
+                timed_out.push(queued);
             }
             !writes.is_empty()
         });
@@ -183,11 +183,11 @@ impl Admission {
         })
     }
 
-    /// Returns the tickets of the writes that have waited too long.
-    pub(super) fn remove_timed_out(&mut self, now: Instant) -> Vec<u64> {
-        let mut tickets = Vec::new();
-        self.queues.iter_mut().for_each(|queue| queue.remove_timed_out(now, &mut tickets));
-        tickets
+    /// Returns the writes that have waited too long.
+    pub(super) fn remove_timed_out(&mut self, now: Instant) -> Vec<QueuedWrite> {
+        let mut timed_out = Vec::new();
+        self.queues.iter_mut().for_each(|queue| queue.remove_timed_out(now, &mut timed_out));
+        timed_out
     }
 
     pub(super) fn record_completion(&mut self, ticket: u64) {

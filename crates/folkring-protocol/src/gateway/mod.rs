@@ -5,6 +5,8 @@
 
 mod admission;
 mod calls;
+pub mod intake;
+mod joins;
 mod pages;
 mod paths;
 mod proxy_link;
@@ -21,8 +23,9 @@ use std::time::Duration;
 
 use folkring_book::{Refusal, RejectionReason, Revision, WriteResult};
 
-use self::admission::Admission;
 pub use self::admission::WriteClass;
+use self::admission::{Admission, QueuedWrite};
+use self::joins::{Attempt, JoinKey, Joins};
 use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
 use self::proxy_link::{Caller, Completion, ProxyLink};
@@ -45,6 +48,7 @@ struct Statistics {
     /// Stale proposals that the filter let through.
     unfiltered_count: u64,
     overload_refusal_count: u64,
+    joined_count: u64,
 }
 
 pub struct Gateway {
@@ -52,6 +56,7 @@ pub struct Gateway {
     /// Until this time, the revocations in the cluster map are recent enough to serve requests.
     revocations_valid_until: Instant,
     filter: StaleFilter,
+    joins: Joins,
     admission: Admission,
     queue_timeout_pacer: Pacer,
     proxy_link: ProxyLink,
@@ -68,6 +73,7 @@ impl Gateway {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
+            joins: Joins::default(),
             admission: Admission::new(context),
             queue_timeout_pacer: Pacer::default(),
             proxy_link: ProxyLink::default(),
@@ -86,15 +92,26 @@ impl Gateway {
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
         if context.now >= self.revocations_valid_until {
-            return self.answer_write(ticket, WriteResult::Refused(Refusal::Unavailable));
+            return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
         }
-        if self.reject_if_stale(ticket, &write) {
+        if self.reject_if_stale(ticket, None, &write) {
             return;
         }
-        if self.admission.has_capacity(self.proxy_link.in_flight_weight()) {
-            self.proxy_link.submit_task(context, Caller::Write { ticket }, &Task::Write(write));
-        } else if !self.admission.try_enqueue(context, ticket, write) {
-            self.refuse_write(ticket);
+        match self.joins.add_attempt(context, ticket, &write) {
+            Attempt::Joined => self.statistics.joined_count += 1,
+            Attempt::Excess => self.refuse_write(ticket, None),
+            Attempt::First => {
+                let join_key = JoinKey::new(&write);
+                if self.admission.has_capacity(self.proxy_link.in_flight_weight()) {
+                    self.proxy_link.submit_task(
+                        context,
+                        Caller::Write { ticket, join_key },
+                        &Task::Write(write),
+                    );
+                } else if !self.admission.try_enqueue(context, ticket, write) {
+                    self.refuse_write(ticket, join_key);
+                }
+            }
         }
     }
 
@@ -128,21 +145,35 @@ impl Gateway {
         self.subscriber.is_current(context)
     }
 
-    fn reject_if_stale(&mut self, ticket: u64, write: &PreparedWrite) -> bool {
+    fn reject_if_stale(&mut self, ticket: u64, join_key: Option<JoinKey>, write: &PreparedWrite) -> bool {
         let Some(rejection) = self.filter.find_rejection(write) else { return false };
         self.statistics.filtered_count += 1;
-        self.answer_write(ticket, WriteResult::Rejected(rejection));
+        self.answer_write(ticket, join_key, WriteResult::Rejected(rejection));
         true
     }
 
-    fn refuse_write(&mut self, ticket: u64) {
+    fn refuse_write(&mut self, ticket: u64, join_key: Option<JoinKey>) {
         self.statistics.overload_refusal_count += 1;
-        self.answer_write(ticket, WriteResult::Refused(Refusal::Overloaded));
+        self.answer_write(ticket, join_key, WriteResult::Refused(Refusal::Overloaded));
     }
 
     /// Completes a write that was not admitted.
-    fn answer_write(&mut self, ticket: u64, result: WriteResult) {
-        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times: StageTimes::default() });
+    fn answer_write(&mut self, ticket: u64, join_key: Option<JoinKey>, result: WriteResult) {
+        self.complete_write(ticket, join_key, result, StageTimes::default());
+    }
+
+    /// `join_key` is set if retries may have joined the write.
+    fn complete_write(
+        &mut self,
+        ticket: u64,
+        join_key: Option<JoinKey>,
+        result: WriteResult,
+        stage_times: StageTimes,
+    ) {
+        if let Some(key) = join_key {
+            self.joins.record_result(key, &result);
+        }
+        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times });
     }
 
     fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
@@ -165,11 +196,14 @@ impl Gateway {
         context: &mut Context,
         Completion { caller, response, latency, stage_times }: Completion,
     ) {
-        if let Caller::Write { ticket } = caller {
+        if let Caller::Write { ticket, .. } = caller {
             self.admission.record_completion(ticket);
         }
-        let (ticket, result) = match (caller, response) {
-            (Caller::Write { ticket }, Response::Write(result)) => (ticket, result),
+        let (ticket, join_key, result) = match (caller, response) {
+            (Caller::Write { ticket, join_key }, Response::Write(result)) => (ticket, join_key, result),
+            (Caller::JoinCheck { check_id }, response) => {
+                return self.joins.record_check(check_id, &response);
+            }
             (Caller::Read { read_id }, response) => {
                 return self.reads.handle_proxy_response(context, read_id, response);
             }
@@ -188,7 +222,7 @@ impl Gateway {
             }
             _ => {}
         }
-        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times });
+        self.complete_write(ticket, join_key, result, stage_times);
     }
 
     fn follow_log(&mut self, context: &mut Context) {
@@ -219,18 +253,16 @@ impl Gateway {
         let interval = context.settings.proposal_queue_timeout() / 16;
         if self.admission.get_queued_weight() > 0 && self.queue_timeout_pacer.poll_periodic(context, interval)
         {
-            self.admission
-                .remove_timed_out(context.now)
-                .into_iter()
-                .for_each(|ticket| self.refuse_write(ticket));
+            for queued in self.admission.remove_timed_out(context.now) {
+                self.refuse_write(queued.ticket, JoinKey::new(&queued.write));
+            }
         }
-        while let Some(queued) = self.admission.take_next(context, self.proxy_link.in_flight_weight()) {
-            if !self.reject_if_stale(queued.ticket, &queued.write) {
-                self.proxy_link.submit_task(
-                    context,
-                    Caller::Write { ticket: queued.ticket },
-                    &Task::Write(queued.write),
-                );
+        while let Some(QueuedWrite { ticket, write, .. }) =
+            self.admission.take_next(context, self.proxy_link.in_flight_weight())
+        {
+            let join_key = JoinKey::new(&write);
+            if !self.reject_if_stale(ticket, join_key, &write) {
+                self.proxy_link.submit_task(context, Caller::Write { ticket, join_key }, &Task::Write(write));
             }
         }
     }
@@ -289,6 +321,10 @@ impl RoleMachine for Gateway {
             self.handle_completion(context, completion);
         }
         self.admit_queued_writes(context);
+        if let Some(check_id) = self.joins.poll_check(context) {
+            self.proxy_link.submit_task(context, Caller::JoinCheck { check_id }, &Task::ReadRevision);
+        }
+        self.joins.release_results(context, &mut self.outputs);
         self.proxy_link.send_due_batch(context);
         self.proxy_link.probe_paths(context);
         self.reads.poll(context);
@@ -301,6 +337,7 @@ impl RoleMachine for Gateway {
         context.set_gauge("gateway_stale_filtered", self.statistics.filtered_count);
         context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
         context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
+        context.set_gauge("gateway_joined_retries", self.statistics.joined_count);
         context.set_gauge("gateway_admission_window", self.admission.window.get_limit() as u64);
         context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use folkring_book::{UnknownCause, WriteResult};
 use rustc_hash::FxHashMap;
 
+use super::joins::JoinKey;
 use super::paths::{Paths, get_origin};
 use crate::codec::append_value;
 use crate::pacing::TickPacer;
@@ -22,7 +23,8 @@ const LOSS_TIMEOUT_COUNT: u32 = 5;
 /// Who receives a task's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Caller {
-    Write { ticket: u64 },
+    Write { ticket: u64, join_key: Option<JoinKey> },
+    JoinCheck { check_id: u64 },
     Read { read_id: u64 },
 }
 

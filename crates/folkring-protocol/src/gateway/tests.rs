@@ -159,3 +159,60 @@ fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
     }
     assert_eq!(poll_submits(gateway, context, 1)[1].1.1, Task::Write(other));
 }
+
+fn respond(gateway: &mut Gateway, context: &mut Context, submit: &(NodeId, Submission), response: Response) {
+    gateway.handle_responses(context, submit.0, &encode_value(&(submit.1.0, None::<()>, response)));
+}
+
+#[test]
+fn retry_joins_only_an_equal_write_that_is_no_dry_run() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let gateway = &mut build_gateway(context);
+    let write = prepare_proposal("fleet", "id", 5, VersionCheck::Exact);
+    let Operation::Propose(proposal) = write.request.operation.clone() else { unreachable!() };
+    let dry_run = prepare_write("fleet", "id", Operation::Propose(Proposal { dry_run: true, ..proposal }));
+    let other_token = crate::map::Authorization { revocation_version: 0, token_fingerprint: 9 };
+    let distinct_writes = [
+        write.clone(),
+        write.clone().with_authorization(other_token),
+        prepare_proposal("fleet", "id", 6, VersionCheck::Exact),
+        prepare_proposal("other", "id", 5, VersionCheck::Exact),
+        dry_run.clone(),
+        dry_run,
+    ];
+    for (ticket, write) in (0..).zip(distinct_writes.iter().chain([&write; 9])) {
+        gateway.submit_write(context, ticket, write.clone());
+    }
+    let tasks = poll_submits(gateway, context, 0).into_iter().map(|(_, (_, task))| task);
+    assert!(tasks.eq(distinct_writes.into_iter().map(Task::Write).chain([Task::ReadRevision])));
+}
+
+#[test]
+fn joined_retry_gets_the_result_only_after_the_leader_has_ruled_out_a_revocation() {
+    let commit = WriteResult::Committed(Commit { revision: Revision(1), effect: Effect::CancelledAll });
+    let refusal = WriteResult::Refused(Refusal::Unavailable);
+    let build_check = |revocation_version| Response::Revision {
+        commit_revision: Revision(1),
+        durable_revision: Revision(1),
+        revocation_version,
+    };
+    let failed_check = Response::Write(refusal.clone());
+    for (check, expected) in [(build_check(0), &commit), (build_check(7), &refusal), (failed_check, &refusal)]
+    {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let gateway = &mut build_gateway(context);
+        for ticket in [2, 4] {
+            gateway.submit_write(context, ticket, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
+        }
+        let steps = [(Response::Write(commit.clone()), 2, &commit), (check, 4, expected)];
+        for (submit, (response, expected_ticket, expected)) in
+            poll_submits(gateway, context, 0).iter().zip(steps)
+        {
+            respond(gateway, context, submit, response);
+            assert!(poll_submits(gateway, context, 1).is_empty());
+            let outputs: Vec<_> = gateway.drain_outputs().collect();
+            let [GatewayOutput::Write { ticket, result, .. }] = &outputs[..] else { panic!("{outputs:?}") };
+            assert_eq!((*ticket, result), (expected_ticket, expected));
+        }
+    }
+}

@@ -124,7 +124,7 @@ impl Server {
             READ_BUFFER_BYTES,
             WRITE_BUFFER_BYTES,
         );
-        let mut copy = pin!(self.service.core.overload.pace_transfer(copy));
+        let mut copy = pin!(copy);
         tokio::select! {
             biased;
             () = self.serve_connection(server_end) => drop(timeout(CLOSE_TIMEOUT, copy).await),

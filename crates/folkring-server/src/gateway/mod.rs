@@ -26,7 +26,6 @@ mod listener;
 mod metrics;
 #[cfg(test)]
 mod openapi;
-mod overload;
 mod page_token;
 mod parse_errors;
 mod reads;
@@ -74,7 +73,7 @@ struct Service {
     snapshots: snapshot::Snapshots,
     statistics: statistics::StatisticsHandle,
     status_probe: cluster_status::StatusProbe,
-    submitted_weights: Arc<intake::ClassWeights>,
+    submitted_weights: Arc<folkring_protocol::gateway::intake::ClassWeights>,
 }
 
 /// Starts serving. The caller must be inside a tokio runtime and must drive the returned [`FrontEnd`]; dropping it

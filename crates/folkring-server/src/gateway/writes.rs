@@ -13,13 +13,16 @@ use folkring_protocol::StageTimes;
 use folkring_protocol::gateway::{PreparedWrite, WriteClass};
 use futures::Stream;
 use prost::Message;
+use tokio::sync::Notify;
 
 use super::Service;
 use super::auth::Caller;
 use super::core_link::{Batch, Write};
 use super::error::{ApiError, ApiResult};
 use super::grpc_framing::{MessageReader, RepeatedFieldWriter};
-use super::intake::{BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup};
+use super::intake::{
+    BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup, add_arrived_messages, list_writes,
+};
 use super::metrics::OperationKind;
 use super::result_queue::{ResultSender, create_result_queue};
 use super::timing::encode_stage_times;
@@ -97,7 +100,9 @@ impl Service {
             let mut sender = Some(sender);
             // `None` until the input ends.
             let mut input_status = None;
-            let (mut intake, mut results) = (Intake::new(self.submitted_weights.clone()), Vec::new());
+            let (permit_released, mut results) = (Arc::new(Notify::new()), Vec::new());
+            let notifier = permit_released.clone();
+            let mut intake = Intake::new(self.submitted_weights.clone(), move || notifier.notify_one());
             let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
             let mut tick_feedback = None;
             loop {
@@ -120,13 +125,13 @@ impl Service {
                         }
                         input_status = match message {
                             Ok(Some(message)) => match self.check_stream_access(&caller) {
-                                Ok(()) => intake.add_arrived_messages(message, &mut reader, &caller.fleet),
+                                Ok(()) => add_arrived_messages(&mut intake, message, &mut reader, &caller.fleet),
                                 denial => Some(denial),
                             },
                             end => Some(end.map(drop)),
                         };
                     }
-                    () = intake.wait_for_permit(), if !intake.is_empty() => {}
+                    () = permit_released.notified(), if !intake.is_empty() => {}
                 }
                 while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
                     self.submit_group(&caller, permit, sender, &mut writer)?;
@@ -151,17 +156,14 @@ impl Service {
         caller.fleet.check_unread_results()
     }
 
-    /// A gateway that overload has put behind the log needs its core to catch up, and cannot filter proposals.
     fn must_refuse(&self, group: &WriteGroup) -> bool {
         let view = self.core.view.borrow();
-        group.arrival_time().elapsed() > group.class.get_queue_timeout(&view.settings) / 2
-            || group.class == WriteClass::Proposal && !view.is_ready && self.core.overload.is_active()
+        group.must_refuse(&view.settings, group.message.arrival_time.elapsed(), view.is_ready)
     }
 
     fn refuse_group(&self, caller: &Caller, group: &WriteGroup, writer: &mut RepeatedFieldWriter) {
-        self.core.overload.record_refusal();
-        push_overload_refusals(writer, group.list_writes().map(|(tag, _)| tag));
-        let write_count = group.list_writes().len() as u64;
+        push_overload_refusals(writer, list_writes(group).map(|(tag, _)| tag));
+        let write_count = group.writes.len() as u64;
         self.metrics.undecoded_refusal_count.inc_by(write_count);
         if group.class == WriteClass::Proposal {
             caller.fleet.count_proposals(v1::Reason::Overloaded, write_count);
@@ -183,7 +185,7 @@ impl Service {
         }
         let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), group);
         let mut buffer = Vec::with_capacity(256);
-        for (tag, encoded_write) in group.list_writes() {
+        for (tag, encoded_write) in list_writes(group) {
             let operation =
                 v1::TaggedWrite::decode(encoded_write).map_err(ApiError::from).and_then(|write| {
                     write.operation.ok_or_else(|| {

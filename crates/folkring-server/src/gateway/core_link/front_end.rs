@@ -5,26 +5,21 @@ use std::task::Poll;
 use std::time::Instant;
 
 use folkring_api::classify_result;
-use folkring_book::{Refusal, UnixMillis, WriteResult};
+use folkring_book::{UnixMillis, WriteResult};
+use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
 use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
 use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
-use rustc_hash::FxHashSet;
 use slab::Slab;
 use tokio::sync::{mpsc, watch};
 
 use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
 use crate::gateway::feed::LogEvent;
 use crate::gateway::metrics::{Metrics, WriteRecorder};
-use crate::gateway::overload::Overload;
 use crate::gateway::result_queue::TaggedResult;
 use crate::gateway::statistics::StatisticsLink;
 use crate::gateway::tick_feedback::{IntakeDelay, TickSchedule};
 use crate::gateway::timing::TimingSampler;
 
-/// After this many submissions from each channel the event loop gets to serve its peers.
-const MAX_SUBMISSIONS_PER_POLL: usize = 512;
-/// A cancel waits for several passes over a saturated gateway's tasks, and each pass includes this many other writes.
-const MAX_SUBMISSIONS_PER_OVERLOADED_POLL: usize = 256;
 /// The stale filter's entries are prefetched this many writes ahead.
 const PREFETCH_DISTANCE: usize = 4;
 
@@ -44,7 +39,6 @@ pub struct FrontEnd {
     log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
     recorder: WriteRecorder,
     timing_sampler: TimingSampler,
-    overload: Arc<Overload>,
     ticks: Arc<TickSchedule>,
     intake_delay: IntakeDelay,
 }
@@ -54,13 +48,11 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (log_events, log_receiver) = mpsc::unbounded_channel();
     let (view, log_time) = (watch::Sender::default(), watch::Sender::default());
-    let overload = Arc::new(Overload::new());
     let handle = CoreHandle {
         submissions,
         cancels,
         view: view.subscribe(),
         log_time: log_time.subscribe(),
-        overload: overload.clone(),
         ticks: Arc::default(),
     };
     let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
@@ -75,7 +67,6 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         log_time,
         recorder,
         timing_sampler: TimingSampler::default(),
-        overload,
         ticks: handle.ticks.clone(),
         intake_delay: IntakeDelay::default(),
     };
@@ -91,13 +82,8 @@ impl FrontEnd {
         context: &mut Context,
     ) {
         self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
-        let max_submission_count = if self.overload.is_active() {
-            MAX_SUBMISSIONS_PER_OVERLOADED_POLL
-        } else {
-            MAX_SUBMISSIONS_PER_POLL
-        };
         for channel_index in 0..self.channels.len() {
-            let max_pending_count = self.writes.len() + self.reads.len() + max_submission_count;
+            let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
                 self.submit_to_core(submission, core, context);
                 if self.writes.len() + self.reads.len() >= max_pending_count {
@@ -114,7 +100,7 @@ impl FrontEnd {
                 core.submit_write(context, (self.writes.insert(pending) as u64) << 1, write)
             }
             Submission::Batch(writes, permit) => {
-                self.intake_delay.record_delay(permit.group.arrival_time().elapsed());
+                self.intake_delay.record_delay(permit.group.message.arrival_time.elapsed());
                 writes.iter().take(PREFETCH_DISTANCE).for_each(|(write, _)| core.prefetch_write(write));
                 let mut writes = writes.into_iter();
                 while let Some((write, pending)) = writes.next() {
@@ -188,9 +174,6 @@ impl FrontEnd {
         now: Instant,
     ) {
         let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize >> 1);
-        if result == WriteResult::Refused(Refusal::Overloaded) {
-            self.overload.record_refusal();
-        }
         let (outcome, reason) = classify_result(&result);
         let latency = now - arrival_time;
         self.recorder.record_result(kind, outcome, reason, latency);

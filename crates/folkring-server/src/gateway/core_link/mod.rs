@@ -20,7 +20,6 @@ use super::error::{ApiError, ApiResult};
 use super::fleets::Fleet;
 use super::intake::{SubmissionPermit, WriteGroup};
 use super::metrics::OperationKind;
-use super::overload::Overload;
 use super::result_queue::ResultSender;
 use super::tick_feedback::TickSchedule;
 
@@ -71,7 +70,6 @@ pub struct CoreHandle {
     pub view: watch::Receiver<CoreView>,
     /// The time of the last log entry, and when that entry arrived.
     log_time: watch::Receiver<Option<(UnixMillis, Instant)>>,
-    pub overload: Arc<Overload>,
     pub ticks: Arc<TickSchedule>,
 }
 
@@ -86,9 +84,9 @@ impl Batch {
     pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
         let origin = Arc::new(BatchOrigin { fleet, results });
         Self {
-            writes: Vec::with_capacity(group.list_writes().len()),
+            writes: Vec::with_capacity(group.writes.len()),
             origin,
-            arrival_time: group.arrival_time(),
+            arrival_time: group.message.arrival_time,
         }
     }
 
