@@ -1,7 +1,8 @@
 //! Prints the layout that the capacity model derives for clusters of several sizes.
 
-use folkring_protocol::map::Load;
-use folkring_protocol::topology::{RoleCounts, TopologyOptions, plan_cluster};
+use folkring_protocol::Role;
+use folkring_protocol::map::{Load, RelayTier};
+use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
 
 /// Machines, cores of each, and scales.
 const CLUSTERS: [(usize, u16, &[u64]); 11] = [
@@ -20,7 +21,7 @@ const CLUSTERS: [(usize, u16, &[u64]); 11] = [
 
 fn main() {
     println!(
-        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Zone relays per zone | Feed relays per zone | Sharing | Overcommit |"
+        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Zone relays | Feed relays | Roles share machines | Overcommit |"
     );
     println!("{}|", "|---".repeat(11));
     for (machine_count, core_count, scales) in CLUSTERS {
@@ -32,15 +33,19 @@ fn main() {
                 plan_cluster(vec![Default::default(); machine_count], &options).expect("the size is valid");
             let counts = RoleCounts::new(&map);
             println!(
-                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {:?} | {:?} | {:?} | {:.2} |",
+                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {} | {} | {} | {:.2} |",
                 counts.storage_group_count,
                 counts.active_proxy_count,
                 counts.standby_proxy_count,
                 map.list_write_gateways().len(),
                 map.list_feed_gateways().len(),
-                counts.zone_relay_levels,
-                counts.feed_relay_levels,
-                counts.sharing,
+                map.list_nodes(Role::Relay(RelayTier::Zone)).count(),
+                map.list_nodes(Role::Relay(RelayTier::Feed)).count(),
+                match counts.sharing {
+                    Sharing::None => "No",
+                    Sharing::Partial { .. } => "Partly",
+                    Sharing::Full => "Yes",
+                },
                 counts.overcommit,
             );
         }
