@@ -80,6 +80,11 @@ impl CommittedBatch {
         LogGeneration::from_index(self.previous.index) < LogGeneration::from_index(self.position.index)
     }
 
+    /// Such an entry shows that the cluster is under load, so that another will follow in the next tick.
+    pub fn has_several_transactions(&self) -> bool {
+        self.position.revision.0 > self.previous.revision.0 + 1
+    }
+
     /// The approximate size in memory, for buffer limits.
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.transactions.len()

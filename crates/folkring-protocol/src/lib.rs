@@ -12,6 +12,7 @@ mod context;
 mod delay;
 pub mod gateway;
 mod keepalive;
+pub mod machine_log;
 pub mod map;
 pub mod message;
 mod node;

@@ -87,10 +87,13 @@ pub enum Message {
 
     FromSubscriber(SubscriberMessage),
     FromPublisher(PublisherMessage),
-    /// Shard replica to leader, aggregated by each relay on the way.
+    /// Shard replica to its log source. A machine log extends the reports of its replicas and sends them to the leader.
     Durable(Vec<DurableReport>),
     /// To the leader, repeatedly, from a follower that has subscribers.
-    RequestCommitNotices,
+    RequestCommitNotices {
+        /// Machine logs are among them, so the follower needs each append without delay.
+        feeds_storage: bool,
+    },
     CommitNotice(CommitNotice),
     /// To any sequencer: committed log that is too old for the relays.
     FetchLog {
@@ -187,6 +190,18 @@ pub enum Message {
         attempt_id: u64,
         reply: InspectionReply,
     },
+    /// A paused replica to its machine log. Its disk ends at `position`, where the map has `map_version`.
+    ReadSuffix {
+        attempt_id: u64,
+        position: Position,
+        map_version: u64,
+    },
+    Suffix {
+        attempt_id: u64,
+        suffix: Box<crate::machine_log::Suffix>,
+    },
+    /// Replica to machine log: a request waits for the next slices.
+    RequestPromptDelivery,
 }
 
 impl Message {

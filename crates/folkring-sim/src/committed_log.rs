@@ -12,6 +12,7 @@ use folkring_book::{Offer, OfferChange, OfferId, Receipt, RequestKey, Revision, 
 use folkring_protocol::{
     Message,
     batch::{CommittedBatch, Position},
+    sequencer::Sequencer,
     stream::{FetchReply, PublisherMessage},
 };
 
@@ -38,6 +39,10 @@ pub struct CommittedLog {
     /// Transactions after a gap.
     pending: BTreeMap<Revision, LoggedTransaction>,
     positions: BTreeMap<u64, Position>,
+    /// By log index: the slices that machine logs received before their commit.
+    uncommitted: BTreeMap<u64, Vec<CommittedBatch>>,
+    /// By the hash of each entry that was in `uncommitted`.
+    predecessors: BTreeMap<u64, Position>,
     last_revision: Revision,
     generations: Generations,
 }
@@ -68,7 +73,30 @@ impl CommittedLog {
         | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } = message
         {
             batches.iter().for_each(|batch| self.observe_batch(now, batch));
+        } else if let Message::FromPublisher(PublisherMessage::Tail { batches, .. }) = message {
+            for batch in batches {
+                self.predecessors.insert(batch.position.hash, batch.previous);
+                self.uncommitted.entry(batch.position.index).or_default().push(batch.clone());
+            }
         }
+    }
+
+    /// Call it after each poll of `sequencer`.
+    pub(crate) fn observe_commits(&mut self, now: Microseconds, sequencer: &Sequencer) {
+        let is_decided = |index: &u64, _: &mut _| sequencer.get_committed_position(*index).is_some();
+        for (index, mut slices) in Vec::from_iter(self.uncommitted.extract_if(.., is_decided)) {
+            slices.retain(|slice| Some(slice.position) == sequencer.get_committed_position(index));
+            slices.iter().for_each(|slice| self.observe_batch(now, slice));
+        }
+    }
+
+    /// The revision of the last committed entry of the log that ends at `position`.
+    pub(crate) fn find_committed_prefix(&self, mut position: Position) -> Revision {
+        while self.positions.get(&position.index) != Some(&position) {
+            let Some(&previous) = self.predecessors.get(&position.hash) else { return Revision(0) };
+            position = previous;
+        }
+        position.revision
     }
 
     fn observe_batch(&mut self, now: Microseconds, batch: &CommittedBatch) {

@@ -10,7 +10,7 @@ use folkring_book::Revision;
 use self::reports::ReportAggregator;
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::{PartsByHop, group_parts, send_parts};
-use crate::batch::Control;
+use crate::batch::{CommittedBatch, Control};
 use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{GapPolicy, Publisher, PublisherMessage, StreamEvent, Subscriber};
@@ -18,11 +18,11 @@ use crate::topology::collect_relayed_slots;
 use crate::{Context, Message, NodeId, Pacer, RoleMachine};
 
 pub struct Relay {
-    subscriber: Subscriber,
-    publisher: Publisher,
+    pub(crate) subscriber: Subscriber,
+    pub(crate) publisher: Publisher,
     revision: Revision,
     /// The map version from which the subscribed slots were derived.
-    slots_map_version: u64,
+    pub(crate) slots_map_version: u64,
     reports: ReportAggregator,
     scatter: ValidationScatter,
     submits: Vec<Message>,
@@ -50,11 +50,17 @@ impl Relay {
         }
     }
 
-    fn forward_log(&mut self, context: &mut Context) {
+    /// Passes new batches to the publisher. `visit_batch` sees each with the map version by which it was cut.
+    pub(crate) fn receive_log(
+        &mut self,
+        context: &mut Context,
+        mut visit_batch: impl FnMut(&mut Context, &CommittedBatch, u64),
+    ) {
         while let Some(event) = self.subscriber.take_event() {
             match event {
                 StreamEvent::Batch(batch) => {
                     self.revision = batch.position.revision;
+                    visit_batch(context, &batch, self.slots_map_version);
                     let is_map = matches!(batch.control, Some(Control::Map(_)));
                     self.publisher.append_batch(context, batch);
                     if is_map {
@@ -69,8 +75,6 @@ impl Relay {
             }
         }
         self.update_slots(context);
-        self.publisher.poll(context);
-        self.subscriber.poll(context);
     }
 
     /// Subscribes again, directly after the last published batch, if the map has changed the children's slots.
@@ -142,7 +146,9 @@ impl RoleMachine for Relay {
     }
 
     fn poll(&mut self, context: &mut Context) {
-        self.forward_log(context);
+        self.receive_log(context, |_, _, _| {});
+        self.publisher.poll(context);
+        self.subscriber.poll(context);
         self.forward_submits(context);
         self.scatter.poll(context);
         let Some(upstream) = self.subscriber.get_upstream(context) else { return };

@@ -114,18 +114,22 @@ impl AppliedState {
         if let Some(resume_indexes) = header.resume_indexes {
             self.resume_indexes = resume_indexes;
         }
-        match &header.control {
-            Some(Control::Map(map)) => self.apply_map(map),
-            Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
-            Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
-            Some(Control::CompareHashes) | None => {}
-        }
+        self.apply_control(&header.control);
         CommittedBatch {
             previous,
             position: self.position,
             log_time: self.log_time,
             control: header.control,
             transactions: entry.transactions.clone(),
+        }
+    }
+
+    pub fn apply_control(&mut self, control: &Option<Control>) {
+        match control {
+            Some(Control::Map(map)) => self.apply_map(map),
+            Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
+            Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
+            Some(Control::CompareHashes) | None => {}
         }
     }
 

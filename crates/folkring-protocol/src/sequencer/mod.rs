@@ -96,6 +96,11 @@ impl Sequencer {
         self.consensus.confirm_current_disk(commit_index);
     }
 
+    /// The position after a recent committed entry.
+    pub fn get_committed_position(&self, index: u64) -> Option<crate::batch::Position> {
+        self.consensus.log().positions().get_position(index)
+    }
+
     /// Takes over what Raft has committed, and starts or ends the leader's work to match Raft's state.
     fn follow_consensus(&mut self, context: &mut Context) {
         self.publication.append_committed_batches(context, &mut self.consensus);
@@ -152,6 +157,13 @@ impl Sequencer {
         match (&mut self.leader, message) {
             (Some(_), Message::FromSubscriber(message)) => {
                 self.publication.handle_subscriber_message(context, from, message)
+            }
+            (Some(leader), Message::Durable(mut reports)) => {
+                let positions = self.consensus.log().positions();
+                let is_on_log =
+                    |position| self.publication.is_in_tail(position) || positions.contains(position);
+                reports.iter_mut().for_each(|report| report.clear_if_unproven(is_on_log));
+                leader.durability.record_reports(context, self.consensus.applied(), reports);
             }
             (Some(leader), message) => leader.handle_message(context, &mut self.consensus, from, message),
             (None, message) if !self.consensus.is_leader() => self.handle_as_follower(context, from, message),
@@ -212,7 +224,9 @@ impl RoleMachine for Sequencer {
                 self.consensus.handle_message(context, from, message);
                 self.follow_consensus(context);
             }
-            Message::RequestCommitNotices => self.publication.handle_notice_request(context, from),
+            Message::RequestCommitNotices { feeds_storage } => {
+                self.publication.handle_notice_request(context, from, feeds_storage)
+            }
             Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
             Message::FindLeader => self.handle_leader_search(context, from),
             Message::FetchLog { .. } if self.consensus.applied().is_awaiting_first_leader() => {}
@@ -285,8 +299,8 @@ impl RoleMachine for Sequencer {
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {
-            self.publication.poll_leader(context, &self.consensus);
             leader.poll(context, &mut self.consensus);
+            self.publication.poll_leader(context, &self.consensus);
             self.map_sender.poll(context, &leader.health);
         } else {
             self.publication.poll_follower(context, &mut self.consensus);

@@ -1,14 +1,16 @@
-//! Publishes the committed log, from the leader or from a follower.
+//! Publishes the log, from the leader or from a follower: committed entries to all, and the tail to machine logs.
 //!
-//! A follower already holds each entry, so in a large cluster the zones subscribe to followers, and the leader
-//! sends those only a [`CommitNotice`]. Raft itself would tell them with the next append, a whole tick later.
-//! A follower that lags or hears no leader stays silent, like a relay. See `journal/log-distribution.md`.
+//! A follower already holds each entry, so in a large cluster the zones subscribe to followers. Under load they learn
+//! of a commit from the next append, and otherwise from a [`CommitNotice`], which also serves as the heartbeat. A
+//! follower that lags or hears no leader stays silent, like a relay. See `journal/log-distribution.md`.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::consensus::Consensus;
+use super::entry::AppliedState;
+use crate::batch::Position;
 use crate::map::LogSource;
 use crate::stream::{Publisher, SubscriberMessage};
 use crate::{Context, Instant, Message, NodeId, Pacer};
@@ -26,17 +28,22 @@ pub struct CommitNotice {
 pub(super) struct Publication {
     /// Every sequencer fills the buffer, so that subscribers resume from memory after a failover.
     publisher: Publisher,
+    /// The state after the last entry of the publisher's tail.
+    tail_state: AppliedState,
 
     // The leader's state.
     heartbeat_pacer: Pacer,
-    /// When each follower last requested notices.
-    notice_requests: BTreeMap<NodeId, Instant>,
-    /// The index of the last notice, and when it was sent.
+    /// When each follower last requested notices, and whether it feeds storage.
+    notice_requests: BTreeMap<NodeId, (Instant, bool)>,
+    /// The commit index of the last notice or append, and when the last notice was sent.
     last_notice: (u64, Instant),
+    /// Until this time another append is expected, which will carry the commit index.
+    busy_until: Instant,
 
     // A follower's state.
     request_pacer: Pacer,
-    requested_term: u64,
+    /// The term and the `feeds_storage` of the last request.
+    last_request: (u64, bool),
     /// The newest notice, until its entry has arrived.
     pending_notice: Option<CommitNotice>,
     current_until: Instant,
@@ -61,8 +68,33 @@ impl Publication {
         self.publisher.handle_message(context, from, message);
     }
 
-    pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId) {
-        self.notice_requests.insert(follower, context.now);
+    pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId, feeds_storage: bool) {
+        self.notice_requests.insert(follower, (context.now, feeds_storage));
+    }
+
+    pub fn is_in_tail(&self, position: Position) -> bool {
+        self.publisher.tail.contains(position)
+    }
+
+    /// Adds the new entries to the tail, and returns whether there were any. This sequencer must have committed an entry
+    /// of the current term, so that all later entries are from the current leader.
+    fn extend_tail(&mut self, consensus: &Consensus) -> bool {
+        let (log, applied, tail) = (consensus.log(), consensus.applied(), &mut self.publisher.tail);
+        assert_eq!(applied.term, consensus.term(), "a tail follows a committed entry of its term");
+        if tail.terms().last_index < applied.index() {
+            tail.update_terms(log.get_committed_terms());
+        }
+        let next_index = applied.index() + tail.batches().len() as u64 + 1;
+        if next_index > log.get_last_index() {
+            return false;
+        }
+        if tail.batches().is_empty() {
+            self.tail_state = applied.clone();
+        }
+        for entry in log.list_cached_entries(next_index).expect("unapplied entries are cached") {
+            tail.append_batch(applied.position, self.tail_state.apply_entry(entry, entry.decode_header()));
+        }
+        true
     }
 
     pub fn handle_notice(&mut self, context: &mut Context, consensus: &Consensus, notice: CommitNotice) {
@@ -81,11 +113,19 @@ impl Publication {
         if is_heartbeat_due {
             self.publisher.request_heartbeat();
         }
+        if self.extend_tail(consensus) {
+            self.last_notice.0 = consensus.applied().index();
+            if self.publisher.tail.batches().back().is_some_and(|last| last.has_several_transactions()) {
+                self.busy_until = context.now + context.get_tick_length() * 3 / 2;
+            }
+        }
+        let is_busy = !context.is_due(self.busy_until);
+        self.publisher.defers_confirmations = is_busy;
         self.publisher.poll(context);
 
         let (state, (notified_index, notified_at)) = (consensus.applied(), self.last_notice);
         let is_quiet = context.now >= notified_at + heartbeat_interval / 2;
-        if state.index() == notified_index && !(is_heartbeat_due && is_quiet) {
+        if (is_busy || state.index() == notified_index) && !(is_heartbeat_due && is_quiet) {
             return;
         }
         self.last_notice = (state.index(), context.now);
@@ -96,7 +136,7 @@ impl Publication {
             clock: context.tick_clock.create_sample(context.now),
         };
         let expiry = context.settings.stream_timeout() * 4;
-        self.notice_requests.retain(|_, requested_at| context.now < *requested_at + expiry);
+        self.notice_requests.retain(|_, (requested_at, _)| context.now < *requested_at + expiry);
         for &follower in self.notice_requests.keys() {
             context.send_message(follower, Message::CommitNotice(notice));
         }
@@ -109,15 +149,18 @@ impl Publication {
             self.current_until = context.now + context.settings.stream_heartbeat() * 2;
             self.publisher.request_heartbeat();
         }
-        if context.now < self.current_until {
+        if context.now < self.current_until && consensus.applied().term == consensus.term() {
+            self.extend_tail(consensus);
+            self.publisher.defers_confirmations = false;
             self.publisher.poll(context);
         }
         let leader = consensus.get_leader().filter(|&leader| leader != context.node_id);
         if let Some(leader) = leader.filter(|_| self.publisher.has_subscriptions()) {
             let is_renewal_due = self.request_pacer.poll_periodic(context, context.settings.stream_timeout());
-            if is_renewal_due || self.requested_term != consensus.term() {
-                self.requested_term = consensus.term();
-                context.send_message(leader, Message::RequestCommitNotices);
+            let feeds_storage = self.publisher.has_machine_logs();
+            if is_renewal_due || self.last_request != (consensus.term(), feeds_storage) {
+                self.last_request = (consensus.term(), feeds_storage);
+                context.send_message(leader, Message::RequestCommitNotices { feeds_storage });
             }
         }
     }

@@ -3,6 +3,9 @@
 //! One attempt pauses the replica, may read its slices, and resumes it. A replica that applied more of the lost log
 //! after stating its position would hold transactions that the recovered log lacks. The pause expires by itself,
 //! because the sequencer may fail.
+//!
+//! The replica answers for its machine log too. It applies the entries that the machine log knows to be committed, and
+//! passes on the others, which only the sequencer can classify.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +20,7 @@ use super::Shard;
 use super::replica::JobOutcome;
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
 use crate::codec::{decode_value, encode_value};
+use crate::machine_log::{Suffix, find_machine_log};
 use crate::map::SlotSet;
 use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId};
 
@@ -60,10 +64,20 @@ pub struct ReplicaState {
     pub slots: SlotSet,
     /// The disk reproduces every owned slot at `position`.
     pub has_data: bool,
-    /// The replica started without data and has not caught up since, so it may lack what it reported as durable.
+    /// The replica or its machine log started without data and has not caught up since, so they may lack what was
+    /// reported as durable.
     pub has_lost_data: bool,
     pub reserved_generation: LogGeneration,
+    /// The unconfirmed entries after `position`.
+    pub suffix: Suffix,
     pub reserving_attempt_id: u64,
+}
+
+impl ReplicaState {
+    /// The position after the suffix.
+    pub fn get_end(&self) -> Position {
+        self.suffix.entries.last().map_or(self.position, |last| last.batch.position)
+    }
 }
 
 /// By log index: the slots whose later transactions are requested.
@@ -122,6 +136,8 @@ struct Pause {
     /// From `ResumeIn`.
     limit: Option<(LogGeneration, u64)>,
     is_over: bool,
+    /// `None` until the machine log has replied.
+    suffix: Option<Suffix>,
 }
 
 pub(super) struct Inspection {
@@ -157,6 +173,25 @@ impl Inspection {
         limit.is_some_and(|(generation, last_index)| last_index < index && index < generation.first_index())
     }
 
+    pub fn record_suffix(&mut self, attempt_id: u64, suffix: Suffix) {
+        if let Some(pause) = self.pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) {
+            pause.suffix.get_or_insert(suffix);
+        }
+    }
+
+    /// The machine log's committed entries that follow `position`.
+    pub fn take_committed_suffix(&mut self, context: &Context, position: Position) -> Vec<CommittedBatch> {
+        let is_paused = self.is_paused(context);
+        let Some(pause) = &mut self.pause else { return Vec::new() };
+        // A rebuild can change the position during a pause.
+        pause.suffix.take_if(|suffix| {
+            !is_paused || suffix.entries.first().is_some_and(|first| first.batch.previous != position)
+        });
+        let Some(Suffix { entries, .. }) = &mut pause.suffix else { return Vec::new() };
+        let last_offset = entries.iter().rposition(|entry| entry.unconfirmed_term.is_none());
+        entries.drain(..last_offset.map_or(0, |offset| offset + 1)).map(|entry| entry.batch).collect()
+    }
+
     pub fn finish_read(&mut self) {
         self.is_reading = false;
     }
@@ -175,13 +210,22 @@ impl Shard {
         if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
             && matches!(request, InspectionRequest::Pause { .. })
         {
-            *pause = Some(Pause { attempt_id, expires_at, limit: None, is_over: false });
+            *pause = Some(Pause { attempt_id, expires_at, limit: None, is_over: false, suffix: None });
         }
         let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
         pause.expires_at = expires_at;
         match request {
             InspectionRequest::Pause { map_version } => {
-                if let Some(state) = self.describe_durable_state().map(Box::new) {
+                let (state, suffix) = (&self.replica.state, pause.suffix.clone());
+                if let Some(machine_log) =
+                    find_machine_log(context.map(), context.node_id).filter(|_| suffix.is_none())
+                {
+                    let (position, map_version) = (state.position(), state.slots().map_version);
+                    context
+                        .send_message(machine_log, Message::ReadSuffix { attempt_id, position, map_version });
+                } else if let Some(state) =
+                    self.describe_durable_state(suffix.unwrap_or_default()).map(Box::new)
+                {
                     let newer_map = (context.map().version > map_version).then(|| context.map().clone());
                     let reply = InspectionReply::State { state, newer_map };
                     context.send_message(from, Message::Inspected { attempt_id, reply });
@@ -208,13 +252,15 @@ impl Shard {
         }
     }
 
-    /// Returns `None` while the position is being synced.
-    fn describe_durable_state(&mut self) -> Option<ReplicaState> {
+    /// Returns `None` while committed entries are being applied or synced.
+    fn describe_durable_state(&mut self, suffix: Suffix) -> Option<ReplicaState> {
         let (state, log_writer) = (&self.replica.state, &mut self.replica.log_writer);
         let has_data = state.slots().map_version > 0
             && state.slots().is_recoverable()
             && !self.integrity.is_quarantined();
-        if has_data && log_writer.durable.resume_index != state.position().index {
+        let is_applying =
+            self.rebuild.is_none() && suffix.entries.iter().any(|entry| entry.unconfirmed_term.is_none());
+        if has_data && (is_applying || log_writer.durable.resume_index != state.position().index) {
             log_writer.append_position(state);
             return None;
         }
@@ -226,8 +272,9 @@ impl Shard {
             fill_horizon: state.metadata.horizons.fill_time,
             slots: state.slots().required.clone(),
             has_data,
-            has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up,
+            has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up || suffix.is_incomplete,
             reserved_generation: self.inspection.reservation.0,
+            suffix,
             reserving_attempt_id: self.inspection.reservation.1,
         })
     }

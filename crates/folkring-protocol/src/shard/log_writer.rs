@@ -1,10 +1,12 @@
 //! Group commit of applied slices, and the progress that the replica may report as durable.
 //!
-//! An empty slice changes nothing, so it counts as durable once everything before it is. It is logged
-//! only now and then, so that a restart needs little of the sequencers' log.
+//! While the machine log syncs each slice for the replica, this log is written behind, a few times per second.
+//! Otherwise every slice with data is synced at once. An empty one then counts as durable once everything before it is,
+//! and is logged only now and then, so that a restart needs little of the sequencers' log.
 
 use folkring_storage::Log;
 
+use super::pacing::stagger_threshold;
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
 use crate::batch::{CommittedBatch, Control, Position};
@@ -13,6 +15,8 @@ use crate::{Context, DiskLane, Instant};
 
 /// An idle replica logs its position once in this many `shard_tick`s.
 const PROGRESS_TICK_COUNT: u32 = 10;
+/// A log that is written behind is synced once in this many `shard_tick`s.
+const WRITE_BEHIND_TICK_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DurableProgress {
@@ -20,6 +24,8 @@ pub struct DurableProgress {
     pub position: Position,
     pub resume_index: u64,
     pub installed_map_version: u64,
+    /// The map version at `resume_index`, if the disk reproduces every owned slot there.
+    pub map_version: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -28,6 +34,8 @@ pub struct LogWriter {
     /// Each record's `previous` is the position of the record before it, so recovery detects a gap.
     last_position: Position,
     next_progress_at: Instant,
+    /// A log that is written behind is not synced before this time.
+    next_sync_at: Instant,
     pending: Vec<CommittedBatch>,
     pub pending_bytes: usize,
     /// What becomes durable with the sync in flight.
@@ -42,6 +50,7 @@ impl LogWriter {
             log,
             last_position: position,
             next_progress_at: Instant::default(),
+            next_sync_at: Instant::default(),
             pending: Vec::new(),
             pending_bytes: 0,
             syncing: None,
@@ -58,11 +67,18 @@ impl LogWriter {
         self.next_progress_at = context.now + context.settings.shard_tick() * PROGRESS_TICK_COUNT;
         batch.previous = std::mem::replace(&mut self.last_position, batch.position);
         self.pending_bytes += batch.count_bytes();
+        // The machine log does not report a map or the entries after it until this log has the map.
+        if matches!(batch.control, Some(Control::Map(_)))
+            || self.pending_bytes > context.settings.shard_unsynced_bytes / 2
+        {
+            self.next_sync_at = context.now;
+        }
         self.pending.push(batch);
     }
 
-    /// Logs the empty slices that `state` has applied since the last record, so that a restart finds its position.
+    /// Makes the next poll sync every slice that `state` has applied, so that a restart finds its position.
     pub fn append_position(&mut self, state: &ShardState) {
+        self.next_sync_at = Instant::default();
         let (position, log_time) = (state.position(), state.metadata.log_time);
         let previous = std::mem::replace(&mut self.last_position, position);
         if previous != position {
@@ -73,7 +89,7 @@ impl LogWriter {
 
     /// Whether a slice arrived before the previous one was synced.
     pub fn has_backlog(&self) -> bool {
-        !self.pending.is_empty()
+        self.syncing.is_some() && !self.pending.is_empty()
     }
 
     pub fn complete_sync(&mut self) {
@@ -81,7 +97,23 @@ impl LogWriter {
     }
 
     /// Every batch that `state` has applied must have been appended.
-    pub fn poll(&mut self, context: &mut Context, generation: Generation, state: &ShardState) {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        generation: Generation,
+        state: &ShardState,
+        is_written_behind: bool,
+    ) {
+        if is_written_behind && (state.position() != self.last_position || !self.pending.is_empty()) {
+            if self.syncing.is_some() || !context.is_due(self.next_sync_at) {
+                return;
+            }
+            self.append_position(state);
+            // Different intervals keep the replicas of one disk from syncing together.
+            let interval_us = (context.settings.shard_tick() * WRITE_BEHIND_TICK_COUNT).as_micros() as u64;
+            self.next_sync_at =
+                Instant(context.now.0 + stagger_threshold(context, interval_us / 4 * 3, interval_us / 4));
+        }
         if !self.pending.is_empty() {
             if self.syncing.is_some() {
                 return;
@@ -103,7 +135,8 @@ impl LogWriter {
         let progress = self.syncing.as_mut().unwrap_or(&mut self.durable);
         progress.resume_index = self.last_position.index;
         progress.installed_map_version = state.slots().installed_map_version;
-        if state.slots().is_recoverable() {
+        progress.map_version = state.slots().is_recoverable().then_some(state.slots().map_version);
+        if progress.map_version.is_some() {
             progress.position = state.position();
         }
     }

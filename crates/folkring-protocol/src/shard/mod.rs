@@ -1,7 +1,8 @@
 //! A shard replica: it follows its slice of the log, makes it durable, validates legs and serves reads.
 //!
 //! Replicas have no leader and exchange nothing on the clearing path. Each applies a committed slice at
-//! once, syncs it in the background, and reports how far its disk reaches. They talk to each other only to
+//! once, syncs it in the background, and tells its machine log how far its disk reaches.
+//! They talk to each other only to
 //! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
 
 mod apply;
@@ -54,12 +55,10 @@ use self::rebuild::Rebuild;
 use self::replica::{Completion, Generation, JobOutcome, Replica};
 use self::validator::Validator;
 use crate::batch::{CommittedBatch, Control};
+use crate::machine_log::{PROMPT_DELIVERY_DURATION, is_machine_log_of};
 use crate::status::RoleStatus;
-use crate::stream::{DurableReport, GapPolicy, StreamEvent, Subscriber};
-use crate::{Context, DiskCompletion, DiskLane, Instant, Message, NodeConfig, NodeId, RoleMachine, ShardId};
-
-/// A durable report is repeated at the next `shard_tick` in case it was lost, and then at this period.
-const IDLE_REPORT_TICK_COUNT: u32 = 5;
+use crate::stream::{DurableReport, GapPolicy, ReportRepeater, StreamEvent, Subscriber};
+use crate::{Context, DiskCompletion, DiskLane, Message, NodeConfig, NodeId, Pacer, RoleMachine, ShardId};
 
 /// Messages between shard replicas. The pages of a copy are ordinary queries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,9 +95,11 @@ pub struct Shard {
     backlog: Backlog,
     last_generation: Generation,
     has_inactive_generations: bool,
-    /// The last durable report with its recipient, and when to repeat it.
-    last_report: Option<(NodeId, DurableReport)>,
-    next_report_at: Instant,
+    last_report: DurableReport,
+    report_repeater: ReportRepeater,
+    /// The highest `min_revision` of any validation.
+    required_revision: folkring_book::Revision,
+    delivery_request_pacer: Pacer,
 }
 
 impl Shard {
@@ -128,8 +129,10 @@ impl Shard {
             backlog: Backlog::default(),
             last_generation,
             has_inactive_generations: last_generation > Generation(0),
-            last_report: None,
-            next_report_at: Instant::default(),
+            last_report: DurableReport::default(),
+            report_repeater: ReportRepeater::default(),
+            required_revision: Default::default(),
+            delivery_request_pacer: Pacer::default(),
         };
         shard.restart_subscription();
         Ok(shard)
@@ -170,6 +173,10 @@ impl Shard {
 
     fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
         let (mut batch_count, mut transaction_count) = (0, 0);
+        for batch in self.inspection.take_committed_suffix(context, self.replica.state.position()) {
+            self.apply_batch(context, batch)?;
+            self.restart_subscription();
+        }
         while !self.replica.is_waiting_for_disk(&context.settings) && !self.inspection.is_paused(context) {
             if batch_count + transaction_count > context.settings.shard_step_count / 2 {
                 context.request_poll(context.now);
@@ -197,7 +204,23 @@ impl Shard {
             context.add_to_counter("shard_transactions", transaction_count as u64);
         }
         self.importer.poll(context, &mut self.replica)?;
-        self.replica.log_writer.poll(context, self.replica.generation, &self.replica.state);
+        let upstream = self.subscriber.get_upstream(context);
+        let is_written_behind =
+            upstream.is_some_and(|source| is_machine_log_of(context.map(), source, context.node_id));
+        self.replica.log_writer.poll(
+            context,
+            self.replica.generation,
+            &self.replica.state,
+            is_written_behind,
+        );
+        let revision = self.replica.state.revision();
+        let is_awaited =
+            !is_written_behind || self.required_revision > revision || self.reader.is_waiting_after(revision);
+        if let Some(upstream) = upstream.filter(|_| is_awaited)
+            && self.delivery_request_pacer.try_acquire(context, PROMPT_DELIVERY_DURATION / 2)
+        {
+            context.send_message(upstream, Message::RequestPromptDelivery);
+        }
         Ok(())
     }
 
@@ -234,15 +257,15 @@ impl Shard {
             resume_index: durable.resume_index,
             installed_map_version: valid.installed_map_version,
             is_disk_full: self.replica.maintenance.disk_space.is_full,
+            map_version: durable.map_version.filter(|&version| version > 0 && !self.needs_rebuild()),
+            applied_revision: Default::default(),
         };
-        let current = Some((upstream, report.clone()));
-        if current != self.last_report || context.now >= self.next_report_at {
-            let tick_count = if current == self.last_report { IDLE_REPORT_TICK_COUNT } else { 1 };
-            self.next_report_at = context.now.round_up(context.settings.shard_tick() * tick_count);
-            self.last_report = current;
-            context.send_message(upstream, Message::Durable(vec![report]));
+        if self.report_repeater.try_send(context, upstream, report != self.last_report) {
+            let applied_revision = self.replica.state.revision();
+            context
+                .send_message(upstream, Message::Durable(vec![DurableReport { applied_revision, ..report }]));
+            self.last_report = report;
         }
-        context.request_poll(self.next_report_at);
     }
 
     fn handle_outcome(
@@ -279,7 +302,11 @@ impl Shard {
 impl RoleMachine for Shard {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Validate { round, parts } => self.validator.enqueue_parts(context, from, round, parts),
+            Message::Validate { round, parts } => {
+                self.required_revision =
+                    parts.iter().map(|part| part.min_revision).fold(self.required_revision, Ord::max);
+                self.validator.enqueue_parts(context, from, round, parts)
+            }
             Message::Query { tag, revision, query } => {
                 self.reader.enqueue_query(context, from, tag, revision, query)
             }
@@ -290,6 +317,7 @@ impl RoleMachine for Shard {
             Message::Inspect { attempt_id, request } => {
                 self.handle_inspection(context, from, attempt_id, request)
             }
+            Message::Suffix { attempt_id, suffix } => self.inspection.record_suffix(attempt_id, *suffix),
             Message::Shard(message) => self.handle_shard_message(context, from, message),
             message => self.subscriber.handle_message(context, from, message),
         }

@@ -40,6 +40,11 @@ fn estimate_cost(query: &ShardQuery) -> usize {
 }
 
 impl Reader {
+    /// Whether the newest query waits for a revision after `revision`.
+    pub fn is_waiting_after(&self, revision: Revision) -> bool {
+        self.pending.back().is_some_and(|pending| pending.revision > revision)
+    }
+
     pub fn enqueue_query(
         &mut self,
         context: &mut Context,

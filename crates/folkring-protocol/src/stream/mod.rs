@@ -6,18 +6,22 @@
 
 mod leader;
 mod publisher;
+mod report;
 mod source_monitor;
 mod subscriber;
+mod tail;
 
 use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
+pub use self::report::{DurableReport, ReportRepeater};
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
-use crate::batch::{CommittedBatch, Position, RecentPositions};
+pub use self::tail::{CommittedTerms, Tail};
+use crate::ShardId;
+use crate::batch::{CommittedBatch, Position};
 use crate::map::SlotSet;
-use crate::{NodeId, ShardId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SubscriberMessage {
@@ -53,37 +57,10 @@ pub enum PublisherMessage {
     },
     /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription.
     TooOld { subscription_id: u64 },
-}
-
-/// What one process of a shard replica has on disk.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DurableReport {
-    pub replica: NodeId,
-    pub incarnation: u64,
-    /// Every slice up to this index is applied, and synced unless it is empty.
-    pub durable_index: u64,
-    pub durable_revision: Revision,
-    #[serde(with = "postcard::fixint::le")]
-    pub durable_hash: u64,
-    /// After a crash the replica needs the log after this index.
-    pub resume_index: u64,
-    /// The replica durably holds every slot that this map version assigns or moves to its shard.
-    pub installed_map_version: u64,
-    /// Only the space reserved for cancels is left.
-    pub is_disk_full: bool,
-}
-
-impl DurableReport {
-    /// Unless `positions` proves the report, makes it that of an empty disk. It must not simply be dropped, because
-    /// it replaces the report of the replica's previous process. The log that the replica needs is still retained.
-    pub fn clear_if_unproven(&mut self, positions: &RecentPositions) {
-        let Self { replica, incarnation, resume_index, is_disk_full, .. } = *self;
-        let position =
-            Position { index: self.durable_index, revision: self.durable_revision, hash: self.durable_hash };
-        if !positions.contains(position) {
-            *self = Self { replica, incarnation, resume_index, is_disk_full, ..Self::default() };
-        }
-    }
+    /// Sequencer to machine log: entries of the last of `terms` that may never commit. See [`Tail`].
+    Tail { subscription_id: u64, terms: CommittedTerms, batches: Vec<CommittedBatch> },
+    /// The tail is committed up to `position`. The `Batches` that follows counts those entries as sent.
+    Confirmed { subscription_id: u64, position: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

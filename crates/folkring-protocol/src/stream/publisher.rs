@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{PublisherMessage, SubscriberMessage};
-use crate::batch::{CommittedBatch, Position, SliceIndex, project_for_gateways};
+use super::{PublisherMessage, SubscriberMessage, Tail};
+use crate::batch::{CommittedBatch, Control, Position, SliceIndex, project_for_gateways};
 use crate::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
+use crate::machine_log::MACHINE_LOG_ROLE;
 use crate::map::SlotSet;
 use crate::{Context, Instant, Message, NodeId};
 
@@ -62,6 +63,8 @@ struct Subscription {
     is_projected: bool,
     /// `None` until a subscription to the end of an empty publisher can start.
     sent_index: Option<u64>,
+    /// For a machine log: the term and the last index of the uncommitted entries that it was sent.
+    sent_tail: Option<(u64, u64)>,
     acknowledged_index: u64,
     last_heard: Instant,
     needs_heartbeat: bool,
@@ -71,6 +74,12 @@ struct Subscription {
 
 #[derive(Default)]
 pub struct Publisher {
+    /// Only a sequencer has one.
+    pub tail: Tail,
+    /// While this is set, a machine log learns of a commit only together with a new entry.
+    pub defers_confirmations: bool,
+    /// While this is set, subscribers to slices receive nothing.
+    pub holds_slices: bool,
     buffer: LogBuffer,
     slots: Option<Arc<SlotSet>>,
     subscriptions: BTreeMap<NodeId, Subscription>,
@@ -124,6 +133,7 @@ impl Publisher {
         if self.buffer.end != Some(batch.previous) {
             self.reset_position(batch.previous);
         }
+        self.tail.remove_committed(batch.position);
         for subscription in self.subscriptions.values_mut() {
             subscription.credit.add_bytes(batch.count_bytes());
         }
@@ -165,6 +175,10 @@ impl Publisher {
         !self.subscriptions.is_empty()
     }
 
+    pub fn has_machine_logs(&self) -> bool {
+        self.subscriptions.values().any(|subscription| subscription.sent_tail.is_some())
+    }
+
     pub fn clear_subscriptions(&mut self) {
         self.subscriptions.clear();
     }
@@ -179,6 +193,12 @@ impl Publisher {
                     slots,
                     is_projected: is_feed_relay(from) && !is_feed_relay(context.node_id),
                     sent_index: after_index,
+                    sent_tail: context
+                        .map()
+                        .nodes
+                        .get(&from)
+                        .filter(|spec| spec.role == MACHINE_LOG_ROLE)
+                        .map(|_| (0, 0)),
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
                     needs_heartbeat: false,
@@ -210,11 +230,18 @@ impl Publisher {
         let expiry = context.settings.stream_timeout() * EXPIRY_TIMEOUT_COUNT;
         let mut cache = DerivationCache::default();
         self.subscriptions.retain(|&subscriber, subscription| {
+            if self.holds_slices && subscription.slots.is_some()
+                || self.defers_confirmations && subscription.has_all_entries(&self.tail, end)
+            {
+                return true;
+            }
+            subscription.send_confirmation(context, subscriber, &self.buffer, &self.tail);
             let message = subscription.build_message(context, &self.buffer, end, self.depth, &mut cache);
             let is_too_old = matches!(message, Some(PublisherMessage::TooOld { .. }));
             if let Some(message) = message {
                 context.send_message(subscriber, Message::FromPublisher(message));
             }
+            subscription.send_tail(context, subscriber, &self.buffer, &self.tail, &mut cache);
             !is_too_old && context.now < subscription.last_heard + expiry
         });
         let waiting = self.subscriptions.values_mut().filter(|entry| entry.sent_index < Some(end.index));
@@ -223,6 +250,72 @@ impl Publisher {
 }
 
 impl Subscription {
+    /// The last index that was sent as a part of the current term's tail, or 0.
+    fn get_sent_tail_index(&self, tail: &Tail) -> u64 {
+        self.sent_tail.filter(|&(term, _)| term == tail.terms().get_last_term()).map_or(0, |(_, index)| index)
+    }
+
+    fn has_all_entries(&self, tail: &Tail, end: Position) -> bool {
+        self.get_sent_tail_index(tail) >= tail.batches().back().map_or(end, |last| last.position).index
+    }
+
+    /// Skips the committed batches that the subscriber has received as a part of the tail.
+    fn send_confirmation(
+        &mut self,
+        context: &mut Context,
+        subscriber: NodeId,
+        buffer: &LogBuffer,
+        tail: &Tail,
+    ) {
+        let index = self.get_sent_tail_index(tail).min(buffer.end.map_or(0, |end| end.index));
+        if self.sent_index.is_some_and(|sent_index| sent_index < index)
+            && let Some(last) = buffer.get_batch_after(index - 1)
+        {
+            (self.sent_index, self.needs_heartbeat, self.last_batch_at) = (Some(index), true, None);
+            let (subscription_id, position) = (self.subscription_id, last.batch.position);
+            let message = PublisherMessage::Confirmed { subscription_id, position };
+            context.send_message(subscriber, Message::FromPublisher(message));
+        }
+    }
+
+    fn send_tail(
+        &mut self,
+        context: &mut Context,
+        subscriber: NodeId,
+        buffer: &LogBuffer,
+        tail: &Tail,
+        cache: &mut DerivationCache,
+    ) {
+        let (Some((sent_term, _)), Some(end)) = (self.sent_tail, buffer.end) else { return };
+        let unacknowledged_bytes = buffer.end_byte_offset - buffer.get_byte_offset(self.acknowledged_index);
+        if self.sent_index != Some(end.index)
+            || unacknowledged_bytes >= context.settings.stream_window_bytes as u64
+        {
+            return;
+        }
+        let (term, sent_index) = (tail.terms().get_last_term(), self.get_sent_tail_index(tail));
+        // A map can change the subscriber's slots, which it learns only from the committed stream.
+        let sendable =
+            tail.batches().iter().take_while(|batch| !matches!(batch.control, Some(Control::Map(_))));
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        for batch in sendable.filter(|batch| batch.position.index > sent_index) {
+            if byte_count >= MAX_MESSAGE_BYTES {
+                context.request_poll(context.now);
+                break;
+            }
+            byte_count += batch.count_bytes() as u64;
+            batches.push(
+                self.slots.as_ref().map_or_else(|| batch.clone(), |slots| cache.build_slice(batch, slots)),
+            );
+        }
+        if !batches.is_empty() || term != sent_term {
+            self.sent_tail = Some((term, batches.last().map_or(sent_index, |last| last.position.index)));
+            let (subscription_id, terms) = (self.subscription_id, tail.terms().clone());
+            let message = PublisherMessage::Tail { subscription_id, terms, batches };
+            context.send_message(subscriber, Message::FromPublisher(message));
+        }
+    }
+
     fn build_message(
         &mut self,
         context: &mut Context,

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::source_monitor::SourceMonitor;
-use super::{FetchReply, FetchRequest, LeaderTracker, PublisherMessage, SubscriberMessage};
+use super::{FetchReply, FetchRequest, LeaderTracker, PublisherMessage, SubscriberMessage, Tail};
 use crate::batch::{CommittedBatch, Control, Position};
 use crate::map::{LogSource, SlotSet};
 use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
@@ -60,6 +60,8 @@ pub struct Subscriber {
     shard_id: Option<ShardId>,
     gap_policy: GapPolicy,
     events: VecDeque<StreamEvent>,
+    /// Continues `position`. Only a machine log receives one.
+    tail: Tail,
     links: [Option<Link>; 2],
     source_monitor: SourceMonitor,
     alternate_index: usize,
@@ -92,6 +94,7 @@ impl Subscriber {
             shard_id,
             gap_policy,
             events: VecDeque::new(),
+            tail: Tail::default(),
             links: [None, None],
             source_monitor: SourceMonitor::default(),
             alternate_index: 0,
@@ -112,6 +115,7 @@ impl Subscriber {
         self.position = position;
         (self.shard_id, self.slots) = slice.unzip();
         self.events.clear();
+        self.tail.clear_batches();
         self.links = [None, None];
         self.fetch = None;
     }
@@ -153,6 +157,10 @@ impl Subscriber {
             self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
         let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
         link_source.or(catch_up_upstream.map(|(source, _)| source))
+    }
+
+    pub fn tail(&self) -> &Tail {
+        &self.tail
     }
 
     pub fn get_index(&self) -> u64 {
@@ -210,6 +218,8 @@ impl Subscriber {
 
     fn handle_publisher_message(&mut self, context: &mut Context, from: NodeId, message: PublisherMessage) {
         let (PublisherMessage::Batches { subscription_id, .. }
+        | PublisherMessage::Tail { subscription_id, .. }
+        | PublisherMessage::Confirmed { subscription_id, .. }
         | PublisherMessage::TooOld { subscription_id }) = message;
         let matches_link =
             |link: &Option<Link>| link.as_ref().is_some_and(|link| link.subscription_id == subscription_id);
@@ -217,11 +227,32 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
+        match message {
+            PublisherMessage::Tail { terms, batches, .. } => {
+                if let Some(end) = self.position.filter(|_| self.tail.update_terms(terms)) {
+                    batches.into_iter().for_each(|batch| self.tail.append_batch(end, batch));
+                }
+            }
+            PublisherMessage::Confirmed { position, .. } => {
+                self.accept_batches(context, self.tail.list_batches_to(position).cloned().collect());
+            }
+            message => self.handle_committed_log(context, from, link_index, message),
+        }
+    }
+
+    fn handle_committed_log(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        link_index: usize,
+        message: PublisherMessage,
+    ) {
         let PublisherMessage::Batches { batches, sent_index, end, depth, clock, map_version, .. } = message
         else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
+            self.tail.clear_batches();
             self.catch_up_upstream = Some((from, context.now));
             match self.gap_policy {
                 GapPolicy::Fetch => self.send_fetch(context, 0, false),
@@ -275,6 +306,7 @@ impl Subscriber {
                     context.update_map(map);
                 }
                 *position = batch.position;
+                self.tail.remove_committed(batch.position);
                 self.events.push_back(StreamEvent::Batch(batch));
             }
         }

@@ -27,12 +27,8 @@ impl Cluster {
         if !is_feed_relay(envelope.from) && !is_feed_relay(envelope.to) {
             self.log.observe_message(self.now, &envelope.message);
         }
-        if let Message::Durable(reports) = &envelope.message
-            && let [report] = &reports[..]
-            && report.replica == envelope.from
-        {
-            let host = self.get_host(envelope.from);
-            host.reported_revision = host.reported_revision.max(report.durable_revision);
+        if let Message::Durable(reports) = &envelope.message {
+            reports.iter().for_each(|report| self.observe_report(envelope.from, report));
         }
         if let Message::Inspect { request: InspectionRequest::ResumeIn { last_index, .. }, .. } =
             envelope.message

@@ -2,15 +2,63 @@
 //! was acknowledged too early, unless that log is lost as well.
 
 use folkring_book::Revision;
-use folkring_protocol::{NodeId, Role};
+use folkring_protocol::machine_log::{MACHINE_LOG_ROLE, MachineLog};
+use folkring_protocol::{NodeId, Role, sequencer::Sequencer, stream::DurableReport};
 
-use super::Cluster;
+use super::{Cluster, Host};
 
 impl Cluster {
+    pub(super) fn observe_report(&mut self, sender: NodeId, report: &DurableReport) {
+        let Host { role, machine_id, .. } = self.hosts[&sender];
+        let host = self.get_host(report.replica);
+        if sender == report.replica {
+            host.reported_revision = host.reported_revision.max(report.durable_revision);
+            host.disk_end = report.map_version.map(|map_version| (report.get_position(), map_version));
+        } else if (role, machine_id) == (MACHINE_LOG_ROLE, host.machine_id) {
+            host.logged_positions.push(report.get_position());
+        }
+    }
+
+    pub(super) fn observe_commits(&mut self, node_id: NodeId) {
+        let process = self.hosts.get_mut(&node_id).and_then(|host| host.process.as_mut());
+        if let Some((sequencer, _)) = process.and_then(|process| process.node.as_role::<Sequencer>()) {
+            self.log.observe_commits(self.now, sequencer);
+        }
+    }
+
+    /// Whether the machine log has reported, for `host`, an entry that has or follows the transaction at `revision`.
+    fn has_logged(&self, host: &Host, revision: Revision) -> bool {
+        let mut positions = host.logged_positions.iter().rev();
+        positions.any(|&position| {
+            position.revision >= revision && self.log.find_committed_prefix(position) >= revision
+        })
+    }
+
+    /// Requires that a machine log with an undamaged disk still has what it reported beyond each replica's disk.
+    pub(super) fn verify_recovered_machine_log(&mut self, node_id: NodeId) {
+        for replica in self.list_machine_nodes(self.hosts[&node_id].machine_id) {
+            let is_intact = [node_id, replica].iter().all(|id| !self.hosts[id].has_lost_synced_data);
+            let disk_end =
+                self.hosts[&replica].disk_end.filter(|_| is_intact && self.map.nodes.contains_key(&replica));
+            let Some((position, map_version)) = disk_end else { continue };
+            let process = self.get_host(node_id).process.as_mut().expect("node_id has just started");
+            let Some((machine_log, _)) = process.node.as_role::<MachineLog>() else { return };
+            let suffix = machine_log.read_suffix(replica, position, map_version);
+            let end = suffix.entries.last().map_or(position, |last| last.batch.position);
+            let next_revision = self.log.find_committed_prefix(end).max(position.revision).next();
+            assert!(
+                !self.has_logged(&self.hosts[&replica], next_revision),
+                "machine log {node_id} lost revision {next_revision}, which it reported for replica {replica}"
+            );
+        }
+    }
+
     /// Requires that a majority of each touched shard has reported `revision` as durable.
     pub(crate) fn verify_acknowledgement(&self, revision: Revision) {
         let has_reported = |replica: &&NodeId| {
-            self.hosts.get(replica).is_some_and(|host| host.reported_revision >= revision)
+            self.hosts
+                .get(replica)
+                .is_some_and(|host| host.reported_revision >= revision || self.has_logged(host, revision))
         };
         let transaction = self.log.find_transaction(revision);
         for &slot in &transaction
@@ -33,6 +81,7 @@ impl Cluster {
         let has_counted = |name| self.get_process_counter(node_id, name) > 0;
         let has_discarded = has_counted("sequencer_corrupt_log_erased")
             || has_counted("shard_corrupt_at_start")
+            || has_counted("machine_log_corrupt_at_start")
             || host.has_started && has_counted("sequencer_started_without_log");
         assert!(
             host.has_lost_synced_data || !has_discarded,

@@ -135,6 +135,7 @@ impl Cluster {
             self.gateway_outputs.extend(outputs);
         }
         self.get_host(node_id).durable_mark = durable_mark;
+        self.observe_commits(node_id);
         self.verify_proxy_cache(node_id);
         self.schedule_poll(delay.max(1), node_id);
         for action in actions {

@@ -83,6 +83,10 @@ pub struct Host {
     pub start_count: u64,
     /// The highest revision that any of its processes has reported as durable.
     reported_revision: Revision,
+    /// The positions that its machine log has reported for it, which can be uncommitted.
+    logged_positions: Vec<folkring_protocol::batch::Position>,
+    /// The end of its own disk and the map version there, from its last report.
+    disk_end: Option<(folkring_protocol::batch::Position, u64)>,
     process: Option<Process>,
     /// In the supervisor's memory, so it does not survive a power loss.
     durable_mark: Option<DurableMark>,

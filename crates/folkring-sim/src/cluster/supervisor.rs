@@ -147,6 +147,8 @@ impl Cluster {
                 may_stop: false,
                 has_lost_synced_data: false,
                 reported_revision: Default::default(),
+                logged_positions: Vec::new(),
+                disk_end: None,
                 start_count: 0,
                 process: None,
                 durable_mark: None,
@@ -201,6 +203,7 @@ impl Cluster {
         });
         self.verify_discarded_files(node_id);
         self.verify_recovered_replica(node_id);
+        self.verify_recovered_machine_log(node_id);
         self.get_host(node_id).has_started = true;
         self.schedule_poll(0, node_id);
     }

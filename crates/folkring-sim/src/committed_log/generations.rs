@@ -19,7 +19,7 @@ pub(super) struct Generations {
     /// The revision after which the next generation continues, and its first map.
     start: Option<(Revision, Arc<ClusterMap>)>,
     /// What each shard had when the next generation was built.
-    shard_revisions: BTreeMap<ShardId, Revision>,
+    shard_indexes: BTreeMap<ShardId, u64>,
     /// The transactions that the next generation has sent to a shard.
     completed_revisions: BTreeSet<Revision>,
     /// The last revision of each earlier generation, and the start revision of its successor.
@@ -44,7 +44,7 @@ impl Generations {
 
 impl CommittedLog {
     pub(crate) fn record_shard_end(&mut self, shard_id: ShardId, index: u64) {
-        self.generations.shard_revisions.insert(shard_id, self.positions[&index].revision);
+        self.generations.shard_indexes.insert(shard_id, index);
     }
 
     /// Continues in the next generation, if there is one. Every shard must be current.
@@ -60,7 +60,11 @@ impl CommittedLog {
         let previous_start = generations.gaps.last().map_or(0, |gap| gap.1);
         for logged in self.transactions.iter_mut().filter(|logged| logged.revision.0 > previous_start) {
             let LoggedTransaction { revision, observed_at, .. } = *logged;
-            let was_stored = |&slot| revision <= generations.shard_revisions[&map.get_slot_owner(slot)];
+            let was_stored = |&slot| {
+                let last =
+                    self.positions.range(..=generations.shard_indexes[&map.get_slot_owner(slot)]).next_back();
+                last.is_some_and(|(_, last)| revision <= last.revision)
+            };
             if !logged.slots.iter().any(was_stored) && !generations.completed_revisions.contains(&revision) {
                 generations.dropped_revisions.insert(revision);
                 generations.dropped_offer_ids.extend(logged.changes.iter().map(|change| change.offer_id()));

@@ -1,7 +1,7 @@
 //! Nodes that return with an empty, old, corrupt or failing disk.
 
 use folkring_book::WriteResult;
-use folkring_protocol::Message;
+use folkring_protocol::{Message, machine_log::find_machine_log};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 use folkring_storage::{FileSystem, MemoryDiskSnapshot};
 
@@ -66,20 +66,24 @@ fn operator_can_accept_the_surviving_disks() {
 fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
     run_scenario(|fixture| {
         let [wiped, slow, dead] = fixture.get_replicas();
-        fixture.cluster.crash_node(dead, CrashKind::Kill);
-        fixture.cluster.set_disk_stalled(slow, true);
-        let snapshot = fixture.cluster.hosts[&wiped].disk.take_snapshot();
+        let [wiped, slow, dead] = [wiped, slow, dead]
+            .map(|replica| [replica, find_machine_log(&fixture.cluster.map, replica).unwrap()]);
+        dead.iter().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+        slow.iter().for_each(|&node_id| fixture.cluster.set_disk_stalled(node_id, true));
+        let snapshots = wiped.map(|node_id| fixture.cluster.hosts[&node_id].disk.take_snapshot());
         fixture.intercept_messages(MessageFate::DeliverAndHold, |envelope| {
             matches!(envelope.message, Message::Durable(_))
         });
         let request_index = fixture.submit_proposal(None);
         fixture.run_for(100 * MILLISECOND);
-        fixture.cycle_power([wiped]);
-        fixture.cluster.get_damaged_disk(wiped).restore_snapshot(&snapshot);
-        fixture.cluster.set_disk_stalled(wiped, true);
+        fixture.cycle_power(wiped);
+        for (node_id, snapshot) in wiped.into_iter().zip(&snapshots) {
+            fixture.cluster.get_damaged_disk(node_id).restore_snapshot(snapshot);
+            fixture.cluster.set_disk_stalled(node_id, true);
+        }
         fixture.run_for(SECOND);
         fixture.cluster.release_held_messages();
-        fixture.cluster.set_disk_stalled(slow, false);
+        slow.iter().for_each(|&node_id| fixture.cluster.set_disk_stalled(node_id, false));
         fixture.run_for(SECOND);
         assert_eq!(fixture.clients.get_result(request_index), None);
     });
@@ -88,7 +92,8 @@ fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
 #[test]
 fn failed_fsync_stops_the_node_before_it_acknowledges() {
     run_scenario(|fixture| {
-        let node_ids = [&fixture.list_sequencers()[..], &fixture.get_replicas()].concat();
+        let node_ids =
+            [&fixture.list_sequencers()[..], &fixture.get_replicas(), &fixture.list_machine_logs()].concat();
         node_ids.iter().for_each(|&node_id| fixture.cluster.get_faulty_disk(node_id).fail_next_sync());
         expect_commit(fixture.execute_proposal(None));
         fixture.wait_until_healthy();

@@ -6,6 +6,7 @@ use folkring_book::{Commit, Effect, Offer, Operation, RejectionReason, Revision,
 use folkring_protocol::{
     MachineId, Message, NodeId, Role,
     gateway::{ReadRequest, ReadResponse},
+    machine_log::MACHINE_LOG_ROLE,
 };
 use folkring_sim::{
     CrashKind, Envelope, MessageFate, Microseconds, RequestIndex, Simulation, SimulationConfig, Workload,
@@ -126,6 +127,15 @@ impl Fixture {
     /// Returns the replicas of the first offer's shard.
     pub fn get_replicas(&self) -> [NodeId; 3] {
         *self.cluster.map.get_replicas(self.cluster.map.get_slot_owner(self.offers[0].offer_id.slot()))
+    }
+
+    pub fn list_machine_logs(&self) -> Vec<NodeId> {
+        self.cluster.list_nodes(MACHINE_LOG_ROLE)
+    }
+
+    /// Afterwards a replica counts only with its own disk, which it syncs within 200 ms.
+    pub fn stall_machine_logs(&mut self) {
+        self.list_machine_logs().into_iter().for_each(|node_id| self.cluster.set_disk_stalled(node_id, true));
     }
 
     /// Returns the leader and then the other sequencers.

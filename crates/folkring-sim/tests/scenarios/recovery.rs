@@ -83,6 +83,8 @@ fn shard_without_a_majority_refuses_only_its_own_writes() {
         fixture.get_replicas()[1..]
             .iter()
             .for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::Kill));
+        // For this long, a machine log reports for a replica whose failure it has not noticed.
+        fixture.run_for(SECOND);
         let gateway = fixture.gateways[0];
         fixture.clients.retry_policy.attempt_timeout_us = 10 * SECOND;
         let results = [0, 0, 1].map(|offer_index| {

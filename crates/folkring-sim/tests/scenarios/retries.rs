@@ -101,9 +101,11 @@ fn one_id_with_two_bodies_commits_once() {
 #[test]
 fn duplicate_and_lookup_are_unknown_until_a_majority_is_durable() {
     run_scenario(|fixture| {
-        fixture.get_replicas()[1..]
-            .iter()
-            .for_each(|&replica| fixture.cluster.set_disk_stalled(replica, true));
+        for &replica in &fixture.get_replicas()[1..] {
+            let machine_log = folkring_protocol::machine_log::find_machine_log(&fixture.cluster.map, replica);
+            fixture.cluster.set_disk_stalled(machine_log.unwrap(), true);
+            fixture.cluster.set_disk_stalled(replica, true);
+        }
         let revision = fixture.cluster.log.get_last_revision();
         for gateway in fixture.gateways.clone() {
             assert!(matches!(

@@ -4,11 +4,13 @@
 use folkring_book::{Effect, Operation, VersionCheck, WriteResult};
 use folkring_protocol::{
     Message, NodeId, Role, admin::AdminCommand, batch::LogGeneration, gateway::ReadRequest,
-    map::TokenIdentity,
+    map::TokenIdentity, stream::PublisherMessage,
 };
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 
-use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
+use crate::fixture::{
+    Fixture, carries_candidates, carries_log, expect_commit, run_configured_scenario, run_scenario,
+};
 
 /// Replaces the leader while one follower is down. Once the successor has the status `detail`, commits the loop,
 /// stops the former leader and empties the other follower. Only the successor then runs and has the loop.
@@ -78,6 +80,7 @@ fn recover_from_shards(fixture: &mut Fixture) {
 }
 
 fn block_log(fixture: &mut Fixture, replicas: Vec<NodeId>) {
+    fixture.stall_machine_logs();
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
         carries_log(&envelope.message) && replicas.contains(&envelope.to)
     });
@@ -190,7 +193,7 @@ fn dropped_write_is_neither_acknowledged_nor_kept_by_a_returning_replica() {
             let fill = fixture.workload.create_request(operation);
             fixture.clients.retry_policy.attempt_timeout_us = 60 * SECOND;
             let request_index = fixture.submit_write(&fill, None);
-            fixture.run_for(100 * MILLISECOND);
+            fixture.run_for(300 * MILLISECOND);
             let revision = fixture.cluster.log.get_last_revision();
             fixture.cluster.crash_node(ahead, CrashKind::PowerLoss);
             lose_log(fixture, &lost);
@@ -265,5 +268,75 @@ fn first_revocation_after_a_recovery_covers_tokens_that_name_a_lost_revocation()
         fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
         fixture.run_for(SECOND);
         assert!(fixture.cluster.map.is_token_revoked(token));
+    });
+}
+
+#[test]
+fn acknowledged_write_that_only_machine_logs_have_is_kept() {
+    for knows_commit in [false, true] {
+        run_scenario(|fixture| {
+            let (sequencers, machine_logs) = (fixture.list_sequencers(), fixture.list_machine_logs());
+            let replicas = Vec::from_iter(fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas));
+            fixture.run_for(SECOND);
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| match envelope.message {
+                Message::FromPublisher(PublisherMessage::Tail { .. }) => false,
+                ref message => carries_log(message) && (!knows_commit || replicas.contains(&envelope.to)),
+            });
+            let original = expect_commit(fixture.execute_proposal(None));
+            fixture.post_offers(1);
+            fixture.cycle_cluster_power();
+            fixture.cluster.crash_node(machine_logs[0], CrashKind::PowerLoss);
+            sequencers.iter().for_each(|&node_id| fixture.cluster.get_damaged_disk(node_id).wipe_disk());
+            fixture.cluster.network.clear_faults();
+            fixture.run_for(2 * SECOND);
+            for replica in fixture.get_replicas() {
+                assert!(fixture.cluster.get_status(replica).unwrap().revision < original.revision);
+            }
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+            fixture.assert_loop_cleared_once();
+        });
+    }
+}
+
+#[test]
+fn entries_of_a_machine_log_that_missed_an_election_are_dropped() {
+    run_scenario(|fixture| {
+        let (sequencers, machine_logs) = (fixture.list_sequencers(), fixture.list_machine_logs());
+        let outdated = machine_logs[0];
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::Sequencer(_))
+                || machine_logs[1..].contains(&envelope.to) && carries_log(&envelope.message)
+        });
+        fixture.run_workload(60, 3 * MILLISECOND);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            envelope.to == outdated && carries_log(&envelope.message) || carries_candidates(envelope)
+        });
+        fixture.change_leader();
+        fixture.run_for(100 * MILLISECOND);
+        let revision = fixture.cluster.log.get_last_revision();
+        lose_log(fixture, &sequencers);
+        recover_from_shards(fixture);
+        assert!(fixture.cluster.log.find_transaction(revision.next()).is_none());
+    });
+}
+
+#[test]
+fn command_is_refused_while_the_only_intact_machine_log_is_silent() {
+    run_scenario(|fixture| {
+        let (sequencers, machine_logs) = (fixture.list_sequencers(), fixture.list_machine_logs());
+        fixture.cluster.set_disk_stalled(machine_logs[0], true);
+        fixture.cancel_first_offer();
+        fixture.cycle_cluster_power();
+        fixture.cluster.crash_node(machine_logs[1], CrashKind::PowerLoss);
+        for &node_id in sequencers.iter().chain(&machine_logs[2..]) {
+            fixture.cluster.get_damaged_disk(node_id).wipe_disk();
+        }
+        fixture.run_for(2 * SECOND);
+        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(reason.contains("do not answer"), "{reason}");
+        fixture.cluster.clear_faults();
+        recover_from_shards(fixture);
+        assert!(matches!(fixture.execute_proposal(None), WriteResult::Rejected(_)));
     });
 }

@@ -21,6 +21,8 @@ struct FenceTimer {
 pub(in crate::sequencer) struct DurabilityTracker {
     reports: BTreeMap<NodeId, DurableReport>,
     durability: Durability,
+    /// By shard. Unlike `durability`, these can be beyond the commit revision.
+    synced_revisions: Vec<Revision>,
     fence_timers: Vec<FenceTimer>,
     refusals: Vec<Option<Refusal>>,
 }
@@ -51,11 +53,21 @@ impl DurabilityTracker {
             shard_count,
             FenceTimer { last_touched: revision, awaited: revision, awaited_since: context.now },
         );
+        self.synced_revisions.resize(shard_count, Revision(0));
         self.refusals.resize(shard_count, None);
         state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
     }
 
+    /// Counts the entries that were synced before they committed. Another leader could reuse uncommitted revisions.
+    pub fn follow_commits(&mut self, context: &Context, state: &AppliedState) {
+        self.update_map(context, state);
+        for (durable, &synced) in self.durability.shard_revisions.iter_mut().zip(&self.synced_revisions) {
+            *durable = synced.min(state.position.revision);
+        }
+    }
+
     pub fn record_reports(&mut self, context: &Context, state: &AppliedState, reports: Vec<DurableReport>) {
+        self.update_map(context, state);
         for report in reports {
             let Some(Role::Shard(shard_id)) = state.map.nodes.get(&report.replica).map(|spec| spec.role)
             else {
@@ -100,7 +112,7 @@ impl DurabilityTracker {
         });
         revisions.sort_unstable();
         let [_, durable_revision, _] = revisions;
-        self.durability.shard_revisions[shard_id.index()] = durable_revision;
+        self.synced_revisions[shard_id.index()] = durable_revision;
         let timer = &mut self.fence_timers[shard_id.index()];
         if durable_revision >= timer.awaited {
             (timer.awaited, timer.awaited_since) = (timer.last_touched, context.now);

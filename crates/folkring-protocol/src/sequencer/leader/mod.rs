@@ -108,10 +108,6 @@ impl Leader {
                     self.propose_entry(context, consensus, EntryHeader::default());
                 }
             }
-            Message::Durable(mut reports) => {
-                reports.iter_mut().for_each(|report| report.clear_if_unproven(consensus.log().positions()));
-                self.durability.record_reports(context, state, reports);
-            }
             Message::Health { nodes, .. } => self.health.record_reports(context, nodes),
             Message::Admin { tag, command } => self.maintenance.queue_command(from, tag, command),
             _ => {}
@@ -212,7 +208,7 @@ impl Leader {
     }
 
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
-        self.durability.update_map(context, consensus.applied());
+        self.durability.follow_commits(context, consensus.applied());
         if consensus.can_propose() {
             let needs_entry = self.verdicts.needs_entry(consensus.log().get_last_index() + 1);
             if self.entry_barrier.try_release(context, needs_entry) {

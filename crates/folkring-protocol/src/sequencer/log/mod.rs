@@ -24,10 +24,13 @@ use super::entry::{AppliedState, LogEntry};
 use super::membership::RaftId;
 use crate::batch::{CommittedBatch, RecentPositions};
 use crate::codec::append_value;
+use crate::stream::CommittedTerms;
 use crate::{Context, DiskLane, Instant, NodeId};
 
 /// A segment spans at least this many index points, so a read skips little and truncation is precise.
 const INDEX_POINTS_PER_SEGMENT: usize = 64;
+/// A recovery from the shards can classify the entries of a machine log that has missed fewer terms than this.
+const MAX_TERM_START_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Vote {
@@ -149,6 +152,15 @@ impl EntryLog {
 
     pub fn get_term(&self, index: u64) -> Option<u64> {
         self.terms.get_term(index)
+    }
+
+    pub fn get_committed_terms(&self) -> CommittedTerms {
+        let last_index = self.applied.index();
+        let starts = &self.terms.0[..self.terms.0.partition_point(|&(index, _)| index <= last_index)];
+        CommittedTerms {
+            starts: starts[starts.len().saturating_sub(MAX_TERM_START_COUNT)..].into(),
+            last_index,
+        }
     }
 
     /// The commit index that a restart would find.

@@ -93,7 +93,7 @@ fn select_proven_suffix(
     log: &EntryLog,
 ) -> LogExcerpt {
     let slice_positions = excerpts.values().flat_map(|excerpt| &excerpt.slices).map(|slice| slice.position);
-    let positions = slice_positions.chain(survey.states.values().map(|state| state.position));
+    let positions = slice_positions.chain(survey.states.values().map(|state| state.get_end()));
     let committed: BTreeSet<_> = positions.map(|position| (position.index, position.hash)).collect();
     let mut batches = log.list_uncommitted_batches();
     while batches.pop_if(|last| !committed.contains(&(last.position.index, last.position.hash))).is_some() {}
@@ -111,7 +111,7 @@ fn find_covered_start(
     log: &EntryLog,
     shard_id: ShardId,
 ) -> Result<Position, String> {
-    let (&ShardExtent { start, end, map_version, .. }, sequencer) =
+    let (&ShardExtent { start, applied_end, end, map_version, .. }, sequencer) =
         (&survey.shards[&shard_id], log.vote().raft_id.node_id());
     let retained_range = (log.get_retained_slices(shard_id).first())
         .map(|first| (first.previous.index, log.get_base_index()))
@@ -143,7 +143,9 @@ fn find_covered_start(
             ));
         }
     }
-    Ok(if is_covered(shard_id, start, end) { start } else { end })
+    ([start, applied_end].into_iter().find(|&position| is_covered(shard_id, position, end))).ok_or_else(
+        || format!("the machine logs of shard {shard_id} are too far ahead of its replicas; {ADVICE}"),
+    )
 }
 
 fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {
@@ -175,11 +177,15 @@ fn build_state(
     membership: Membership,
 ) -> AppliedState {
     let mut state = own_state.clone();
-    let furthest = survey.states.values().max_by_key(|replica| replica.position.index);
+    let furthest = survey.states.values().max_by_key(|replica| replica.get_end().index);
     let is_newer = |index| index > own_state.index() || own_state.is_awaiting_first_leader();
-    if let Some(replica) = furthest.filter(|replica| is_newer(replica.position.index)) {
+    if let Some(replica) = furthest.filter(|replica| is_newer(replica.get_end().index)) {
         (state.log_time, state.id_horizon, state.fill_horizon) =
             (replica.log_time, replica.id_horizon, replica.fill_horizon);
+        for entry in &replica.suffix.entries {
+            state.log_time = entry.batch.log_time;
+            state.apply_control(&entry.batch.control);
+        }
     }
     let mut map = ClusterMap::clone(&survey.map);
     map.skip_to_version(generation.first_map_version());

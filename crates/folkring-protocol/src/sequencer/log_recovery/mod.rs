@@ -9,6 +9,7 @@
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
 mod merge;
+mod suffixes;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -85,8 +86,11 @@ impl LogRecovery {
         }
     }
 
-    pub fn add_excerpt(&mut self, source: NodeId, attempt_id: u64, excerpt: LogExcerpt) {
+    pub fn add_excerpt(&mut self, source: NodeId, attempt_id: u64, mut excerpt: LogExcerpt) {
         if let Some(reading) = self.reading.as_mut().filter(|_| attempt_id == self.attempt_id) {
+            let suffix =
+                reading.survey.states.get(&source).into_iter().flat_map(|state| &state.suffix.entries);
+            suffix.for_each(|entry| excerpt.append_batch(&reading.filter, &entry.batch));
             reading.excerpts.insert(source, excerpt);
         }
     }
@@ -126,7 +130,7 @@ impl LogRecovery {
         if !is_complete && context.now < self.started_at + context.settings.health_timeout() {
             return Ok(None);
         }
-        let survey = Survey::new(context.map(), &self.states)?;
+        let survey = Survey::new(context.map(), &self.states, consensus.log())?;
         if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() {
             consensus.accept_surviving_disks(context);
             return Ok(Some(context.map().version.max(consensus.applied().map.version)));

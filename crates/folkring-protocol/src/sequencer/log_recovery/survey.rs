@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::suffixes::remove_replaced_entries;
 use crate::batch::{LogGeneration, Position};
 use crate::map::{REPLICA_COUNT, SlotSet};
 use crate::sequencer::log::EntryLog;
@@ -21,6 +22,8 @@ pub(super) struct ShardExtent {
     /// The position of the slowest replica that can continue from its own state.
     pub start: Position,
     /// The position of the furthest replica.
+    pub applied_end: Position,
+    /// Likewise, with the entries that are kept from the machine logs.
     pub end: Position,
     /// The map version at `end`.
     pub map_version: u64,
@@ -40,7 +43,7 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn new(map: &Arc<ClusterMap>, states: &ReplicaStates) -> Result<Self, String> {
+    pub fn new(map: &Arc<ClusterMap>, states: &ReplicaStates, log: &EntryLog) -> Result<Self, String> {
         map.list_shards().try_for_each(|shard_id| check_quorum(map, states, shard_id))?;
         let reserved_generation = states.values().map(|state| state.reserved_generation).max();
         let get_generation = |state: &ReplicaState| LogGeneration::from_index(state.position.index);
@@ -49,6 +52,7 @@ impl Survey {
         let generation = states.values().map(get_generation).max().unwrap_or_default();
         // A replica of an earlier generation may have transactions that the previous recovery abandoned.
         states.retain(|_, state| get_generation(state) == generation);
+        let undecided_writes = remove_replaced_entries(&mut states, log, generation);
         let mut survey = Self {
             map: map.clone(),
             states,
@@ -59,6 +63,18 @@ impl Survey {
         let extents =
             map.list_shards().filter_map(|shard_id| Some((shard_id, survey.find_extent(shard_id)?)));
         survey.shards = extents.collect();
+        for (replica, index) in undecided_writes {
+            if survey
+                .shards
+                .iter()
+                .any(|(&id, extent)| survey.is_replica_of(replica, id) && extent.end.index < index)
+            {
+                return Err(format!(
+                    "the machine log of replica node {replica} has a write at log index {index}, and no disk shows \
+                     whether it was committed; start the missing nodes with their disks, or restore a backup"
+                ));
+            }
+        }
         Ok(survey)
     }
 
@@ -69,13 +85,14 @@ impl Survey {
     fn find_extent(&self, shard_id: ShardId) -> Option<ShardExtent> {
         let states = self.states.iter().filter(|(replica, _)| self.is_replica_of(**replica, shard_id));
         let positions = states.clone().map(|(_, state)| state.position);
-        let end = positions.clone().max_by_key(|position| position.index)?;
-        let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= end.revision.0;
+        let applied_end = positions.clone().max_by_key(|position| position.index)?;
+        let end = states.clone().map(|(_, state)| state.get_end()).max_by_key(|position| position.index)?;
+        let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= applied_end.revision.0;
         let start = positions.filter(is_near).min_by_key(|position| position.index)?;
         let map_version = states.clone().map(|(_, state)| state.map_version).max()?;
         let mut slots = self.map.collect_stored_slots(shard_id);
         states.flat_map(|(_, state)| state.slots.iter()).for_each(|slot| slots.insert(slot));
-        Some(ShardExtent { start, end, map_version, slots })
+        Some(ShardExtent { start, applied_end, end, map_version, slots })
     }
 
     pub fn find_last_generation(&self) -> LogGeneration {

@@ -1,0 +1,183 @@
+//! The machine log: one sync per entry for all shard replicas of a machine.
+//!
+//! It syncs the machine's slice of each entry, usually before the entry commits, and reports for the replicas.
+//! They receive the entry once it is committed, and write their own logs a few times per second. So a replica's durable
+//! state is its own disk followed by the slices in the `store`:
+//!
+//! ```text
+//! replica's disk   ... 40
+//! machine log             41 42 43 (44)      reported: 44, which counts once it has committed
+//! ```
+//!
+//! The stored slices are read only if the sequencers lose their log. In every other respect this node is a
+//! [`Relay`]. See `journal/machine-log.md`.
+
+mod replicas;
+mod report_route;
+mod store;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::time::Duration;
+
+use folkring_storage::Result;
+
+use self::replicas::LocalReplicas;
+use self::report_route::ReportRoute;
+use self::store::{Slice, SliceStore};
+pub use self::store::{Suffix, SuffixEntry};
+use crate::batch::{CommittedBatch, Control};
+use crate::map::RelayTier;
+use crate::relay::Relay;
+use crate::status::RoleStatus;
+use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeConfig, NodeId, Role, RoleMachine};
+
+pub const MACHINE_LOG_ROLE: Role = Role::Relay(RelayTier::Machine);
+/// How long a `RequestPromptDelivery` has effect.
+pub(crate) const PROMPT_DELIVERY_DURATION: Duration = Duration::from_millis(100);
+/// Under load, replicas receive their slices at this interval, or every second tick if that is longer.
+const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(4);
+
+/// Whether `node_id` is the machine log on the machine of `replica`.
+pub fn is_machine_log_of(map: &ClusterMap, node_id: NodeId, replica: NodeId) -> bool {
+    (map.nodes.get(&node_id).zip(map.nodes.get(&replica)))
+        .is_some_and(|(spec, replica)| spec.role == MACHINE_LOG_ROLE && spec.machine_id == replica.machine_id)
+}
+
+pub fn find_machine_log(map: &ClusterMap, replica: NodeId) -> Option<NodeId> {
+    map.list_nodes(MACHINE_LOG_ROLE).find(|&node_id| is_machine_log_of(map, node_id, replica))
+}
+
+pub struct MachineLog {
+    relay: Relay,
+    store: SliceStore,
+    replicas: LocalReplicas,
+    route: ReportRoute,
+    /// The last committed entry had several transactions.
+    is_busy: bool,
+    prompt_until: Instant,
+    next_delivery_at: Instant,
+}
+
+impl MachineLog {
+    pub fn open(context: &mut Context, config: &NodeConfig) -> Result<Self> {
+        Ok(Self {
+            relay: Relay::new(context),
+            store: SliceStore::open(context, &config.file_system)?,
+            replicas: LocalReplicas::default(),
+            route: ReportRoute::default(),
+            is_busy: false,
+            prompt_until: Instant::default(),
+            next_delivery_at: Instant::default(),
+        })
+    }
+
+    /// What follows the disk of `replica`, which ends at `position` under the map with `map_version`.
+    pub fn read_suffix(&self, replica: NodeId, position: crate::batch::Position, map_version: u64) -> Suffix {
+        self.store.read_suffix(replica, position, map_version)
+    }
+
+    fn store_new_batches(&mut self, context: &mut Context) {
+        let Self { relay, store, replicas, is_busy, .. } = self;
+        let store_batch =
+            |store: &mut SliceStore, context: &Context, batch: &CommittedBatch, term, map_version| {
+                if !store.contains_index(batch.position.index) {
+                    let entry = SuffixEntry { batch: batch.clone(), unconfirmed_term: term };
+                    let replicas = replicas.list_covered(context, store);
+                    store.append_slice(context, Slice { entry, map_version, replicas });
+                }
+            };
+        relay.receive_log(context, |context, batch, map_version| {
+            *is_busy = batch.has_several_transactions();
+            store.record_commit(context, batch.position);
+            // A map can give a replica slots that it lacks, so no replica is covered beyond one until it has synced it.
+            if !matches!(batch.control, Some(Control::Map(_))) {
+                store_batch(store, context, batch, None, map_version);
+            }
+        });
+        let tail = relay.subscriber.tail();
+        store.update_terms(tail.terms());
+        for batch in tail.batches() {
+            store_batch(store, context, batch, Some(tail.terms().get_last_term()), relay.slots_map_version);
+        }
+    }
+
+    /// Under load, replicas run less often, and preferably not while a report waits for the disk.
+    fn is_delivery_due(&mut self, context: &mut Context) -> bool {
+        if !self.is_busy || context.now < self.prompt_until {
+            return true;
+        }
+        let tick_length = context.get_tick_length();
+        let delay = if self.store.is_writing() { tick_length } else { Duration::ZERO };
+        let is_due = context.is_due(self.next_delivery_at + delay);
+        if is_due {
+            self.is_busy = false;
+            self.next_delivery_at = context.now + MIN_DELIVERY_INTERVAL.max(tick_length * 2);
+        }
+        is_due
+    }
+}
+
+impl RoleMachine for MachineLog {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Durable(reports) if is_machine_log_of(context.map(), context.node_id, from) => {
+                for report in reports {
+                    self.store.release_slices(report.replica, report.resume_index);
+                    self.replicas.record_report(context, report);
+                }
+            }
+            Message::RequestPromptDelivery => self.prompt_until = context.now + PROMPT_DELIVERY_DURATION,
+            Message::ReadSuffix { attempt_id, position, map_version } => {
+                let suffix = Box::new(self.read_suffix(from, position, map_version));
+                context.send_message(from, Message::Suffix { attempt_id, suffix });
+            }
+            Message::Leader { term, leader } => {
+                self.route.observe_leader(context, from, term, leader);
+                self.relay.handle_message(context, from, message);
+            }
+            message => self.relay.handle_message(context, from, message),
+        }
+    }
+
+    fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
+        let completion = *completion.downcast().expect("every job returns a Completion");
+        if let Err(error) = self.store.finish_job(completion) {
+            context.stop_node(format!("the machine log failed: {error}"));
+        }
+    }
+
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.replicas.remove_replica(peer);
+        self.route.handle_link_down(peer);
+        self.relay.handle_link_down(context, peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        self.store_new_batches(context);
+        let upstream = self.relay.subscriber.get_upstream(context);
+        if let Some(recipient) = self.route.select_recipient(context, upstream) {
+            self.replicas.send_reports(context, &self.store, recipient);
+        }
+        // A disk job starts only when this poll has returned, so the replicas' slices are cut in the next one.
+        let has_started_write = self.store.start_write(context);
+        if has_started_write {
+            context.request_poll(context.now);
+        }
+        self.relay.publisher.holds_slices = has_started_write || !self.is_delivery_due(context);
+        self.relay.poll(context);
+        self.store.poll_maintenance(context);
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge("machine_log_bytes", self.store.get_disk_bytes());
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        self.relay.get_status(context)
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.relay.get_health_recipient(context)
+    }
+}

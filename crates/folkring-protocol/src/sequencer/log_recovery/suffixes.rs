@@ -1,0 +1,65 @@
+//! Decides which entries of the machine logs belong to the lost log.
+//!
+//! A write is acknowledged before its machine logs learn of the commit, so unconfirmed entries must be kept. But a
+//! machine that missed an election can hold entries that a later leader replaced:
+//!
+//! ```text
+//! committed terms    term 2 from index 1, term 3 from index 14
+//! a machine log      12 and 13 of term 2: kept        14 and 15 of term 2: dropped
+//! ```
+//!
+//! An entry of the last known term is kept even if it never committed, which is one of its possible outcomes.
+
+use std::collections::BTreeMap;
+
+use super::survey::ReplicaStates;
+use crate::batch::LogGeneration;
+use crate::machine_log::SuffixEntry;
+use crate::sequencer::log::EntryLog;
+
+/// Shortens each suffix to its entries of the lost log. All `states` must be in `generation`. Returns each replica
+/// whose suffix had a write that may have been either acknowledged or replaced, with the index of the last such write.
+pub(super) fn remove_replaced_entries(
+    states: &mut ReplicaStates,
+    log: &EntryLog,
+    generation: LogGeneration,
+) -> Vec<(crate::NodeId, u64)> {
+    let all_terms =
+        states.values().map(|state| state.suffix.terms.clone()).chain([log.get_committed_terms()]);
+    let terms = all_terms
+        .filter(|terms| LogGeneration::from_index(terms.last_index) == generation)
+        .max_by_key(|terms| (terms.last_index, terms.starts.len()))
+        .unwrap_or_default();
+    let committed: BTreeMap<_, _> =
+        states.values().map(|state| (state.position.index, state.position)).collect();
+    let find_committed = |index| committed.get(&index).copied().or(log.positions().get_position(index));
+    // A replica's position shows how far the last term has continued, if a machine log has it under that term.
+    let last_term_entries = (states.values().flat_map(|state| &state.suffix.entries))
+        .filter(|entry| entry.unconfirmed_term == Some(terms.get_last_term()));
+    let known_index = last_term_entries
+        .flat_map(|entry| [entry.batch.previous, entry.batch.position])
+        .filter(|&position| find_committed(position.index) == Some(position))
+        .fold(terms.last_index, |index, position| index.max(position.index));
+    let is_last_term_known = committed.keys().all(|&index| index <= known_index);
+
+    let is_in_lost_log = |SuffixEntry { batch, unconfirmed_term }: &SuffixEntry| {
+        let index = batch.position.index;
+        if let Some(position) = find_committed(index) {
+            return Some(position == batch.position);
+        }
+        let has_same_term = Some(terms.get_term(index)?) == *unconfirmed_term;
+        (!has_same_term || index <= known_index || is_last_term_known).then_some(has_same_term)
+    };
+    let mut undecided = Vec::new();
+    for (&replica, state) in states {
+        let entries = &mut state.suffix.entries;
+        // The hash of an entry also proves its predecessors.
+        let is_kept =
+            |entry: &SuffixEntry| entry.unconfirmed_term.is_none() || is_in_lost_log(entry) == Some(true);
+        let removed = entries.split_off(entries.iter().rposition(is_kept).map_or(0, |offset| offset + 1));
+        let unproven = removed.iter().take_while(|entry| is_in_lost_log(entry).is_none());
+        let last_write = unproven.filter(|entry| !entry.batch.transactions.is_empty()).last();
+        undecided.extend(last_write.map(|entry| (replica, entry.batch.position.index)));
+    }
+    undecided
+}
