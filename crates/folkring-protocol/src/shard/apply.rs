@@ -31,6 +31,9 @@ impl ShardState {
     /// Applies the next slice, and returns its transaction count.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) -> Result<usize, InvariantError> {
         let transaction_count = self.apply_transactions(batch, None, Revision(0))?;
+        if batch.log_time < self.metadata.log_time {
+            self.metadata.horizons.record_time_boundary(self.metadata.position.revision);
+        }
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
         match &batch.control {
             Some(Control::Map(map)) => {

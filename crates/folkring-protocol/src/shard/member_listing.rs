@@ -281,7 +281,8 @@ pub(super) fn read_member_fills(
     };
     let (view, scanned) = match order {
         Order::OldestFirst => {
-            let (view, last_revision) = history.select_window(&slots, Revision(range.first)..=revision)?;
+            let (view, last_revision) =
+                history.select_window(&slots, Revision(range.first)..=Revision(range.last))?;
             range.last = last_revision.0;
             let first = find_revision_at_time(&view, build_keys, range, start_time)?;
             (view, PageRange { first, ..range })

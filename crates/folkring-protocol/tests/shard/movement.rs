@@ -5,7 +5,7 @@ use std::sync::Arc;
 use folkring_book::{Revision, Slot};
 use folkring_protocol::batch::{Control, Position};
 use folkring_protocol::query::{ScanItems, ScanTable};
-use folkring_protocol::shard::restore::{ClusterRestore, StateDigest};
+use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_time};
 use folkring_protocol::validation::{Answer, Check};
 use folkring_protocol::{ClusterMap, ShardId};
 use folkring_storage::FileSystem;
@@ -201,6 +201,7 @@ fn backup_of_format_2_whose_id_horizon_is_a_year_ahead_accepts_only_ids_from_the
     let future_time = cluster.generator.log_time + 365 * 86_400_000;
     // The record's variant index, log time, id and fill horizons, receipt revision and count of restores.
     let chunk = folkring_protocol::codec::encode_value(&[2, future_time, future_time, 0, 0, 0]);
+    assert_eq!(find_export_time(&chunk), Some(future_time));
     for replica in cluster.map.shards[0].replicas {
         let disks = vec![cluster.disks[&replica].clone() as Arc<dyn FileSystem>];
         let mut restore = ClusterRestore::new(cluster.map.clone(), &cluster.settings, disks).unwrap();
@@ -222,4 +223,46 @@ fn backup_of_format_2_whose_id_horizon_is_a_year_ahead_accepts_only_ids_from_the
             Some(vec![expected])
         );
     }
+}
+
+/// Commits transactions while the clocks are ahead, and more after the log time has been set back.
+fn commit_across_time_rewind(cluster: &mut Cluster) {
+    cluster.generator.log_time += 60_000;
+    cluster.commit_transactions(300);
+    cluster.generator.log_time -= 60_000;
+    cluster.commit_transactions(300);
+}
+
+#[test]
+fn fills_are_selected_by_time_across_rewinds_after_a_move_a_restart_and_a_restore() {
+    let mut source = Cluster::with_history(6, create_settings());
+    commit_across_time_rewind(&mut source);
+    source.assert_all_current();
+    begin_move(&mut source, ShardId(1));
+    finish_move(&mut source);
+    source.assert_all_current();
+    source.restart_all();
+    source.assert_all_current();
+
+    let backup_revision = source.get_revision();
+    let chunks = export_chunks(&mut source, backup_revision).0;
+    let archived_index = source.log.len();
+    commit_across_time_rewind(&mut source);
+    let mut target = Cluster::new(6, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
+    // The first replica copies a peer.
+    for replica in &target.map.shards[0].replicas[1..] {
+        let disks = vec![target.disks[replica].clone() as Arc<dyn FileSystem>];
+        let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
+        chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        for batch in source.log.iter().skip(archived_index) {
+            restore.apply_batch(batch, backup_revision, source.get_revision()).unwrap();
+        }
+        restore.write_checkpoints(source.get_revision()).unwrap();
+    }
+    target.generator = source.generator.clone();
+    target.generator.position = Position::from_epoch(1);
+    target.generator.log_time -= 60_000;
+    target.start_log();
+    target.commit_transactions(300);
+    target.assert_all_current();
 }
