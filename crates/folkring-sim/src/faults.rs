@@ -62,10 +62,13 @@ pub enum FaultKind {
     BandwidthLimit,
     /// Up to 100 additional offers expire within a short time.
     BulkExpiry,
+    /// No request reaches the history archive.
+    ArchiveOutage,
 }
 
 #[derive(Debug)]
 enum Repair {
+    Archive,
     Network,
     Connections,
     Clocks,
@@ -94,6 +97,7 @@ impl FaultInjector {
             match repair {
                 Repair::Network => cluster.network.loss_probability = 0.0,
                 Repair::Clocks => cluster.step_all_clocks(0),
+                Repair::Archive => *cluster.archive.is_unreachable.lock() = false,
                 Repair::Connections => cluster.network.blocked_connections.clear(),
                 Repair::MachineDelay(machine_id) => _ = cluster.network.machine_delays.remove(&machine_id),
                 Repair::BandwidthLimit(machine_id) => cluster.network.remove_bandwidth_limit(machine_id),
@@ -154,6 +158,11 @@ impl FaultInjector {
                 trace!(cluster, "fault: machine {machine_id} is limited to {mbit_per_s} Mbit/s");
                 cluster.network.limit_bandwidth(machine_id, mbit_per_s);
                 self.repairs.schedule_event(repair_time + 2 * duration, Repair::BandwidthLimit(machine_id));
+            }
+            FaultKind::ArchiveOutage => {
+                trace!(cluster, "fault: the archive is unreachable");
+                *cluster.archive.is_unreachable.lock() = true;
+                self.repairs.schedule_event(repair_time + 2 * duration, Repair::Archive);
             }
             FaultKind::BulkExpiry => {
                 let (offer_count, spread) =

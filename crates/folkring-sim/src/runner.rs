@@ -60,6 +60,9 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
         &options.included_faults
     };
     let fault_kinds: Vec<FaultKind> = candidates.sample(random, kind_count).copied().collect();
+    config.has_archive = fault_kinds.contains(&FaultKind::ArchiveOutage) || random.random_bool(0.4);
+    config.settings.local_history_bytes = [1, 3_000, 20_000][random.random_range(0..3)];
+    config.settings.id_filter_bytes = [0, 100, 10_000][random.random_range(0..3)];
     if options.is_traced {
         println!("{config:?}\n{fault_kinds:?}");
     }
