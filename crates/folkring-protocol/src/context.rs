@@ -56,6 +56,8 @@ pub struct Context {
     pub settings: Arc<Settings>,
     /// The recent busy share of this node's thread, or of its machine if that is higher. The driver sets it.
     pub load_percent: u8,
+    /// The share of the TCP segments that this machine has recently sent and lost. The driver sets it.
+    pub packet_loss_percent: f64,
     /// The memory of the machine or container, if the driver knows it.
     pub machine_memory_bytes: Option<u64>,
     pub(crate) tick_clock: TickClock,
@@ -74,6 +76,7 @@ impl Context {
             boot_clock: Instant::default(),
             wall_clock: 0,
             load_percent: 0,
+            packet_loss_percent: 0.0,
             machine_memory_bytes: None,
             tick_clock: TickClock::new(&settings),
             settings,

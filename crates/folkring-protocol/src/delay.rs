@@ -3,24 +3,24 @@
 //! Leaders, followers, proxies and log sources are all judged by the same rule. In each period, the tail-weighted delay
 //! of the node is compared with that of an alternative, and the excess beyond a margin is summed up (a CUSUM test).
 //! Only the difference counts, so a cluster that is slow or spread out everywhere changes nothing. A node that adds 20 ms
-//! is slow after half a second, one that adds 5 ms after about 2 s, and one that stalls once, for however long, never.
+//! is slow after half a second, one that adds 5 ms within 3 s, and one that stalls once, for however long, never.
 //! See `journal/slow-machines.md`.
 
 use std::time::Duration;
 
-use crate::Context;
+use crate::{Context, Instant};
 
 pub(crate) const COMPARISON_PERIOD: Duration = Duration::from_millis(110);
-/// A busy node answers somewhat later than an idle alternative. The margin also grows with the alternative's delay.
-const MIN_MARGIN_MS: f64 = 1.5;
-const MARGIN_SHARE: f64 = 0.25;
+/// A busy node answers later than an idle one, so the margin is `slow_route_margin` plus this share of the alternative's delay.
+const MARGIN_SHARE: f64 = 0.5;
 /// The most that one period adds to the sum or subtracts from it.
 const MAX_EXCESS_MS: f64 = 12.0;
 const SLOW_SUM_MS: f64 = 4.0 * MAX_EXCESS_MS;
-/// Above this load, a node makes the leader lengthen the tick.
-const SATURATED_LOAD_PERCENT: u8 = 75;
-const MIN_SWITCH_PAUSE: Duration = Duration::from_millis(500);
-const MAX_PAUSE_EXPONENT: u32 = 4;
+/// Bounds what one long stall, or a high loss rate, adds to a node's estimate of itself.
+const MAX_OWN_DELAY: Duration = Duration::from_millis(20);
+const TOLERATED_LOSS_PERCENT: f64 = 0.5;
+/// A few lost packets cost a retransmission timeout each, too rarely for any one peer to notice within a second.
+const DELAY_PER_LOSS_PERCENT: Duration = Duration::from_millis(10);
 
 /// The fourth-power mean of delays. Unlike a mean or a median, it shows occasional stalls: if one sample in sixteen
 /// is delayed, the result is half of that delay.
@@ -52,11 +52,18 @@ pub(crate) struct SlownessDetector {
 
 impl SlownessDetector {
     /// Call it once per [`COMPARISON_PERIOD`]. `None` stands for a node that did not answer.
-    pub fn compare_delays(&mut self, delay: Option<Duration>, alternative_delay: Option<Duration>) {
+    pub fn compare_delays(
+        &mut self,
+        context: &Context,
+        delay: Option<Duration>,
+        alternative_delay: Option<Duration>,
+    ) {
         let excess_ms = match [delay, alternative_delay].map(|delay| Some(delay?.as_secs_f64() * 1e3)) {
             [_, None] => -MAX_EXCESS_MS,
             [None, _] => MAX_EXCESS_MS,
-            [Some(own_ms), Some(other_ms)] => own_ms - other_ms * (1.0 + MARGIN_SHARE) - MIN_MARGIN_MS,
+            [Some(own_ms), Some(other_ms)] => {
+                own_ms - other_ms * (1.0 + MARGIN_SHARE) - context.settings.slow_route_margin_ms as f64
+            }
         };
         self.excess_sum_ms =
             (self.excess_sum_ms + excess_ms.clamp(-MAX_EXCESS_MS, MAX_EXCESS_MS)).clamp(0.0, SLOW_SUM_MS);
@@ -73,18 +80,40 @@ impl SlownessDetector {
     }
 }
 
-/// How long to wait before the next switch, after `futile_switch_count` consecutive ones have not helped. The work may
-/// be what makes any node slow, or the observer itself may be slow.
-pub(crate) fn compute_switch_pause(futile_switch_count: u8) -> Duration {
-    futile_switch_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
-        MIN_SWITCH_PAUSE * 4_u32.pow(u32::from(exponent).min(MAX_PAUSE_EXPONENT))
-    })
+/// Measures a node's own stalls and queues without a message. The log brings it a sample of the leader's clock in
+/// each tick, and a sample's lateness shows how long the node took to read it.
+#[derive(Default)]
+pub(crate) struct JitterMeter {
+    /// The remote clock less the local one, for each sample of this period.
+    offsets_us: Vec<i64>,
+    period_end: Instant,
+    mean_jitter: Duration,
 }
 
-/// The delay that this node causes although its messages are prompt: up to a tick while its CPU is saturated.
-pub(crate) fn estimate_saturation_delay(context: &Context) -> Duration {
-    let excess_percent = context.load_percent.min(100).saturating_sub(SATURATED_LOAD_PERCENT);
-    context.get_tick_length() * excess_percent.into() / (100 - SATURATED_LOAD_PERCENT).into()
+impl JitterMeter {
+    pub fn record_sample(&mut self, now: Instant, remote_clock_us: u64) {
+        self.offsets_us.push(remote_clock_us.wrapping_sub(now.0) as i64);
+        if now < self.period_end {
+            return;
+        }
+        self.period_end = now + COMPARISON_PERIOD;
+        let (mut meter, max_offset_us) = (DelayMeter::default(), self.offsets_us.iter().copied().max());
+        for offset_us in self.offsets_us.drain(..) {
+            meter.record_delay(Duration::from_micros(offset_us.abs_diff(max_offset_us.unwrap_or(0))));
+        }
+        let jitter = meter.take_delay().unwrap_or_default().min(MAX_OWN_DELAY);
+        self.mean_jitter = (self.mean_jitter * 3 + jitter) / 4;
+    }
+}
+
+pub(crate) fn estimate_loss_delay(context: &Context) -> Duration {
+    let excess_percent = (context.packet_loss_percent - TOLERATED_LOSS_PERCENT).max(0.0);
+    DELAY_PER_LOSS_PERCENT.mul_f64(excess_percent).min(MAX_OWN_DELAY)
+}
+
+/// The tail delay that this node adds to what passes through it. An occasional probe would miss most of it.
+pub(crate) fn estimate_own_delay(context: &Context) -> Duration {
+    context.tick_clock.jitter_meter.mean_jitter + estimate_loss_delay(context)
 }
 
 #[cfg(test)]
@@ -93,10 +122,11 @@ mod tests {
 
     /// `get_delays_ms` returns both delays in a period. Returns the number of periods until the first node is slow.
     fn count_periods_until_slow(get_delays_ms: impl Fn(u64) -> [u64; 2]) -> Option<u64> {
+        let context = crate::gateway::tests::build_context(crate::Role::Gateway, Default::default());
         let mut detector = SlownessDetector::default();
         (1..1_000).find(|&period| {
             let [delay, alternative] = get_delays_ms(period).map(|ms| Some(Duration::from_millis(ms)));
-            detector.compare_delays(delay, alternative);
+            detector.compare_delays(&context, delay, alternative);
             detector.is_slow()
         })
     }
@@ -104,7 +134,7 @@ mod tests {
     #[test]
     fn detects_a_larger_excess_sooner() {
         let period_counts = [62, 22, 7].map(|delay_ms| count_periods_until_slow(|_| [delay_ms, 2]));
-        assert_eq!(period_counts, [4, 4, 16].map(Some));
+        assert_eq!(period_counts, [4, 4, 24].map(Some));
     }
 
     #[test]

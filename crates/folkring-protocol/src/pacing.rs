@@ -22,6 +22,9 @@ const MAX_LATE_TICKS: u64 = 8;
 /// A barrier waits half a tick only for a source that has delivered this many consecutive ticks, and a
 /// quarter of it for another recent one. Among many sources that send now and then, one is missing in nearly every tick.
 const MIN_CONSECUTIVE_TICKS: u64 = 10;
+/// A source's `miss_count` rises with each release that it misses, and falls with each other. From this value on,
+/// the barrier does not wait for it.
+const LATE_SOURCE_MISS_COUNT: u8 = 8;
 /// A gateway follows the ticks for this many after a log entry with several transactions.
 const BUSY_TICK_COUNT: u32 = 8;
 
@@ -74,6 +77,7 @@ impl TickPacer {
 struct TickSource {
     last_tick: u64,
     consecutive_count: u64,
+    miss_count: u8,
 }
 
 /// Decides when a relay, a proxy or the leader passes on what it has collected.
@@ -113,7 +117,7 @@ impl TickBarrier {
         }
         let previous_count =
             if source.last_tick.wrapping_add(1) == tick { source.consecutive_count } else { 0 };
-        *source = TickSource { last_tick: tick, consecutive_count: previous_count + 1 };
+        (source.last_tick, source.consecutive_count) = (tick, previous_count + 1);
         if is_collecting && self.is_late(tick) {
             return;
         }
@@ -143,6 +147,7 @@ impl TickBarrier {
         };
         let timeout = context.get_gather_timeout();
         let compute_timeout = |source: &TickSource| match self.tick.wrapping_sub(source.last_tick) {
+            _ if source.miss_count >= LATE_SOURCE_MISS_COUNT => Duration::ZERO,
             1 if source.consecutive_count >= MIN_CONSECUTIVE_TICKS => timeout,
             1..=MAX_LATE_TICKS => timeout / 4,
             _ => Duration::ZERO,
@@ -159,6 +164,10 @@ impl TickBarrier {
         let is_acquired = self.tick_pacer.try_acquire(context, interval / 2);
         if is_acquired {
             self.released_tick = self.tick;
+            for TickSource { last_tick, miss_count, .. } in self.sources.values_mut() {
+                let change = if *last_tick == self.tick { -1 } else { 1 };
+                *miss_count = miss_count.saturating_add_signed(change).min(2 * LATE_SOURCE_MISS_COUNT);
+            }
         }
         is_acquired
     }
@@ -228,6 +237,13 @@ mod tests {
         let arrivals =
             [(0, 1, 100), (0, 2, 100), (8, 1, 101), (13, 2, 101), (16, 1, 102), (21, 2, 102), (24, 1, 103)];
         assert_eq!(list_release_times(&arrivals), [0, 12, 13, 20, 28]);
+    }
+
+    #[test]
+    fn barrier_stops_waiting_for_a_source_that_is_always_late() {
+        let list_arrivals = |index: u64| [(8 * index, 1, 100 + index), (8 * index + 6, 2, 100 + index)];
+        let release_times = list_release_times(&Vec::from_iter((0..12).flat_map(list_arrivals)));
+        assert!([12, 20, 80, 88].iter().all(|time_ms| release_times.contains(time_ms)), "{release_times:?}");
     }
 
     #[test]

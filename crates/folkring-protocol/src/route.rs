@@ -84,7 +84,7 @@ impl RouteSelector {
         required_vote_count: u32,
         event: &'static str,
     ) {
-        let margin = context.settings.slow_route_margin();
+        let margin = context.settings.slow_route_margin().max(CONFIRMATION_INTERVAL / 2);
         let is_complete = |probe: &mut Probe| match probe.arrival_times {
             [Some(_), Some(_)] => true,
             [Some(time), None] | [None, Some(time)] => context.now >= time + margin,

@@ -36,8 +36,8 @@ define_settings! {
     health_timeout_ms: u64 = 2_000 => health_timeout(from_millis);
     /// How long old revisions and feed positions remain readable.
     revision_retention_ms: u64 = 65_000 => revision_retention(from_millis);
-    /// A log source or request path that is persistently this much slower than an alternate is left.
-    slow_route_margin_ms: u64 = 50 => slow_route_margin(from_millis);
+    /// A node counts as slow if its delay persistently exceeds 1.5 times that of an alternative by this much.
+    slow_route_margin_ms: u64 = 2 => slow_route_margin(from_millis);
     /// The least time before a node returns to such a route. It doubles with each switch, up to 8 times.
     route_return_delay_ms: u64 = 20_000 => route_return_delay(from_millis);
 
@@ -93,7 +93,7 @@ define_settings! {
 
     // Sequencer.
     /// A follower that has not heard the leader for this long may campaign.
-    election_timeout_ms: u64 = 400 => election_timeout(from_millis);
+    election_timeout_ms: u64 = 320 => election_timeout(from_millis);
     /// How long the leader delays committed verdicts for their shards, to save the proxy a second round.
     verdict_hold_timeout_ms: u64 = 25 => verdict_hold_timeout(from_millis);
     /// A shard whose majority takes longer than this to sync a committed revision refuses new writes.

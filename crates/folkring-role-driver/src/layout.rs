@@ -51,6 +51,8 @@ pub fn create_cluster_directory(
     // The initial book goes only to the stored shards, whose slots the controller would therefore move away.
     config.settings.insert("hot_shard_writes_per_s".into(), u32::MAX.into());
     config.settings.insert("proxy_cache_bytes".into(), 0.into());
+    // A target must keep its role and its load when it saturates.
+    config.settings.insert("slow_route_margin_ms".into(), 60_000.into());
     config.assign_settings(settings)?;
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map, config)?;

@@ -110,6 +110,42 @@ impl LoadMeter {
     }
 }
 
+/// Measures the share of the machine's TCP segments that are lost.
+#[derive(Default)]
+pub(crate) struct LossMeter {
+    /// Cumulative counts of sent and of lost segments.
+    previous_counts: Option<[f64; 2]>,
+}
+
+impl LossMeter {
+    /// Returns the loss in percent since the previous call, or `None` without a `/proc` file system.
+    pub fn measure_loss(&mut self) -> Option<f64> {
+        let [snmp, netstat] = ["/proc/net/snmp", "/proc/net/netstat"].map(std::fs::read_to_string);
+        self.add_sample(&(snmp.ok()? + &netstat.ok()?))
+    }
+
+    /// `tables` has pairs of lines, with names in the first and values in the second.
+    fn add_sample(&mut self, tables: &str) -> Option<f64> {
+        // Assumed to be delivered, so that a connection to a dead peer does not make an idle machine look lossy.
+        const PRIOR_SEGMENT_COUNT: f64 = 200.0;
+        let list_words =
+            |first_line| tables.lines().skip(first_line).step_by(2).flat_map(str::split_whitespace);
+        let find_counter =
+            |name| list_words(0).zip(list_words(1)).find(|pair| pair.0 == name)?.1.parse::<f64>().ok();
+        // A stalled peer reports a needless retransmission as a duplicate, and an unreachable one causes timeouts.
+        let excluded_count: f64 =
+            ["TCPDSACKRecvSegs", "TCPTimeouts"].into_iter().filter_map(find_counter).sum();
+        let (sent_count, lost_count) =
+            (find_counter("OutSegs")?, find_counter("RetransSegs")? - excluded_count);
+        let [previous_sent_count, previous_lost_count] =
+            self.previous_counts.replace([sent_count, lost_count])?;
+        Some(
+            100.0 * (lost_count - previous_lost_count).max(0.0)
+                / (sent_count - previous_sent_count + PRIOR_SEGMENT_COUNT),
+        )
+    }
+}
+
 /// A moving average of the stolen share of the time in which the machine had work. Unlike stolen time itself,
 /// it is comparable between machines with different loads.
 #[derive(Default)]
@@ -155,6 +191,20 @@ mod tests {
             }
         }
         percent
+    }
+
+    #[test]
+    fn loss_excludes_retransmissions_to_stalled_and_unreachable_peers() {
+        let mut meter = LossMeter::default();
+        let percents = [[50, 5, 0, 0], [850, 35, 0, 0], [1_650, 65, 20, 10]].map(
+            |[sent, repeated, duplicate, timeout]| {
+                meter.add_sample(&format!(
+                    "Tcp: OutSegs RetransSegs\nTcp: {sent} {repeated}\n\
+                 TcpExt: TCPTimeouts TCPDSACKRecvSegs\nTcpExt: {timeout} {duplicate}\n"
+                ))
+            },
+        );
+        assert_eq!(percents, [None, Some(3.0), Some(0.0)]);
     }
 
     #[test]

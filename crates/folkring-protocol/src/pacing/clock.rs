@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::delay::JitterMeter;
 use crate::time::RemoteClock;
 use crate::{Context, Instant, Settings};
 
@@ -56,6 +57,9 @@ pub struct ClockSample {
 
 pub(crate) struct TickClock {
     remote: RemoteClock,
+    pub jitter_meter: JitterMeter,
+    /// When the last sample arrived. Samples start at the leader, so they stop with it.
+    pub sampled_at: Option<Instant>,
     schedule: Schedule,
 }
 
@@ -64,7 +68,12 @@ impl TickClock {
         let length_us =
             if settings.batch_interval_us > 0 { settings.batch_interval_us } else { INITIAL_TICK_US };
         let schedule = Schedule { first_tick: 0, start_us: 0, length_us, previous_length_us: length_us };
-        Self { remote: RemoteClock::default(), schedule }
+        Self {
+            remote: RemoteClock::default(),
+            jitter_meter: JitterMeter::default(),
+            sampled_at: None,
+            schedule,
+        }
     }
 
     pub fn get_tick_length(&self) -> Duration {
@@ -83,7 +92,8 @@ impl TickClock {
 
     pub fn record_sample(&mut self, now: Instant, sample: ClockSample) {
         self.remote.record_sample(now, sample.clock_us);
-        self.schedule = sample.schedule;
+        self.jitter_meter.record_sample(now, sample.clock_us);
+        (self.schedule, self.sampled_at) = (sample.schedule, Some(now));
     }
 
     fn announce_length(&mut self, now: Instant, length_us: u64) {

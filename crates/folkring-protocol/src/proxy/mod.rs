@@ -344,7 +344,10 @@ impl RoleMachine for Proxy {
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
             }
             Message::ProbePath { origin, tag } => {
-                let has_leader = self.submitter.has_prompt_leader(context);
+                // A standby proxy awaits no verdicts, so only its log shows that the leader is silent.
+                let max_silence = context.settings.stream_timeout() / 2;
+                let has_leader = self.submitter.has_prompt_leader(context)
+                    && context.tick_clock.sampled_at.is_none_or(|time| context.now < time + max_silence);
                 context.send_message(from, Message::PathProbed { origin, tag, has_leader });
             }
             Message::ExpiryDue(offer_ids) => {

@@ -25,7 +25,7 @@ use super::machine_monitor::MachineMonitor;
 use crate::addresses::resolve_node_address;
 use crate::bundle::SavedMap;
 use crate::gateway::FrontEnd;
-use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter};
+use crate::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter, LossMeter};
 use crate::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::mark_file::MarkFile;
 use crate::operator::{Envelope, NodeReport};
@@ -51,6 +51,7 @@ pub struct EventLoop {
     turn_count: u64,
     contention: ContentionMeter,
     load: LoadMeter,
+    loss: LossMeter,
     machine_monitor: MachineMonitor,
     next_counter_update_at: Instant,
 }
@@ -81,6 +82,7 @@ impl EventLoop {
             turn_count: 0,
             contention: ContentionMeter::default(),
             load: LoadMeter::default(),
+            loss: LossMeter::default(),
             machine_monitor: MachineMonitor::default(),
             next_counter_update_at: Instant::now(),
         })
@@ -217,6 +219,8 @@ impl EventLoop {
         if let Some(times) = CpuTimes::read() {
             context.load_percent = self.load.add_sample(Instant::now(), times);
             if !context.map().is_local {
+                context.packet_loss_percent = self.loss.measure_loss().unwrap_or(0.0);
+                context.set_gauge("packet_loss_per_million", (context.packet_loss_percent * 1e4) as u64);
                 context.set_gauge(CONTENTION_GAUGE, self.contention.add_sample(Instant::now(), times));
             }
         }

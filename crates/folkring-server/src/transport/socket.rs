@@ -124,9 +124,29 @@ pub fn select_congestion_control(stream: &TcpStream) {
     let _ = sockopt::set_tcp_congestion(stream, "reno");
 }
 
+/// Linux otherwise repeats the last packet of a batch only after 200 ms. Before version 6.15 the call fails, which only
+/// costs latency. The value exceeds the 40 ms for which a peer can delay its acknowledgement.
+fn shorten_retransmission_timeout(stream: &TcpStream) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let timeout_us: libc::c_int = 50_000;
+    let (descriptor, length) =
+        (std::os::fd::AsRawFd::as_raw_fd(stream), size_of_val(&timeout_us) as libc::socklen_t);
+    // SAFETY: `stream` keeps `descriptor` open, and the pointer is valid for `length` bytes.
+    unsafe {
+        libc::setsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            TCP_RTO_MIN_US,
+            (&raw const timeout_us).cast(),
+            length,
+        )
+    };
+}
+
 fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
     stream.set_nodelay(true)?;
     select_congestion_control(&stream);
+    shorten_retransmission_timeout(&stream);
     sockopt::set_tcp_user_timeout(&stream, ACKNOWLEDGEMENT_TIMEOUT.as_millis() as u32)?;
     sockopt::set_socket_keepalive(&stream, true)?;
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;

@@ -16,7 +16,7 @@ fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Mic
     // A gateway notices a silent path only with a request in flight, so the rate per gateway must not fall.
     let scale = machine_count as f64 / 1_000.0;
     for (signal, max_pause_ms, max_recovery_ms) in
-        [(FailureSignal::Reset, 200, 400), (FailureSignal::Silence, 600, 700)]
+        [(FailureSignal::Reset, 200, 400), (FailureSignal::Silence, 450, 700)]
     {
         for seed in 0..seed_count {
             let report =
@@ -59,7 +59,7 @@ fn gateways_resend_nothing_during_an_election() {
     let mut run = BudgetRun::new(40, 0.1);
     let leader = run.simulation.cluster.find_leader().unwrap();
     crash_node(&mut run, leader);
-    assert!(*run.measure_traffic(SECOND).latencies.last().unwrap() > 400 * MILLISECOND);
+    assert!(*run.measure_traffic(SECOND).latencies.last().unwrap() > 320 * MILLISECOND);
     assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
 }
 

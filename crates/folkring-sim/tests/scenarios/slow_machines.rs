@@ -73,13 +73,17 @@ fn slow_leader_is_replaced() {
 #[test]
 fn handover_pauses_clearing_for_a_few_round_trips() {
     let mut run = start_cluster(0);
-    let quiet_p99 = measure_p99(&mut run);
     let cluster = &mut run.simulation.cluster;
-    inject_fault(cluster, cluster.hosts[&cluster.find_leader().unwrap()].machine_id, Fault::SendDelayMs(4));
-    let max_latency = *run.measure_traffic(5 * SECOND).latencies.last().unwrap();
-    println!("the quiet p99 is {quiet_p99} us, and the slowest write took {max_latency} us");
-    assert_eq!(get_counter(&run, "sequencer_handovers"), 1);
-    assert!(max_latency < quiet_p99 + 40 * MILLISECOND);
+    inject_fault(cluster, cluster.hosts[&cluster.find_leader().unwrap()].machine_id, Fault::SendDelayMs(6));
+    let [latency_before, latency_during] = [0, 1].map(|expected_handover_count| {
+        let latencies = run.measure_traffic((1 + 3 * expected_handover_count) * SECOND).latencies;
+        assert_eq!(get_counter(&run, "sequencer_handovers") as u64, expected_handover_count);
+        *latencies.last().unwrap()
+    });
+    println!(
+        "the slowest write took {latency_before} us before the handover, and {latency_during} us during it"
+    );
+    assert!(latency_during < latency_before + 40 * MILLISECOND);
     assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
 }
 

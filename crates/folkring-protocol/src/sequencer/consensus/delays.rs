@@ -12,9 +12,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::delay::{
-    COMPARISON_PERIOD, DelayMeter, SlownessDetector, compute_switch_pause, estimate_saturation_delay,
-};
+use crate::delay::{COMPARISON_PERIOD, DelayMeter, SlownessDetector, estimate_loss_delay};
 use crate::sequencer::membership::RaftId;
 use crate::{Action, Context, Instant, Message, NodeId};
 
@@ -25,6 +23,10 @@ const HELLO_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// A handover has helped once the new leader has not been suspected for this many consecutive periods.
 const CONFIRMATION_PERIOD_COUNT: u32 = 8;
+/// The pause after a handover that has not helped. It quadruples with each further one.
+const MIN_HANDOVER_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE_EXPONENT: u32 = 4;
+const SATURATED_LOAD_PERCENT: u8 = 75;
 
 /// Describes one hop. The two clocks are unrelated, but their difference cancels out in the sum of both transit times.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -125,25 +127,26 @@ impl Consensus {
             self.delays.links.values_mut().filter_map(|link| link.round_trip.take_delay()).collect();
         round_trips.sort_unstable();
         let farthest = round_trips.get(peers.len().saturating_sub(1) / 2);
-        self.delays.quorum_delay = farthest.map(|&delay| delay + estimate_saturation_delay(context));
+        self.delays.quorum_delay =
+            farthest.map(|&delay| delay + estimate_saturation_delay(context) + estimate_loss_delay(context));
         let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);
         context.set_gauge("sequencer_quorum_delay_us", quorum_delay_us);
         if !self.is_leader() {
             (self.delays.switched_at, self.delays.unsuspected_period_count) = (now, 0);
         }
-        self.compare_voters();
+        self.compare_voters(context);
         if self.can_propose() && is_busy {
             self.hand_over_if_slow(context);
         }
     }
 
     /// Followers compare too, so that a new leader already knows which voter is slow.
-    fn compare_voters(&mut self) {
+    fn compare_voters(&mut self, context: &Context) {
         let (own_delay, is_leader) = (self.delays.quorum_delay, self.is_leader());
         for link in self.delays.links.values_mut() {
             let peer_delay = link.quorum_delay.take();
-            link.leader_detector.compare_delays(own_delay, peer_delay.filter(|_| is_leader));
-            link.follower_detector.compare_delays(peer_delay, own_delay);
+            link.leader_detector.compare_delays(context, own_delay, peer_delay.filter(|_| is_leader));
+            link.follower_detector.compare_delays(context, peer_delay, own_delay);
             let bounded_delay = peer_delay.unwrap_or(Duration::MAX).min(COMPARISON_PERIOD);
             link.mean_quorum_delay = (link.mean_quorum_delay * 15 + bounded_delay) / 16;
         }
@@ -156,7 +159,7 @@ impl Consensus {
         if delays.unsuspected_period_count >= CONFIRMATION_PERIOD_COUNT {
             delays.futile_handover_count = 0;
         }
-        if context.now < delays.switched_at + compute_switch_pause(delays.futile_handover_count) {
+        if context.now < delays.switched_at + compute_handover_pause(delays.futile_handover_count) {
             return;
         }
         let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
@@ -178,4 +181,17 @@ impl Consensus {
             delays.switched_at = context.now;
         }
     }
+}
+
+/// Leading may be what makes any voter slow.
+fn compute_handover_pause(futile_handover_count: u8) -> Duration {
+    futile_handover_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
+        MIN_HANDOVER_PAUSE * 4_u32.pow(u32::from(exponent).min(MAX_PAUSE_EXPONENT))
+    })
+}
+
+/// A leader with a saturated CPU lengthens the tick, so it delays every write although its messages are prompt.
+fn estimate_saturation_delay(context: &Context) -> Duration {
+    let excess_percent = context.load_percent.min(100).saturating_sub(SATURATED_LOAD_PERCENT);
+    context.get_tick_length() * excess_percent.into() / (100 - SATURATED_LOAD_PERCENT).into()
 }

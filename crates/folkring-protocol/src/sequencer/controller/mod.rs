@@ -19,7 +19,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::commands::execute_command;
-pub(super) use self::contention::is_move_worthwhile;
 use super::entry::AppliedState;
 use super::health::HealthTable;
 use crate::stream::DurableReport;
