@@ -5,6 +5,9 @@
 
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
+/// With more storage groups, the leader cannot afford a report from each machine, and the followers merge them.
+const MAX_DIRECT_GROUP_COUNT: usize = 3;
+
 #[derive(Default)]
 pub(super) struct ReportRoute {
     term: u64,
@@ -30,7 +33,10 @@ impl ReportRoute {
     }
 
     pub fn select_recipient(&mut self, context: &mut Context, upstream: Option<NodeId>) -> Option<NodeId> {
-        let Some(leader) = self.leader.filter(|_| self.leader != upstream) else { return upstream };
+        let is_direct = context.map().layout().storage_group_count <= MAX_DIRECT_GROUP_COUNT;
+        let Some(leader) = self.leader.filter(|_| is_direct && self.leader != upstream) else {
+            return upstream;
+        };
         if self.probe_pacer.poll_periodic(context, context.settings.stream_timeout()) {
             context.send_message(leader, Message::FindLeader);
         }

@@ -1,19 +1,17 @@
 //! The relay bounds fan-out: it passes the log down the tree, and merges what travels up.
 
-mod reports;
 mod scatter;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::Revision;
 
-use self::reports::ReportAggregator;
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::{PartsByHop, group_parts, send_parts};
 use crate::batch::{CommittedBatch, Control};
 use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};
-use crate::stream::{GapPolicy, Publisher, PublisherMessage, StreamEvent, Subscriber};
+use crate::stream::{GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber};
 use crate::topology::collect_relayed_slots;
 use crate::{Context, Message, NodeId, Pacer, RoleMachine};
 

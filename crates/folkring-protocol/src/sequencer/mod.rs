@@ -182,6 +182,8 @@ impl Sequencer {
                 self.announce_leader(context, from);
             }
             self.publication.handle_subscriber_message(context, from, message);
+        } else if let Message::Durable(reports) = message {
+            self.publication.reports.add_reports(context, from, reports);
         } else if let Some(leader) = self.consensus.get_leader() {
             context.send_message(leader, message);
         }
@@ -225,7 +227,10 @@ impl RoleMachine for Sequencer {
                 self.follow_consensus(context);
             }
             Message::RequestCommitNotices { feeds_storage } => {
-                self.publication.handle_notice_request(context, from, feeds_storage)
+                if feeds_storage {
+                    self.consensus.record_storage_feeder(context, from);
+                }
+                self.publication.handle_notice_request(context, from)
             }
             Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
             Message::FindLeader => self.handle_leader_search(context, from),

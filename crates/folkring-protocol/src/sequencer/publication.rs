@@ -12,7 +12,7 @@ use super::consensus::Consensus;
 use super::entry::AppliedState;
 use crate::batch::Position;
 use crate::map::LogSource;
-use crate::stream::{Publisher, SubscriberMessage};
+use crate::stream::{Publisher, ReportAggregator, SubscriberMessage};
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
 /// States that the entry at `index`, which the sender proposed in `term`, is committed.
@@ -33,14 +33,15 @@ pub(super) struct Publication {
 
     // The leader's state.
     heartbeat_pacer: Pacer,
-    /// When each follower last requested notices, and whether it feeds storage.
-    notice_requests: BTreeMap<NodeId, (Instant, bool)>,
+    /// When each follower last requested notices.
+    notice_requests: BTreeMap<NodeId, Instant>,
     /// The commit index of the last notice or append, and when the last notice was sent.
     last_notice: (u64, Instant),
     /// Until this time another append is expected, which will carry the commit index.
     busy_until: Instant,
 
     // A follower's state.
+    pub reports: ReportAggregator,
     request_pacer: Pacer,
     /// The term and the `feeds_storage` of the last request.
     last_request: (u64, bool),
@@ -68,8 +69,8 @@ impl Publication {
         self.publisher.handle_message(context, from, message);
     }
 
-    pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId, feeds_storage: bool) {
-        self.notice_requests.insert(follower, (context.now, feeds_storage));
+    pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId) {
+        self.notice_requests.insert(follower, context.now);
     }
 
     pub fn is_in_tail(&self, position: Position) -> bool {
@@ -136,7 +137,7 @@ impl Publication {
             clock: context.tick_clock.create_sample(context.now),
         };
         let expiry = context.settings.stream_timeout() * 4;
-        self.notice_requests.retain(|_, (requested_at, _)| context.now < *requested_at + expiry);
+        self.notice_requests.retain(|_, requested_at| context.now < *requested_at + expiry);
         for &follower in self.notice_requests.keys() {
             context.send_message(follower, Message::CommitNotice(notice));
         }
@@ -155,6 +156,11 @@ impl Publication {
             self.publisher.poll(context);
         }
         let leader = consensus.get_leader().filter(|&leader| leader != context.node_id);
+        if let Some(leader) = leader
+            && let Some(reports) = self.reports.take_due_reports(context)
+        {
+            context.send_message(leader, Message::Durable(reports));
+        }
         if let Some(leader) = leader.filter(|_| self.publisher.has_subscriptions()) {
             let is_renewal_due = self.request_pacer.poll_periodic(context, context.settings.stream_timeout());
             let feeds_storage = self.publisher.has_machine_logs();

@@ -7,6 +7,7 @@
 mod leader;
 mod publisher;
 mod report;
+mod report_aggregator;
 mod source_monitor;
 mod subscriber;
 mod tail;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
 pub use self::report::{DurableReport, ReportRepeater};
+pub(crate) use self::report_aggregator::ReportAggregator;
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
 pub use self::tail::{CommittedTerms, Tail};
 use crate::ShardId;

@@ -1,8 +1,11 @@
-//! Followers pass appends on to each other, which halves the log bytes that a leader of five voters sends.
+//! Followers pass appends on to each other, which reduces the log bytes that a leader of five voters sends.
 //!
 //! Enough followers for a commit receive each append from the leader, and all acknowledge directly. A forwarded
 //! append can be lost or overtaken, which Raft tolerates. A follower that falls behind is therefore served
 //! directly for a while, and forwards nothing. See `journal/batch-ticks.md`.
+//!
+//! A follower that feeds storage is also served directly. If a commit then has a follower to spare, the one that is left
+//! acknowledges only once per Raft tick.
 //!
 //! When the log is fast enough to saturate the leader, all followers form one chain. A commit then takes one more hop,
 //! and the failure of one of the first two pauses it for up to two heartbeats. See `journal/log-distribution.md`.
@@ -58,6 +61,12 @@ impl Consensus {
         }
     }
 
+    pub fn record_storage_feeder(&mut self, context: &Context, follower: crate::NodeId) {
+        if let Some(peer) = self.peers.get_mut(&follower) {
+            peer.feeds_storage_until = context.now + context.settings.stream_timeout() * 4;
+        }
+    }
+
     fn is_forwardable(&self, message: &LibraryMessage) -> bool {
         let follower = RaftId(message.to);
         message.msg_type == MessageType::MsgAppend
@@ -73,14 +82,27 @@ impl Consensus {
     /// Sends the output of one step. Its forwardable appends differ only in their recipient.
     pub(super) fn route_messages(&mut self, context: &mut Context, messages: &mut Vec<LibraryMessage>) {
         let mut appends: Vec<_> = messages.extract_if(.., |message| self.is_forwardable(message)).collect();
+        let is_single_chain = context.now < self.chain_switch.single_chain_until;
+        let feeds_storage = |append: &LibraryMessage| {
+            !is_single_chain
+                && self.get_peer(RaftId(append.to)).is_some_and(|peer| context.now < peer.feeds_storage_until)
+        };
         // A slow follower ends its chain, where it delays no other.
-        appends.sort_unstable_by_key(|append| (self.delays.is_slow_follower(RaftId(append.to)), append.to));
-        let chain_count = if context.now < self.chain_switch.single_chain_until {
+        appends.sort_unstable_by_key(|append| {
+            (!feeds_storage(append), self.delays.is_slow_follower(RaftId(append.to)), append.to)
+        });
+        let feeder_count = appends.iter().filter(|append| feeds_storage(append)).count();
+        let chain_count = if is_single_chain {
             1
         } else {
-            (self.membership.voters.len() / 2).max(appends.len().div_ceil(2)).max(MIN_DIRECT_COUNT)
+            (self.membership.voters.len() / 2)
+                .max(appends.len().div_ceil(2))
+                .max(MIN_DIRECT_COUNT)
+                .max(feeder_count)
         };
         let forwarded = appends.split_off(chain_count.min(appends.len()));
+        let may_delay_response =
+            chain_count > self.membership.voters.len() / 2 && !self.membership.is_joint();
         for (index, append) in appends.into_iter().enumerate() {
             let peers = forwarded
                 .iter()
@@ -88,7 +110,11 @@ impl Consensus {
                 .step_by(chain_count)
                 .filter_map(|next| self.get_peer(RaftId(next.to)));
             let next_followers = peers.map(|peer| (peer.sender.raft_id, peer.sender.incarnation)).collect();
-            self.route_message(context, append, Route { is_forwarded: false, next_followers });
+            self.route_message(
+                context,
+                append,
+                Route { is_forwarded: false, may_delay_response, next_followers },
+            );
         }
         messages.drain(..).for_each(|message| self.route_message(context, message, Route::default()));
     }

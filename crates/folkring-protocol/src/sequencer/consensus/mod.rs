@@ -54,6 +54,7 @@ struct HeldMessage {
     to: NodeId,
     message_type: MessageType,
     message: SequencerMessage,
+    is_delayed: bool,
 }
 
 pub(super) struct Consensus {
@@ -70,6 +71,9 @@ pub(super) struct Consensus {
     chain_switch: ChainSwitch,
     delays: Delays,
     held_messages: VecDeque<HeldMessage>,
+    /// The response to the message that is being handled may wait for the next tick.
+    may_delay_response: bool,
+    delayed_response: Option<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
 }
 
@@ -101,6 +105,8 @@ impl Consensus {
             chain_switch: ChainSwitch::default(),
             delays: Delays::default(),
             held_messages: VecDeque::new(),
+            may_delay_response: false,
+            delayed_response: None,
             committed_batches: Vec::new(),
         };
         consensus.install_membership();
@@ -200,7 +206,9 @@ impl Consensus {
                 if let Some(message) =
                     message.decode(sender.raft_id).filter(|message| message.to == self.raft.id)
                 {
+                    self.may_delay_response = route.is_forwarded && route.may_delay_response;
                     self.admit_message(context, sender, is_for_this_incarnation, message);
+                    self.may_delay_response = false;
                 }
             }
             Body::AcceptDisk if is_for_this_incarnation => self.recovery.accept_disk(context, sender.log_end),
@@ -217,7 +225,11 @@ impl Consensus {
         while let Some(held) =
             self.held_messages.pop_front_if(|held| held.required_write_count <= write_count)
         {
-            context.send_message(held.to, Message::Sequencer(held.message));
+            if held.is_delayed {
+                self.delayed_response = Some(held);
+            } else {
+                context.send_message(held.to, Message::Sequencer(held.message));
+            }
         }
         self.run_step(context, |raft| {
             for record in records {
@@ -303,6 +315,7 @@ impl Consensus {
         // A leader's term is already durable, and a heartbeat response promises nothing. A slow disk
         // therefore never makes a follower look dead.
         let needs_sync = !self.is_leader() && message_type != MessageType::MsgHeartbeatResponse;
+        let is_delayed = self.may_delay_response && !message.reject;
         let paced_bytes = self.measure_paced_append(&message);
         let is_probe =
             self.raft.prs().get(message.to).is_some_and(|progress| progress.state == ProgressState::Probe);
@@ -325,7 +338,13 @@ impl Consensus {
             (held.required_write_count, held.to, held.message_type)
                 != (required_write_count, to, message_type)
         });
-        self.held_messages.push_back(HeldMessage { required_write_count, to, message_type, message });
+        self.held_messages.push_back(HeldMessage {
+            required_write_count,
+            to,
+            message_type,
+            message,
+            is_delayed,
+        });
     }
 
     fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {

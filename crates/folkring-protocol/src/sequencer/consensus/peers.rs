@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub paced_appends: PacedAppends,
     /// Before this tick the peer takes no part in forwarding.
     pub direct_until_tick: usize,
+    /// Until this time, machine logs are taken to subscribe to the peer.
+    pub feeds_storage_until: crate::Instant,
 }
 
 impl Consensus {
@@ -56,6 +58,7 @@ impl Consensus {
             is_loading_entries: false,
             paced_appends: PacedAppends::new(context),
             direct_until_tick: 0,
+            feeds_storage_until: Default::default(),
         };
         self.peers.insert(sender.raft_id.node_id(), peer);
         // The new process may have lost entries that the previous one acknowledged, under any Raft id that it

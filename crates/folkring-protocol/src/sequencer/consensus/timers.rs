@@ -44,6 +44,9 @@ impl Consensus {
         let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
         if self.timers.pacer.poll_periodic(context, tick_interval) {
             self.timers.tick_count += 1;
+            if let Some(response) = self.delayed_response.take() {
+                context.send_message(response.to, Message::Sequencer(response.message));
+            }
             if self.get_leader().is_some() {
                 self.timers.failed_election_count = 0;
             }

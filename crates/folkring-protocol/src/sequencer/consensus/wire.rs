@@ -42,6 +42,8 @@ pub struct SequencerMessage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Route {
     pub is_forwarded: bool,
+    /// No commit is expected to wait for the recipient of a forwarded copy.
+    pub may_delay_response: bool,
     /// The followers through which a copy travels next, each with its incarnation.
     pub next_followers: Vec<(RaftId, u64)>,
 }
@@ -52,7 +54,7 @@ impl SequencerMessage {
         let (&(follower, incarnation), next_followers) = self.route.next_followers.split_first()?;
         let Body::Raft(append) = &self.body else { return None };
         let body = Body::Raft(Box::new(RaftMessage { to: follower, ..(**append).clone() }));
-        let route = Route { is_forwarded: true, next_followers: next_followers.to_vec() };
+        let route = Route { is_forwarded: true, next_followers: next_followers.to_vec(), ..self.route };
         Some((follower.node_id(), Self { recipient_incarnation: Some(incarnation), route, body, ..*self }))
     }
 

@@ -1,4 +1,4 @@
-//! Merges the durable reports of a relay's children into about one message per log entry.
+//! Merges the durable reports of a publisher's subscribers into about one message per log entry.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ struct Child {
 }
 
 #[derive(Default)]
-pub(super) struct ReportAggregator {
+pub struct ReportAggregator {
     children: BTreeMap<NodeId, Child>,
     replica_indexes: BTreeMap<NodeId, u64>,
     /// The newest unsent report of each replica.
@@ -23,7 +23,7 @@ pub(super) struct ReportAggregator {
 }
 
 impl ReportAggregator {
-    pub(super) fn add_reports(&mut self, context: &Context, from: NodeId, reports: Vec<DurableReport>) {
+    pub fn add_reports(&mut self, context: &Context, from: NodeId, reports: Vec<DurableReport>) {
         let Some(durable_index) = reports.iter().map(|report| report.durable_index).min() else { return };
         self.children.insert(from, Child { durable_index, last_heard: context.now });
         // No request waits for a periodic repetition, so it can travel with the next entry's reports.
@@ -38,7 +38,7 @@ impl ReportAggregator {
     }
 
     /// Reports are due when the slowest child has advanced, or after half a tick.
-    pub(super) fn take_due_reports(&mut self, context: &mut Context) -> Option<Vec<DurableReport>> {
+    pub fn take_due_reports(&mut self, context: &mut Context) -> Option<Vec<DurableReport>> {
         let deadline = self.deadline?;
         self.children
             .retain(|_, child| context.now < child.last_heard + context.settings.stream_timeout() * 2);
