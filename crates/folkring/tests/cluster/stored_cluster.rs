@@ -113,12 +113,13 @@ fn opens_every_stored_cluster() {
             Command::new("tar").arg("-xzf").arg(archive).current_dir(&fixture).status().unwrap().success()
         );
         let cluster = start_cluster();
+        // The migrated map derives from the one in the stored log, so it names the fixture's ports and not these.
+        let api = Api::for_gateway(&cluster, 0);
         cluster.stop().unwrap();
         install_fixture(&cluster, &ClusterDirectory::new(fixture.path()));
         run_command(cluster.directory(), "cluster start").unwrap();
         wait_until_healthy(cluster.directory());
 
-        let api = Api::for_gateway(&cluster, 0);
         let expected: Results =
             serde_json::from_slice(&fs::read(fixture.path().join("results.json")).unwrap()).unwrap();
         for (path, body, result) in &expected.writes {
