@@ -86,11 +86,12 @@ pub(super) struct Pages {
     pub(super) outputs: Vec<GatewayOutput>,
 }
 
+/// A write gateway is in no group, so that downloads do not delay its writes.
 fn list_group(map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
-    if !exchanges_pages(map) {
+    let gateways = map.list_feed_gateways();
+    if !exchanges_pages(map) || gateways.is_empty() {
         return Vec::new();
     }
-    let gateways: Vec<_> = map.list_nodes(Role::Gateway).collect();
     let mut groups = gateways.chunks(gateways.len().div_ceil(gateways.len().div_ceil(MAX_GROUP_SIZE)));
     groups.find(|group| group.contains(&node_id)).unwrap_or_default().to_vec()
 }
@@ -275,7 +276,7 @@ mod tests {
         let map =
             std::sync::Arc::new(plan_cluster(vec![Default::default(); 40], &Default::default()).unwrap());
         let mut gateways = BTreeMap::new();
-        for node_id in map.list_nodes(Role::Gateway).skip(stopped_gateway_count) {
+        for node_id in map.list_feed_gateways().into_iter().skip(stopped_gateway_count) {
             let mut context = Context::new(node_id, u64::MAX - 3, map.clone(), Default::default());
             let mut gateway = Gateway::new(&context);
             for slot in 0..PAGE_COUNT {

@@ -19,7 +19,7 @@ const MAX_AWAITED_GATEWAY_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct Gateways {
-    /// The first gateway of each zone. They keep copies of the ledger, and collect in this order of preference.
+    /// The first feed gateway of each zone. They keep copies of the ledger, and collect in this order of preference.
     pub candidates: Vec<NodeId>,
     /// The candidates come first.
     all: Vec<NodeId>,
@@ -27,9 +27,10 @@ pub struct Gateways {
 
 impl From<&ClusterMap> for Gateways {
     fn from(map: &ClusterMap) -> Self {
-        let mut zones = BTreeSet::new();
+        let (mut zones, mut gateways) = (BTreeSet::new(), Vec::from_iter(map.list_nodes(Role::Gateway)));
+        gateways.sort_by_key(|gateway| map.layout().write_gateways.contains(gateway));
         let (candidates, others): (Vec<_>, _) =
-            map.list_nodes(Role::Gateway).partition(|&gateway| zones.insert(map.get_zone(gateway)));
+            gateways.into_iter().partition(|&gateway| zones.insert(map.get_zone(gateway)));
         Self { all: [candidates.clone(), others].concat(), candidates }
     }
 }
