@@ -23,7 +23,9 @@ mod workload;
 
 pub use budget::{BudgetRun, MachineLoad, TrafficReport};
 pub use clients::{Clients, RequestIndex};
-pub use cluster::{Cluster, CrashKind, Envelope, MessageFate, Network, Traffic, create_machine_address};
+pub use cluster::{
+    Cluster, CpuCost, CrashKind, Envelope, MessageFate, Network, Traffic, create_machine_address,
+};
 pub use config::SimulationConfig;
 pub use failover::{FailoverOptions, FailoverReport, FailoverStage, FailureSignal, measure_failover};
 pub use faults::FaultKind;

@@ -43,12 +43,19 @@ impl Cluster {
             _ if host.is_paused => process.deferred_events.push(event),
             Event::RunDiskJob(_) if host.is_disk_stalled => process.deferred_events.push(event),
             Event::RunDiskJob(lane) => self.run_disk_job(node_id, lane),
-            Event::Input(input) => self.handle_input(node_id, input),
+            Event::Input(Input::Message(from, message)) => {
+                let (delay, input) = (self.charge_message(node_id, &message), Input::Message(from, message));
+                match delay {
+                    Some(delay) => self.schedule_event(delay, node_id, Event::ChargedInput(input)),
+                    None => self.handle_input(node_id, input),
+                }
+            }
+            Event::Input(input) | Event::ChargedInput(input) => self.handle_input(node_id, input),
             Event::Poll => self.poll_node(node_id),
         }
     }
 
-    fn get_process(&mut self, node_id: NodeId) -> &mut Process {
+    pub(super) fn get_process(&mut self, node_id: NodeId) -> &mut Process {
         self.get_host(node_id).process.as_mut().expect("node_id is running")
     }
 
@@ -84,8 +91,8 @@ impl Cluster {
                 }
             }
             Input::Write(ticket, write) => {
-                let (gateway, context) = process.node.as_gateway().expect("clients connect to gateways");
-                gateway.submit_write(context, ticket, write);
+                process.front_end.receive_write(process.node.context.now, ticket, write);
+                self.run_front_end(node_id);
             }
             Input::Read(ticket, request) => {
                 let (gateway, context) = process.node.as_gateway().expect("clients connect to gateways");
@@ -122,6 +129,8 @@ impl Cluster {
             process.node.context.set_gauge(CONTENTION_GAUGE, percent);
         }
         process.poll_time = Microseconds::MAX;
+        self.run_front_end(node_id);
+        let process = self.get_process(node_id);
         let delay = process.node.poll().0.saturating_sub(process.node.context.now.0);
         process.immediate_poll_count = if delay == 0 { process.immediate_poll_count + 1 } else { 0 };
         assert!(

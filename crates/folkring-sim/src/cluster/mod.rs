@@ -3,8 +3,10 @@
 mod delivery;
 mod durability;
 mod event_loop;
+mod front_end;
 mod inspection;
 mod network;
+mod processor;
 mod supervisor;
 
 use std::{
@@ -27,6 +29,7 @@ pub use self::inspection::add_counters;
 pub use self::network::{
     CONNECTION_IDLE_TIMEOUT, Envelope, MessageFate, Network, Traffic, generate_long_delay,
 };
+pub use self::processor::CpuCost;
 pub use self::supervisor::CrashKind;
 use crate::{
     MILLISECOND, Microseconds, Random, SimulationConfig, committed_log::CommittedLog, queue::EventQueue,
@@ -49,6 +52,8 @@ pub enum Input {
 enum Event {
     Start,
     Input(Input),
+    /// An input whose CPU time has passed.
+    ChargedInput(Input),
     Poll,
     RunDiskJob(DiskLane),
 }
@@ -70,6 +75,8 @@ struct Process {
     /// Events that a pause or a disk stall delays.
     deferred_events: Vec<Event>,
     peers: BTreeSet<NodeId>,
+    processor: processor::Processor,
+    front_end: front_end::FrontEnd,
 }
 
 /// One node's directory, and its process if it runs.
@@ -107,6 +114,8 @@ pub struct Cluster {
     pub clock_offsets_ms: BTreeMap<MachineId, i64>,
     /// What each machine reports to the controller. Its nodes do not run more slowly.
     pub contention_percents: BTreeMap<MachineId, u64>,
+    /// Other nodes are infinitely fast.
+    pub cpu_costs: BTreeMap<NodeId, CpuCost>,
     pub log: CommittedLog,
     pub archive: Arc<MemoryObjectStore>,
     pub event_count: u64,
@@ -145,6 +154,7 @@ impl Cluster {
             map: map.clone(),
             clock_offsets_ms: BTreeMap::new(),
             contention_percents: BTreeMap::new(),
+            cpu_costs: BTreeMap::new(),
             log: CommittedLog::default(),
             archive: Arc::default(),
             event_count: 0,

@@ -200,6 +200,8 @@ impl Cluster {
             busy_lanes: Default::default(),
             deferred_events: Vec::new(),
             peers: Default::default(),
+            processor: Default::default(),
+            front_end: Default::default(),
         });
         self.verify_discarded_files(node_id);
         self.verify_recovered_replica(node_id);

@@ -1,0 +1,85 @@
+//! Passes clients' writes through the production intake to a gateway, as the server's front end does for one stream.
+
+use std::collections::VecDeque;
+
+use folkring_book::{Refusal, WriteResult};
+use folkring_protocol::gateway::intake::{Intake, MAX_SUBMISSIONS_PER_POLL, SubmissionPermit};
+use folkring_protocol::gateway::{GatewayOutput, PreparedWrite, WriteClass};
+use folkring_protocol::{Instant, NodeId};
+
+use super::Cluster;
+use crate::Microseconds;
+
+type TicketedWrite = (u64, PreparedWrite);
+
+pub(super) struct FrontEnd {
+    /// A message is represented by its arrival time.
+    intake: Intake<Instant, TicketedWrite>,
+    /// Cancels, and all other writes.
+    channels: [VecDeque<SubmissionPermit<Instant, TicketedWrite>>; 2],
+    next_turn_time: Microseconds,
+}
+
+impl Default for FrontEnd {
+    fn default() -> Self {
+        Self {
+            intake: Intake::new(Default::default(), || {}),
+            channels: Default::default(),
+            next_turn_time: 0,
+        }
+    }
+}
+
+impl FrontEnd {
+    pub fn receive_write(&mut self, now: Instant, ticket: u64, write: PreparedWrite) {
+        self.intake.add_message(now, std::iter::once((write.get_class(), 0, (ticket, write))));
+    }
+}
+
+impl Cluster {
+    /// Submits or refuses waiting writes. The node's clock must be current.
+    pub(super) fn run_front_end(&mut self, node_id: NodeId) {
+        let now = self.now;
+        let Some(process) = self.hosts.get_mut(&node_id).and_then(|host| host.process.as_mut()) else {
+            return;
+        };
+        let Some((gateway, context)) = process.node.as_gateway() else { return };
+        let FrontEnd { intake, channels, next_turn_time } = &mut process.front_end;
+        while let Some(mut permit) = intake.take_group() {
+            let group = &mut permit.group;
+            if group.must_refuse(
+                &context.settings,
+                context.now.duration_since(group.message),
+                gateway.is_ready(context),
+            ) {
+                self.gateway_outputs.extend(group.writes.drain(..).map(|(ticket, _)| {
+                    let result = WriteResult::Refused(Refusal::Overloaded);
+                    (node_id, GatewayOutput::Write { ticket, result, stage_times: Default::default() })
+                }));
+            } else {
+                channels[usize::from(group.class != WriteClass::Cancel)].push_back(permit);
+            }
+        }
+        if now < *next_turn_time {
+            let delay = *next_turn_time - now;
+            return self.schedule_poll(delay, node_id);
+        }
+        let mut write_count = 0;
+        for channel in channels {
+            // Each group has one write.
+            for mut permit in channel.drain(..channel.len().min(MAX_SUBMISSIONS_PER_POLL)) {
+                permit
+                    .group
+                    .writes
+                    .drain(..)
+                    .for_each(|(ticket, write)| gateway.submit_write(context, ticket, write));
+                write_count += 1;
+            }
+        }
+        if let Some(cost) = self.cpu_costs.get(&node_id).filter(|_| write_count > 0) {
+            let delay = self.charge_time(node_id, cost.per_request * write_count);
+            self.get_process(node_id).front_end.next_turn_time = now + delay;
+            self.schedule_poll(delay, node_id);
+        }
+    }
+}
