@@ -12,6 +12,7 @@ mod disks;
 mod elasticity;
 mod faults;
 mod health;
+mod history_upgrade;
 mod hosts;
 mod import;
 mod lifecycle;
