@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use folkring_book::UnixMillis;
 
+use crate::background::BackgroundBudget;
 use crate::map::NodeSpec;
 use crate::pacing::TickClock;
 use crate::{ClusterMap, Instant, Message, NodeId, Settings};
@@ -60,6 +61,7 @@ pub struct Context {
     pub packet_loss_percent: f64,
     /// The memory of the machine or container, if the driver knows it.
     pub machine_memory_bytes: Option<u64>,
+    pub(crate) background_budget: BackgroundBudget,
     pub(crate) tick_clock: TickClock,
     map: Arc<ClusterMap>,
     counters: BTreeMap<&'static str, u64>,
@@ -78,6 +80,7 @@ impl Context {
             load_percent: 0,
             packet_loss_percent: 0.0,
             machine_memory_bytes: None,
+            background_budget: BackgroundBudget::default(),
             tick_clock: TickClock::new(&settings),
             settings,
             map,
@@ -142,6 +145,16 @@ impl Context {
             self.request_poll(deadline);
         }
         self.now >= deadline
+    }
+
+    /// Returns whether work that can wait may take a step now, and otherwise requests a poll for that time.
+    pub fn is_background_step_due(&mut self) -> bool {
+        self.is_due(self.background_budget.get_next_step_time())
+    }
+
+    /// A role reads no clock, so `cpu_time` is an estimate.
+    pub fn charge_background_step(&mut self, cpu_time: Duration) {
+        self.background_budget.charge_step(self.now, self.load_percent, cpu_time);
     }
 
     /// Counts a rare branch. Counters appear in metrics and in the simulator's coverage report.

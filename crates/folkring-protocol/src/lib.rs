@@ -4,6 +4,7 @@
 //! `docs/architecture.md` follows it. [`Node`] documents the calling sequence.
 
 pub mod admin;
+pub mod background;
 pub mod batch;
 mod catch_up;
 pub mod certification;
