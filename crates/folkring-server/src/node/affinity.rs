@@ -42,7 +42,8 @@ impl ThreadAffinity {
     }
 
     fn apply_core(&mut self, core: usize) {
-        if self.applied_core.replace(core) == Some(core) {
+        if self.applied_core.replace(core) == Some(core) || self.allowed_cores.count() == 1 && core == NO_CORE
+        {
             return;
         }
         let mut cores = self.allowed_cores;

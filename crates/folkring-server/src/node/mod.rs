@@ -13,6 +13,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use folkring_protocol::machine_log::MACHINE_LOG_ROLE;
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::shard::Shard;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
@@ -53,7 +54,11 @@ pub fn run_node(
     let role = map.nodes.get(&node_id).with_context(|| format!("node_id {node_id} is not in the map"))?.role;
     rustix::thread::set_name(&CString::new(format!("folkring-{}", role.as_str()))?)?;
     if std::thread::available_parallelism()?.get() == 1 {
-        disable_wakeup_preemption();
+        // Every write waits for the machine log, and none for the replicas beside it.
+        match role {
+            MACHINE_LOG_ROLE => time_slice::set_short_time_slice(true),
+            _ => disable_wakeup_preemption(),
+        }
     }
     // Logs are optional, and the data directory may have been emptied since the supervisor started.
     let _ = create_private_directory(&machine.log_directory());
