@@ -1,6 +1,6 @@
 //! The random fault that destroys the sequencers' log under load, and the operator's response to it.
 
-use folkring_protocol::{Message, NodeId, Role};
+use folkring_protocol::{Message, NodeId, Role, machine_log::MACHINE_LOG_ROLE};
 use rand::{
     RngExt,
     seq::{IteratorRandom, SliceRandom},
@@ -33,6 +33,14 @@ impl Simulation {
                 self.cluster.crash_node(node_id, CrashKind::Kill);
             }
         }
+        // Only the machine logs then have the last acknowledged writes.
+        if self.cluster.random.random() {
+            for node_id in Vec::from_iter(self.cluster.hosts.keys().copied()) {
+                if matches!(self.cluster.hosts[&node_id].role, Role::Shard(_) | MACHINE_LOG_ROLE) {
+                    self.cluster.crash_node(node_id, CrashKind::PowerLoss);
+                }
+            }
+        }
         self.cluster.clear_faults();
         self.run_for(3 * SECOND);
         if !self.repeat_disk_acceptance() {
@@ -47,7 +55,7 @@ impl Simulation {
         self.wait_until_healthy();
     }
 
-    /// Lets the survivor, and then some replicas, fall behind the log.
+    /// Lets the survivor, and then some replicas and machine logs, fall behind the log.
     fn spread_positions(&mut self, survivor: Option<NodeId>) {
         if let Some(survivor) = survivor.filter(|_| self.cluster.random.random_bool(0.7)) {
             self.cluster.crash_node(survivor, CrashKind::PowerLoss);
@@ -56,7 +64,8 @@ impl Simulation {
         let (mut lagging, probability) = (Vec::new(), self.cluster.random.random_range(0.0..0.7));
         for _ in 0..3 {
             let replicas = self.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
-            lagging.extend(replicas.filter(|_| self.cluster.random.random_bool(probability)));
+            let node_ids = replicas.chain(self.cluster.map.list_nodes(MACHINE_LOG_ROLE));
+            lagging.extend(node_ids.filter(|_| self.cluster.random.random_bool(probability)));
             let lagging = lagging.clone();
             self.cluster.network.intercept_messages(MessageFate::Drop, move |envelope| {
                 matches!(envelope.message, Message::FromPublisher(_) | Message::FetchedLog { .. })

@@ -81,7 +81,8 @@ impl MachineLog {
         let Self { relay, store, replicas, is_busy, .. } = self;
         let store_batch =
             |store: &mut SliceStore, context: &Context, batch: &CommittedBatch, term, map_version| {
-                if !store.contains_index(batch.position.index) {
+                // The replicas are selected by the newest map, so that map must also have selected the slots.
+                if map_version == context.map().version && !store.contains_index(batch.position.index) {
                     let entry = SuffixEntry { batch: batch.clone(), unconfirmed_term: term };
                     let replicas = replicas.list_covered(context, store);
                     store.append_slice(context, Slice { entry, map_version, replicas });

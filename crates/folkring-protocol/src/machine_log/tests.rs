@@ -152,7 +152,8 @@ fn replica_is_covered_beyond_a_map_only_after_it_has_synced_the_map() {
     let mut fixture = Fixture::new();
     let map = Arc::new(ClusterMap { version: 2, ..ClusterMap::clone(fixture.context.map()) });
     let map_batch = CommittedBatch { control: Some(Control::Map(map)), ..build_batch(3, 0, 0) };
-    fixture.publish_batches(vec![build_batch(2, 0, 0), map_batch, build_batch(4, 0, 0)], Vec::new());
+    fixture.publish_batches(vec![build_batch(2, 0, 0)], Vec::new());
+    fixture.publish_batches(vec![map_batch, build_batch(4, 0, 0)], Vec::new());
     fixture.report_disk(0, 3, Some(2));
     assert_eq!(fixture.list_reported_indexes(), [4, 2]);
 }

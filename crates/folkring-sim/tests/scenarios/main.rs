@@ -17,6 +17,7 @@ mod fuzzing;
 mod gray_faults;
 mod log_distribution;
 mod log_time;
+mod machine_log;
 mod old_maps;
 mod placement;
 mod recovery;
