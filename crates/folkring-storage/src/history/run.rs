@@ -12,7 +12,8 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 
 use super::{
     block::{BlockEncoder, MAXIMUM_ENTRY_COUNT, decode_block},
@@ -44,6 +45,31 @@ struct IndexItem {
     offsets: Range<u64>,
 }
 
+/// An item in an index page. The fixed width lets a lookup search the page without decoding it.
+type EncodedItem = [u8; 31];
+
+impl IndexItem {
+    fn encode(&self) -> EncodedItem {
+        let mut encoded: EncodedItem = [0; _];
+        let mut fields = &mut encoded[..];
+        fields.put_u8(self.last_key.table);
+        fields.put_u16_le(self.last_key.slot);
+        [self.last_key.high, self.last_key.low, self.offsets.start]
+            .into_iter()
+            .for_each(|word| fields.put_u64_le(word));
+        fields.put_u32_le((self.offsets.end - self.offsets.start) as u32);
+        encoded
+    }
+
+    fn decode(encoded: &EncodedItem) -> Self {
+        let mut fields = &encoded[..];
+        let last_key =
+            HistoryKey::new(fields.get_u8(), fields.get_u16_le(), fields.get_u64_le(), fields.get_u64_le());
+        let start = fields.get_u64_le();
+        Self { last_key, offsets: start..start + u64::from(fields.get_u32_le()) }
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Footer {
     first_key: HistoryKey,
@@ -68,10 +94,11 @@ pub struct RunFile {
     footer: Footer,
 }
 
-fn read_value<T: DeserializeOwned>(file: &Arc<RecordFile>, offsets: Range<u64>) -> Result<T> {
+fn read_payload(file: &Arc<RecordFile>, offsets: Range<u64>) -> Result<Bytes> {
     let record = RecordReader::new(file.clone(), offsets.start, offsets.end).read_record()?;
-    let value = record.and_then(|record| postcard::from_bytes(&record.payload).ok());
-    value.ok_or_else(|| file.report_corruption(offsets.start, "the index is invalid"))
+    record
+        .map(|record| record.payload)
+        .ok_or_else(|| file.report_corruption(offsets.start, "the index is missing"))
 }
 
 /// Opens a file that a manifest lists, so that its absence is corruption.
@@ -101,10 +128,11 @@ impl RunFile {
     /// `name` seeds the checksums, so it must be the one with which the run was written.
     pub fn from_file(file: Arc<dyn File>, name: &str, extent: RunExtent) -> Result<Self> {
         let file = Arc::new(RecordFile::with_salt_of_name(file, name));
-        let footer: Footer = read_value(&file, extent.footer_offset..extent.file_length)?;
-        if footer.pages.is_empty() {
-            return Err(file.report_corruption(extent.footer_offset, "the footer lists no index page"));
-        }
+        let footer =
+            postcard::from_bytes::<Footer>(&read_payload(&file, extent.footer_offset..extent.file_length)?);
+        let footer = footer.ok().filter(|footer| !footer.pages.is_empty());
+        let footer =
+            footer.ok_or_else(|| file.report_corruption(extent.footer_offset, "the footer is invalid"))?;
         Ok(Self { file, extent, footer })
     }
 
@@ -149,9 +177,15 @@ impl RunFile {
         let last_page = find_item(&self.footer.pages, keys.end());
         let mut offsets = FILE_HEADER_BYTES..last_page.unwrap_or(self.get_last_page().offsets.clone()).start;
         if let Some(first_page) = find_item(&self.footer.pages, keys.start()) {
-            let blocks: Vec<IndexItem> = read_value(&self.file, first_page)?;
-            offsets.start = find_item(&blocks, keys.start()).map_or(offsets.start, |block| block.start);
-            offsets.end = find_item(&blocks, keys.end()).map_or(offsets.end, |block| block.end);
+            let page = read_payload(&self.file, first_page)?;
+            let find_block = |key: &HistoryKey| {
+                let (items, _) = page.as_chunks();
+                items
+                    .get(items.partition_point(|item| IndexItem::decode(item).last_key < *key))
+                    .map(IndexItem::decode)
+            };
+            offsets.start = find_block(keys.start()).map_or(offsets.start, |block| block.offsets.start);
+            offsets.end = find_block(keys.end()).map_or(offsets.end, |block| block.offsets.end);
         }
         Ok(RecordReader::new(self.file.clone(), offsets.start, offsets.end))
     }
@@ -190,7 +224,7 @@ pub struct RunWriter {
     block_entry_count: usize,
     block: BlockEncoder,
     last_key: Option<HistoryKey>,
-    page: Vec<IndexItem>,
+    page: Vec<EncodedItem>,
     footer: Footer,
     pub(super) filter: Option<BloomFilter>,
     /// Whether the file includes `filter`.
@@ -250,10 +284,10 @@ impl RunWriter {
         }
         if self.block.entry_count() > 0 {
             let offset = self.writer.write_record(&self.block.take_block())?;
-            self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() });
+            self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() }.encode());
         }
         if self.page.len() >= page_block_count {
-            let offset = self.writer.buffer_record(true, &encode_value(&std::mem::take(&mut self.page)));
+            let offset = self.writer.buffer_record(true, std::mem::take(&mut self.page).as_flattened());
             self.footer.pages.push(IndexItem { last_key, offsets: offset..self.writer.get_length() });
         }
         Ok(())
@@ -278,7 +312,8 @@ impl RunWriter {
             return Ok(None);
         }
         while !self.write_filter_part()? {}
-        let footer_offset = self.writer.buffer_record(true, &encode_value(&self.footer));
+        let footer = postcard::to_stdvec(&self.footer).expect("writing to a Vec cannot fail");
+        let footer_offset = self.writer.buffer_record(true, &footer);
         let extent = RunExtent { footer_offset, file_length: self.writer.get_length() };
         self.writer.finish()?;
         Ok(Some(RunFile {
@@ -287,8 +322,4 @@ impl RunWriter {
             footer: std::mem::take(&mut self.footer),
         }))
     }
-}
-
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
 }
