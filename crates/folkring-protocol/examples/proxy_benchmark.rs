@@ -94,7 +94,9 @@ fn draw_task(random: &mut ChaCha8Rng, offer_count: u64, id_time: Option<UnixMill
     };
     let request =
         WriteRequest { subject: "bench-fleet-60".into(), request_id: id.as_str().into(), operation };
-    Task::Write(PreparedWrite::new(request, &mut Vec::new()).expect("the request is well-formed"))
+    // Two legs can name the same offer.
+    PreparedWrite::new(request, &mut Vec::new())
+        .map_or_else(|_| draw_task(random, offer_count, id_time), Task::Write)
 }
 
 fn read_thread_time() -> Duration {
@@ -285,8 +287,10 @@ impl Benchmark {
         };
         let mut messages = vec![Message::Leader { term: 1, leader: PEER }, submit];
         messages = self.run_stage("submissions", messages);
-        if messages.iter().any(|message| matches!(message, Message::Validated { .. })) {
-            messages = self.run_stage("answers", messages);
+        let answers: Vec<_> =
+            messages.extract_if(.., |message| matches!(message, Message::Validated { .. })).collect();
+        if !answers.is_empty() {
+            messages.extend(self.run_stage("answers", answers));
         }
         if let Some(batches) = self.publish_batches() {
             self.run_stage("log", vec![batches]);
