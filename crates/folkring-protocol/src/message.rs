@@ -1,6 +1,7 @@
 //! Every message between nodes. Append new variants at the end: the encoding is positional.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use folkring_book::{OfferId, Revision};
@@ -159,20 +160,28 @@ pub enum Message {
         tag: u64,
         /// The proxy knows a leader, and no reply of that leader is overdue.
         has_leader: bool,
+        /// The sender's estimate of the delay that its stalls and lost packets cause.
+        own_delay: Duration,
     },
-    /// Subscriber to a relay, which replies with the last index that it has received.
-    GetLogIndex {
+    /// Subscriber to a relay or a follower, which replies with `SourceProbed`.
+    ProbeSource {
         tag: u64,
     },
-    LogIndex {
+    SourceProbed {
         tag: u64,
-        index: u64,
+        revision: Revision,
+        own_delay: Duration,
     },
 
     /// A new leader to each proxy. It repeats any validation from before `revision`, which is committed.
     TermStarted {
         term: u64,
         revision: Revision,
+    },
+    /// The leader of `term` to its successor after a handover: its health reports and the controller's timers.
+    LeaderState {
+        term: u64,
+        state: Bytes,
     },
     /// Relay to gateway: the relay's connection to its proxy was closed or refused.
     PathDown,
@@ -213,6 +222,7 @@ impl Message {
             | Self::QueryReply { .. }
             | Self::GetStatus { .. }
             | Self::Status { .. }
+            | Self::LeaderState { .. }
             | Self::Admin { .. }
             | Self::AdminReply { .. }
             | Self::ExpiryDue(_) => Channel::Bulk,

@@ -6,6 +6,7 @@ use folkring_book::UnixMillis;
 use folkring_storage::{FileSystem, StorageError};
 use thiserror::Error;
 
+use crate::delay::estimate_own_delay;
 use crate::gateway::Gateway;
 use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
 use crate::machine_log::{MACHINE_LOG_ROLE, MachineLog};
@@ -13,7 +14,7 @@ use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
 use crate::shard::Shard;
-use crate::status::{MachineReport, NodeHealth, NodeStatus, RoleStatus};
+use crate::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
 use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
 
 /// The inputs of one role. `handle_*` methods record input; `poll` does the batched work.
@@ -104,6 +105,11 @@ impl Node {
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         match &message {
             Message::Keepalive => return,
+            &Message::ProbeSource { tag } => {
+                let (revision, own_delay) =
+                    (self.role.get_status(&self.context).revision, estimate_own_delay(&self.context));
+                return self.context.send_message(from, Message::SourceProbed { tag, revision, own_delay });
+            }
             Message::Map(map) => return self.context.update_map(map),
             Message::Health { map_version, .. } if *map_version < self.context.map().version => {
                 self.context.send_message(from, Message::Map(self.context.map().clone()));
@@ -162,6 +168,7 @@ impl Node {
 
     fn report_health(&mut self) {
         self.role.publish_counters(&mut self.context);
+        self.context.set_gauge(OWN_DELAY_GAUGE, estimate_own_delay(&self.context).as_micros() as u64);
         let status = self.get_status();
         let message =
             Message::Health { map_version: status.map_version, nodes: vec![NodeHealth::new(&status)] };

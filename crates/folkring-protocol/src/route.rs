@@ -1,37 +1,39 @@
-//! Leaves a neighbour that is alive but slow, which no timeout detects.
+//! Leaves a proxy or a log source that is alive but slow.
 //!
-//! A node periodically probes its current route and one other at the same time. Only the difference counts, so a
-//! slow cluster moves nobody. Each node follows its own list of alternates, which divides a slow neighbour's load.
-//! An idle machine looks fast, so the delay before a return doubles with each switch. See `journal/slow-nodes.md`.
+//! A node periodically probes its current route and one other at the same time, and compares them by the rule of
+//! [`crate::delay`]. A route's delay is the probe's round trip plus the neighbour's estimate of its own stalls. Nothing
+//! behind the neighbour counts, so only the direct users of a slow node move. Each follows its own list of alternates,
+//! which divides the load. An idle machine looks fast, so the delay before a return doubles with each switch.
 
 use std::time::Duration;
 
+use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
 use crate::{Context, Instant, NodeId};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval while recent probes favour a switch.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
+/// While the current route is suspected, the interval is `COMPARISON_PERIOD` instead.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const MIN_RETURN_DELAY: Duration = Duration::from_secs(20);
 const MAX_DELAY_EXPONENT: u32 = 3;
-/// After a switch, probes pause for the return delay divided by this. The node itself may be the slow one.
-const PAUSES_PER_RETURN_DELAY: u32 = 16;
+/// After a switch, probes pause for the return delay divided by this. This node's load may make any route slow.
+const PAUSES_PER_RETURN_DELAY: u32 = 32;
 
 struct Probe {
     /// The current route and the standby.
     routes: [NodeId; 2],
-    arrival_times: [Option<Instant>; 2],
+    delays: [Option<Duration>; 2],
+    deadline: Instant,
 }
 
-/// On each poll call [`Self::evaluate_probe`], then [`Self::start_probe`]. `routes` starts with the preferred one.
+/// Each `routes` argument starts with the preferred route.
 #[derive(Default)]
 pub struct RouteSelector {
-    /// Replaces the preferred route.
-    replacement: Option<NodeId>,
+    /// A preferred route, and the one that replaces it.
+    replacement: Option<[NodeId; 2]>,
     probe: Option<Probe>,
     probe_count: u64,
     probed_at: Instant,
     standby_index: usize,
-    /// Recent probes that favour the standby, less those that do not.
-    vote_count: u32,
+    detector: SlownessDetector,
     switch_count: u32,
     paused_until: Instant,
     return_at: Instant,
@@ -39,7 +41,7 @@ pub struct RouteSelector {
 
 impl RouteSelector {
     pub fn get_current_index(&self, routes: &[NodeId]) -> usize {
-        routes.iter().position(|&route| Some(route) == self.replacement).unwrap_or(0)
+        routes.iter().position(|&route| Some([routes[0], route]) == self.replacement).unwrap_or(0)
     }
 
     /// Identifies the latest probe.
@@ -47,79 +49,80 @@ impl RouteSelector {
         self.probe_count
     }
 
-    /// Returns the current route and the standby if they should be probed now. Requests no poll.
-    pub fn start_probe(&mut self, now: Instant, routes: &[NodeId]) -> Option<[NodeId; 2]> {
-        let interval = if self.vote_count > 0 { CONFIRMATION_INTERVAL } else { PROBE_INTERVAL };
+    /// Returns the two routes to which a probe should be sent now. Leaving a slow route counts toward the counter
+    /// `event`. Requests no poll.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        routes: &[NodeId],
+        event: &'static str,
+    ) -> Option<[NodeId; 2]> {
+        let now = context.now;
+        if let Some(probe) = self.probe.take_if(|probe| now >= probe.deadline) {
+            self.evaluate_probe(context, routes, probe, event);
+        }
+        let interval = if self.detector.is_suspected() { COMPARISON_PERIOD } else { PROBE_INTERVAL };
         if routes.len() < 2 || self.probe.is_some() || now < self.paused_until.max(self.probed_at + interval)
         {
             return None;
         }
-        self.standby_index += usize::from(self.vote_count == 0);
+        self.standby_index += usize::from(!self.detector.is_suspected());
         let offsets = [0, 1 + self.standby_index % (routes.len() - 1)];
         let probed = offsets.map(|offset| routes[(self.get_current_index(routes) + offset) % routes.len()]);
         (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
-        self.probe = Some(Probe { routes: probed, arrival_times: [None; 2] });
+        self.probe = Some(Probe { routes: probed, delays: [None; 2], deadline: now + PROBE_INTERVAL });
         Some(probed)
     }
 
-    /// Records that `route` has delivered what the latest probe waits for.
-    pub fn record_arrival(&mut self, now: Instant, route: NodeId) {
-        if let Some(probe) = &mut self.probe
+    pub fn record_reply(&mut self, now: Instant, route: NodeId, tag: u64, reported_delay: Duration) {
+        if let Some(probe) = self.probe.as_mut().filter(|_| tag == self.probe_count)
             && let Some(index) = probe.routes.iter().position(|&probed| probed == route)
         {
-            probe.arrival_times[index].get_or_insert(now);
+            probe.delays[index].get_or_insert(now.duration_since(self.probed_at) + reported_delay);
+            probe.deadline = if probe.delays.contains(&None) { now + COMPARISON_PERIOD } else { now };
         }
     }
 
-    /// Ends the latest probe without a vote.
+    /// Ends the latest probe without a comparison.
     pub fn cancel_probe(&mut self) {
         self.probe = None;
     }
 
-    /// Switches after `required_vote_count` votes. Leaving a slow route counts toward the counter `event`.
-    pub fn evaluate_probe(
+    fn evaluate_probe(
         &mut self,
         context: &mut Context,
         routes: &[NodeId],
-        required_vote_count: u32,
+        probe: Probe,
         event: &'static str,
     ) {
-        let margin = context.settings.slow_route_margin().max(CONFIRMATION_INTERVAL / 2);
-        let is_complete = |probe: &mut Probe| match probe.arrival_times {
-            [Some(_), Some(_)] => true,
-            [Some(time), None] | [None, Some(time)] => context.now >= time + margin,
-            [None, None] => context.now >= self.probed_at + PROBE_INTERVAL,
-        };
-        let Some(Probe { routes: [current, standby], arrival_times }) = self.probe.take_if(is_complete)
-        else {
-            return;
-        };
-        let [current_time, standby_time] = arrival_times.map(|time| time.unwrap_or(Instant::NEVER));
-        let is_slow = standby_time + margin < current_time;
-        let is_preferred = routes.first() == Some(&standby);
-        let can_return =
-            is_preferred && context.now >= self.return_at && standby_time < current_time + margin / 2;
-        self.vote_count = self.vote_count.saturating_add_signed(if is_slow || can_return { 1 } else { -1 });
-        if self.vote_count < required_vote_count {
+        let Probe { routes: [current, standby], delays: [delay, standby_delay], .. } = probe;
+        if routes.get(self.get_current_index(routes)) != Some(&current) {
             return;
         }
-        tracing::info!(from = current.0, to = standby.0, is_slow, event, "switching the route");
-        (self.replacement, self.vote_count) = ((!is_preferred).then_some(standby), 0);
-        if is_slow {
+        // For a return, it suffices that the preferred route is about as fast.
+        let tolerance = context.settings.slow_route_margin() / 2;
+        let is_return = routes[0] == standby
+            && context.now >= self.return_at
+            && standby_delay <= delay.map(|delay| delay + tolerance);
+        self.detector.compare_delays(context, delay.filter(|_| !is_return), standby_delay);
+        if !self.detector.is_slow() {
+            return;
+        }
+        tracing::info!(from = current.0, to = standby.0, delays = ?probe.delays, event, "switching the route");
+        (self.replacement, self.detector) = (Some([routes[0], standby]), SlownessDetector::default());
+        if !is_return {
             context.count_event(event);
-            self.delay_return(context);
+            self.delay_return(context.now);
         }
     }
 
-    fn delay_return(&mut self, context: &Context) {
-        let min_delay = context.settings.route_return_delay();
-        if context.now >= self.return_at + min_delay * (1 << MAX_DELAY_EXPONENT) {
+    fn delay_return(&mut self, now: Instant) {
+        if now >= self.return_at + MIN_RETURN_DELAY * 2 {
             self.switch_count = 0;
         }
-        let delay = min_delay * (1 << self.switch_count.min(MAX_DELAY_EXPONENT));
+        let delay = MIN_RETURN_DELAY * (1 << self.switch_count.min(MAX_DELAY_EXPONENT));
         self.switch_count += 1;
-        (self.paused_until, self.return_at) =
-            (context.now + delay / PAUSES_PER_RETURN_DELAY, context.now + delay);
+        (self.paused_until, self.return_at) = (now + delay / PAUSES_PER_RETURN_DELAY, now + delay);
     }
 }
 
@@ -138,10 +141,9 @@ mod tests {
             context.now = Instant(time_ms * 1_000);
             let previous_index = selector.get_current_index(&routes);
             for &(_, route) in arrivals.iter().filter(|&&(arrival_ms, _)| arrival_ms == time_ms) {
-                selector.record_arrival(context.now, route);
+                selector.record_reply(context.now, route, selector.tag(), Duration::ZERO);
             }
-            selector.evaluate_probe(context, &routes, 4, "switches");
-            if let Some(probed) = selector.start_probe(context.now, &routes) {
+            if let Some(probed) = selector.poll(context, &routes, "switches") {
                 arrivals = probed
                     .map(|route| (time_ms + get_delay_ms(time_ms, route.0, route == probed[0]), route))
                     .into();
@@ -154,7 +156,7 @@ mod tests {
 
     #[test]
     fn stays_when_all_routes_are_slow_or_one_stalls_briefly() {
-        assert_eq!(list_switches(|_, _, is_current| if is_current { 440 } else { 400 }), []);
+        assert_eq!(list_switches(|_, _, is_current| if is_current { 340 } else { 300 }), []);
         assert_eq!(
             list_switches(|time_ms, route, _| if route == 0 && time_ms % 2_000 < 250 { 200 } else { 5 }),
             []

@@ -38,8 +38,6 @@ define_settings! {
     revision_retention_ms: u64 = 65_000 => revision_retention(from_millis);
     /// A node counts as slow if its delay persistently exceeds 1.5 times that of an alternative by this much.
     slow_route_margin_ms: u64 = 2 => slow_route_margin(from_millis);
-    /// The least time before a node returns to such a route. It doubles with each switch, up to 8 times.
-    route_return_delay_ms: u64 = 20_000 => route_return_delay(from_millis);
 
     // Log stream.
     /// An idle leader's subscribers receive a heartbeat at this interval.

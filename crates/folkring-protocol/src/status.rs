@@ -1,6 +1,7 @@
 //! Health and counters, which relays aggregate toward the leader.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use folkring_book::{CompactString, Revision};
@@ -11,6 +12,8 @@ use crate::codec::{decode_value, encode_value};
 
 /// The share of its runnable time in which the hypervisor has recently not run the node's machine.
 pub const CONTENTION_GAUGE: &str = "cpu_contention_percent";
+/// The node's estimate of the delay that its stalls and lost packets cause.
+pub const OWN_DELAY_GAUGE: &str = "own_delay_us";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleStatus {
@@ -61,22 +64,17 @@ pub struct NodeStatus {
 pub struct NodeHealth {
     pub node_id: NodeId,
     pub is_healthy: bool,
-    /// The value of [`CONTENTION_GAUGE`].
-    pub contention_percent: u8,
+    /// The value of [`OWN_DELAY_GAUGE`].
+    pub own_delay: Duration,
     encoded_status: Bytes,
 }
 
 impl NodeHealth {
     pub fn new(status: &NodeStatus) -> Self {
         let encoded_status = encode_value(status).into();
-        let contention = status.counters.iter().find(|(name, _)| name == CONTENTION_GAUGE);
-        let contention_percent = contention.map_or(0, |&(_, percent)| percent.min(100) as u8);
-        Self {
-            node_id: status.node_id,
-            is_healthy: status.role.is_healthy,
-            contention_percent,
-            encoded_status,
-        }
+        let gauge = status.counters.iter().find(|(name, _)| name == OWN_DELAY_GAUGE);
+        let own_delay = Duration::from_micros(gauge.map_or(0, |&(_, delay_us)| delay_us));
+        Self { node_id: status.node_id, is_healthy: status.role.is_healthy, own_delay, encoded_status }
     }
 
     pub fn decode_status(&self) -> NodeStatus {

@@ -12,7 +12,6 @@ use anyhow::{Result, bail};
 use folkring_book::{Revision, UnixMillis, WriteResult};
 use folkring_protocol::batch::{CommittedBatch, Position};
 use folkring_protocol::gateway::{GatewayOutput, PreparedWrite};
-use folkring_protocol::status::CONTENTION_GAUGE;
 use folkring_protocol::stream::{FetchReply, PublisherMessage};
 use folkring_protocol::validation::{BatchName, ValidationPart, ValidationReply};
 use folkring_protocol::{Action, ClusterMap, MachineId, Message, Node, NodeConfig, NodeId, Role, Settings};
@@ -29,8 +28,6 @@ use crate::requests::RequestGenerator;
 use crate::run::Driver;
 use crate::synthetic_offers::answer_checks;
 
-/// At this contention the controller moves no hosted node, and prefers a hosted machine only to a target above 56%.
-const REPORTED_CONTENTION_PERCENT: u64 = 19;
 const SEQUENCER_LOG_BYTES: u64 = 64 << 20;
 
 pub struct HostedNode {
@@ -92,7 +89,6 @@ impl HostedNode {
             seed: incarnation,
             is_first_start: spec.role == Role::Sequencer,
         })?;
-        node.context.set_gauge(CONTENTION_GAUGE, REPORTED_CONTENTION_PERCENT);
         let build_generator = |role| {
             let &share = layout.request_shares.get(&node_id).filter(|_| spec.role == role)?;
             Some(RequestGenerator::new(driver.clone(), node_id, share))

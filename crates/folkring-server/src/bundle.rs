@@ -25,6 +25,7 @@ const REMOVED_SETTINGS: &[&str] = &[
     "gather_timeout_us",
     "max_tick_multiple",
     "report_timeout_us",
+    "route_return_delay_ms",
     "tick_step_transactions_per_s",
     "permanent_ids_per_shard",
 ];

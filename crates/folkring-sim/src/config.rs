@@ -99,8 +99,7 @@ impl SimulationConfig {
         // A slot move lasts for one retention period, so the default would make a run much longer.
         settings.revision_retention_ms = select_value(random, &[500, 2_000, 6_000]);
         randomize_fields!(random, settings, {
-            slow_route_margin_ms: [2],
-            route_return_delay_ms: [1_000],
+            slow_route_margin_ms: [0],
             stream_heartbeat_ms: [100],
             stream_timeout_ms: [500],
             stream_buffer_bytes: [500, 10_000],

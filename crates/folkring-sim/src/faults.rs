@@ -42,7 +42,7 @@ pub enum FaultKind {
     ClockJump,
     /// All wall clocks are wrong by the same offset for a short time.
     ClockStep,
-    /// A machine reports CPU contention, so the controller may move its nodes.
+    /// A hypervisor stalls a machine for up to 60% of the next 10 s, so its roles may move.
     Contention,
     Crash,
     /// A crash at a random file operation.
@@ -182,9 +182,13 @@ impl FaultInjector {
                 self.repairs.schedule_event(repair_time, Repair::Clocks);
             }
             FaultKind::Contention => {
-                let (machine_id, percent) = (select_machine(cluster), cluster.random.random_range(0..60));
+                let (machine_id, percent) = (select_machine(cluster), cluster.random.random_range(1..60));
                 trace!(cluster, "fault: machine {machine_id} has {percent}% contention");
-                cluster.contention_percents.insert(machine_id, percent);
+                cluster.network.add_stalls(
+                    machine_id,
+                    cluster.now..cluster.now + 10 * SECOND,
+                    f64::from(percent) / 100.0,
+                );
             }
             FaultKind::SlotMove | FaultKind::MachineChange => {
                 let command = if kind == FaultKind::SlotMove {

@@ -282,8 +282,10 @@ impl RoleMachine for Gateway {
             {
                 self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
             }
-            Message::PathProbed { origin, tag, has_leader } if origin.incarnation == context.incarnation => {
-                self.proxy_link.handle_probe_reply(context, from, tag, has_leader);
+            Message::PathProbed { origin, tag, has_leader, own_delay }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
             }
             Message::PathDown => self.proxy_link.handle_link_down(context, from),
             Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {

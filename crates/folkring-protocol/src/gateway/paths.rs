@@ -5,6 +5,7 @@
 //! a standby, which shows both a slow path and the return of a failed one. See `journal/leader-failover.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -12,7 +13,6 @@ use crate::message::Origin;
 use crate::route::RouteSelector;
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
-const REQUIRED_VOTE_COUNT: u32 = 4;
 /// The tags of the [`RouteSelector`] start at 1.
 const SEARCH_TAG: u64 = 0;
 
@@ -104,9 +104,11 @@ impl Paths {
         target: NodeId,
         tag: u64,
         has_leader: bool,
+        own_delay: Duration,
     ) {
-        if has_leader && tag == self.selector.tag() {
-            self.selector.record_arrival(context.now, target);
+        // A proxy is not to blame for a slow leader.
+        if has_leader || self.get_target(context, 0) == Some(target) {
+            self.selector.record_reply(context.now, target, tag, own_delay);
         }
         if let Some(search) = &mut self.search {
             search.rounds[0].insert(target, has_leader);
@@ -125,13 +127,11 @@ impl Paths {
         };
         let (selector, targets) = (&mut self.selector, &spec.request_targets);
         let previous_index = selector.get_current_index(targets);
-        selector.evaluate_probe(context, targets, REQUIRED_VOTE_COUNT, "gateway_slow_path_switches");
+        let probed = selector.poll(context, targets, "gateway_slow_path_switches");
         if selector.get_current_index(targets) != previous_index {
             self.failover_count = 0;
         }
-        if let Some(probed) = selector.start_probe(context.now, targets) {
-            send_probes(context, probed, selector.tag());
-        }
+        send_probes(context, probed.into_iter().flatten(), selector.tag());
         let Some(Search { pacer, rounds: [replies, previous_round] }) = &mut self.search else { return };
         // The first round must end before the path counts as silent, and a later one before its predecessor expires.
         let interval = context.settings.proxy_timeout() / 3 * if replies.is_empty() { 1 } else { 2 };

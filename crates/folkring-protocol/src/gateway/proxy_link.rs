@@ -161,8 +161,9 @@ impl ProxyLink {
         target: NodeId,
         tag: u64,
         has_leader: bool,
+        own_delay: Duration,
     ) {
-        self.paths.handle_probe_reply(context, target, tag, has_leader);
+        self.paths.handle_probe_reply(context, target, tag, has_leader, own_delay);
         // The target may hear the leader and still fail these tasks, so they first go to the other one.
         if has_leader && !self.unsent.iter().any(|(.., state)| state.was_resent) {
             self.paths.return_to_target(context, target);

@@ -39,6 +39,7 @@ use self::validator::Validator;
 use crate::batch::{LogGeneration, Position};
 use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
+use crate::delay::estimate_own_delay;
 use crate::message::Origin;
 use crate::pacing::TickBarrier;
 use crate::status::RoleStatus;
@@ -348,7 +349,10 @@ impl RoleMachine for Proxy {
                 let max_silence = context.settings.stream_timeout() / 2;
                 let has_leader = self.submitter.has_prompt_leader(context)
                     && context.tick_clock.sampled_at.is_none_or(|time| context.now < time + max_silence);
-                context.send_message(from, Message::PathProbed { origin, tag, has_leader });
+                context.send_message(
+                    from,
+                    Message::PathProbed { origin, tag, has_leader, own_delay: estimate_own_delay(context) },
+                );
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {

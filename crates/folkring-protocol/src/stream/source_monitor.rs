@@ -1,38 +1,33 @@
-//! Finds out whether an alternate relay has the log earlier than a subscriber's source delivers it.
-//!
-//! The alternate reports its last index, and the monitor measures how long the source takes to deliver that one.
+//! Selects a subscriber's log source with a [`RouteSelector`].
 
 use std::time::Duration;
 
+use folkring_book::Revision;
+
+use crate::map::LogSource;
 use crate::route::RouteSelector;
 use crate::{Context, Instant, Message, NodeId};
 
-/// Comparisons stop when the log has not grown for this long.
+/// Probes stop when the log has gained no transaction for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Each tier needs this many more votes than the one above, so that only the children of a slow relay move.
-const VOTES_PER_TIER: u32 = 4;
-/// Healthy relays in different zones can be this many entries apart.
-const MAX_INDEX_DIFFERENCE: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct SourceMonitor {
     selector: RouteSelector,
-    /// The relays with which `log_sources` starts in the map with `map_version`.
-    relays: Vec<NodeId>,
-    map_version: Option<u64>,
-    /// The relays between the leader and the subscriber.
-    pub(super) depth: u8,
-    /// The subscriber's last index, and when it was reached.
-    last_advance: (u64, Instant),
-    /// What the alternate reported, until the source has delivered it.
-    awaited_index: Option<u64>,
-    previous_lag_entry_count: u64,
+    /// The first of the `log_sources`, as far as they can replace each other for a long time.
+    sources: Vec<NodeId>,
+    /// The map version and the leader from which `sources` was derived.
+    derived_from: Option<(u64, Option<NodeId>)>,
+    /// The subscriber's last revision, and when it was reached.
+    last_advance: (Revision, Instant),
+    /// Its revision at the previous probe and at the latest one.
+    probed_revisions: [Revision; 2],
 }
 
 impl SourceMonitor {
     /// An index into `log_sources`.
     pub(super) fn get_source_index(&self) -> usize {
-        self.selector.get_current_index(&self.relays)
+        self.selector.get_current_index(&self.sources)
     }
 
     pub(super) fn handle_reply(
@@ -40,50 +35,53 @@ impl SourceMonitor {
         context: &Context,
         from: NodeId,
         tag: u64,
-        index: u64,
-        own_index: u64,
+        revision: Revision,
+        own_delay: Duration,
     ) {
-        if tag != self.selector.tag() {
-            return;
+        // A source that is catching up answers promptly, but is of no use.
+        if revision >= self.probed_revisions[0] {
+            self.selector.record_reply(context.now, from, tag, own_delay);
         }
-        let lag_entry_count = index.saturating_sub(own_index);
-        // A lag that shrinks needs no switch: a relay further up has made one, and is catching up.
-        if (1..std::mem::replace(&mut self.previous_lag_entry_count, lag_entry_count))
-            .contains(&lag_entry_count)
-        {
-            self.selector.cancel_probe();
-        } else if index + MAX_INDEX_DIFFERENCE >= own_index {
-            self.selector.record_arrival(context.now, from);
-        }
-        self.awaited_index = Some(index);
     }
 
-    /// `own_index` is `None` for a subscriber that must keep its source.
-    pub(super) fn poll(&mut self, context: &mut Context, own_index: Option<u64>) {
-        self.update_relays(context);
-        let Some((own_index, &source)) = own_index.zip(self.relays.get(self.get_source_index())) else {
-            return self.selector.cancel_probe();
-        };
-        if self.awaited_index.take_if(|index| *index <= own_index).is_some() {
-            self.selector.record_arrival(context.now, source);
-        }
-        let vote_count = VOTES_PER_TIER * u32::from(self.depth.max(1));
-        self.selector.evaluate_probe(context, &self.relays, vote_count, "stream_slow_source_switches");
-        if own_index != self.last_advance.0 {
-            self.last_advance = (own_index, context.now);
+    /// `revision` is `None` while the subscriber has no single live source.
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context,
+        leader: Option<NodeId>,
+        is_sliced: bool,
+        revision: Option<Revision>,
+    ) {
+        self.update_sources(context, leader, is_sliced);
+        let Some(revision) = revision else { return self.selector.cancel_probe() };
+        if revision != self.last_advance.0 {
+            self.last_advance = (revision, context.now);
         }
         if context.now < self.last_advance.1 + IDLE_TIMEOUT
-            && let Some([_, alternate]) = self.selector.start_probe(context.now, &self.relays)
+            && let Some(probed) = self.selector.poll(context, &self.sources, "stream_slow_source_switches")
         {
-            self.awaited_index = None;
-            context.send_message(alternate, Message::GetLogIndex { tag: self.selector.tag() });
+            self.probed_revisions = [self.probed_revisions[1], revision];
+            for source in probed {
+                context.send_message(source, Message::ProbeSource { tag: self.selector.tag() });
+            }
         }
     }
 
-    fn update_relays(&mut self, context: &Context) {
-        if self.map_version.replace(context.map().version) != Some(context.map().version) {
-            let sources = context.get_own_spec().into_iter().flat_map(|spec| &spec.log_sources);
-            self.relays = sources.map_while(|source| source.as_relay()).collect();
+    /// Peers of the same level are excluded, because they could follow each other in a cycle, and so is the busy leader.
+    /// Below a slow relay of slices only some replicas lag, and a move would load the relays that their shards wait for.
+    fn update_sources(&mut self, context: &Context, leader: Option<NodeId>, is_sliced: bool) {
+        let map = context.map();
+        if self.derived_from.replace((map.version, leader)) == Some((map.version, leader)) {
+            return;
         }
+        let log_sources = context.get_own_spec().map_or(&[][..], |spec| &spec.log_sources);
+        let resolve_source = |&source| match (log_sources[0], source) {
+            (LogSource::Relay(_), LogSource::Relay(relay)) if !is_sliced => Some(relay),
+            (LogSource::Follower(_), LogSource::Follower(rank)) => {
+                Some(map.select_follower(rank, leader?)).filter(|&follower| Some(follower) != leader)
+            }
+            _ => None,
+        };
+        self.sources = log_sources.iter().map_while(resolve_source).collect();
     }
 }

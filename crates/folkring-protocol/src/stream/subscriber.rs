@@ -185,13 +185,8 @@ impl Subscriber {
         match message {
             Message::FromPublisher(message) => self.handle_publisher_message(context, from, message),
             Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
-            Message::GetLogIndex { tag } => {
-                let index = self.get_index();
-                context.send_message(from, Message::LogIndex { tag, index });
-            }
-            Message::LogIndex { tag, index } => {
-                let own_index = self.get_index();
-                self.source_monitor.handle_reply(context, from, tag, index, own_index);
+            Message::SourceProbed { tag, revision, own_delay } => {
+                self.source_monitor.handle_reply(context, from, tag, revision, own_delay)
             }
             Message::Leader { term, leader } => self.observe_leader(context, term, leader),
             _ => {}
@@ -247,8 +242,7 @@ impl Subscriber {
         link_index: usize,
         message: PublisherMessage,
     ) {
-        let PublisherMessage::Batches { batches, sent_index, end, depth, clock, map_version, .. } = message
-        else {
+        let PublisherMessage::Batches { batches, sent_index, end, clock, map_version, .. } = message else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
@@ -263,7 +257,6 @@ impl Subscriber {
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
         context.tick_clock.record_sample(context.now, clock);
-        self.source_monitor.depth = depth;
         self.catch_up_upstream = None;
         if self.position.is_none() {
             // The skipped log may hold a newer map, which the source sends in reply to the next health report.
@@ -363,10 +356,9 @@ impl Subscriber {
 
     /// Call it after taking events.
     pub fn poll(&mut self, context: &mut Context) {
-        // A shard does not wait for its lagging replica, and a move would load the relays that it does wait for.
-        let can_switch = self.slots.is_none() && matches!(self.links, [Some(_), None]);
-        self.source_monitor
-            .poll(context, self.position.filter(|_| can_switch).map(|position| position.index));
+        let position = self.position.filter(|_| matches!(self.links, [Some(_), None]));
+        let revision = position.map(|position| position.revision);
+        self.source_monitor.poll(context, self.leader.leader(), self.slots.is_some(), revision);
         if let Some(fetch) = self.fetch.take_if(|fetch| context.now >= fetch.deadline) {
             self.retry_fetch(context, &fetch);
         }

@@ -13,7 +13,7 @@ use crate::{ClusterMap, NodeId, Role};
 pub struct Fitness {
     /// The node gives up its job if a spare is not impaired.
     pub is_impaired: bool,
-    pub contention_percent: u8,
+    pub delay: std::time::Duration,
 }
 
 /// Call [`super::assign_links`] afterwards.

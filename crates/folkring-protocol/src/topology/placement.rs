@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::add_node;
 use super::capacity::{RoleCounts, Sharing, count_relays};
@@ -24,7 +25,7 @@ pub(crate) struct Placement<'a> {
     pub counts: RoleCounts,
     /// The machines in service whose nodes are all usable, each with its roles other than gateway.
     pub hosts: BTreeMap<MachineId, Vec<Role>>,
-    pub contention_percents: BTreeMap<MachineId, u8>,
+    pub machine_delays: BTreeMap<MachineId, Duration>,
     /// By zone: the machines in service with a live node other than a gateway.
     occupied_machines: [BTreeSet<MachineId>; REPLICA_COUNT],
     is_new_cluster: bool,
@@ -51,7 +52,7 @@ impl<'a> Placement<'a> {
             }
         }
         let counts = RoleCounts::new(map);
-        Self { map, counts, hosts, contention_percents: BTreeMap::new(), occupied_machines, is_new_cluster }
+        Self { map, counts, hosts, machine_delays: BTreeMap::new(), occupied_machines, is_new_cluster }
     }
 
     /// The planned number of nodes of each role that has no state.
@@ -63,8 +64,8 @@ impl<'a> Placement<'a> {
         ]
     }
 
-    pub fn get_contention(&self, machine_id: MachineId) -> u8 {
-        self.contention_percents.get(&machine_id).copied().unwrap_or(0)
+    pub fn get_delay(&self, machine_id: MachineId) -> Duration {
+        self.machine_delays.get(&machine_id).copied().unwrap_or_default()
     }
 
     pub fn get_zone_index(&self, machine_id: MachineId) -> usize {
@@ -102,7 +103,7 @@ impl<'a> Placement<'a> {
                     && !needs_spare,
                 nodes_per_thousand_cores: (roles.len() * 1_000).div_ceil(core_count),
                 has_write_gateway: write_machines.contains(&host),
-                contention_percent: self.get_contention(host),
+                delay_ms: self.get_delay(host).as_millis(),
                 core_count: Reverse(core_count),
                 order: if self.is_new_cluster && roles.is_empty() { host.0 } else { u32::MAX - host.0 },
             }
@@ -190,7 +191,7 @@ struct HostRank {
     is_reserved_for_gateway: bool,
     nodes_per_thousand_cores: usize,
     has_write_gateway: bool,
-    contention_percent: u8,
+    delay_ms: u128,
     core_count: Reverse<usize>,
     /// A new cluster follows its host list, which may be sorted by speed. In a running one the host loses its gateway,
     /// and clients are least likely to use the newest.

@@ -1,7 +1,7 @@
 //! Carries each message through the [`super::Network`] to its recipient, and lets the checks observe it.
 
 use folkring_protocol::{
-    Message, NodeId, Role,
+    MachineId, Message, NodeId, Role,
     codec::{decode_value, encode_value},
     shard::inspection::InspectionRequest,
 };
@@ -19,6 +19,15 @@ impl Cluster {
     /// Delivers a message at once, regardless of network faults.
     pub fn deliver_message(&mut self, Envelope { from, to, message }: Envelope) {
         self.schedule_input(0, to, Input::Message(from, message));
+    }
+
+    /// The machine's running nodes learn the loss at once, as they would from the kernel's counters.
+    pub fn set_packet_loss(&mut self, machine_id: MachineId, probability: f64) {
+        self.network.packet_loss_probabilities.insert(machine_id, probability);
+        let hosts = self.hosts.values_mut().filter(|host| host.machine_id == machine_id);
+        for process in hosts.filter_map(|host| host.process.as_mut()) {
+            process.node.context.packet_loss_percent = 100.0 * probability;
+        }
     }
 
     pub(super) fn send_message(&mut self, mut envelope: Envelope) {

@@ -2,21 +2,27 @@
 //!
 //! Hops and syncs take as long as on one-core machines. All times are virtual.
 
-use folkring_protocol::{MachineId, NodeId};
+use folkring_protocol::{MachineId, NodeId, Role};
 use folkring_sim::{BudgetRun, Cluster, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig};
 
-use crate::slow_nodes::get_counter;
+use crate::slow_nodes::{count_lagging_gateways, get_counter};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     SendDelayMs(u64),
+    PacketLoss(f64),
     /// The share of its undisturbed traffic, in both directions together, that the machine can send.
     Bandwidth(f64),
     StolenShare(f64),
 }
 
-const FAULTS: [Fault; 4] =
-    [Fault::SendDelayMs(20), Fault::SendDelayMs(60), Fault::Bandwidth(0.3), Fault::StolenShare(0.5)];
+const FAULTS: [Fault; 5] = [
+    Fault::SendDelayMs(20),
+    Fault::SendDelayMs(60),
+    Fault::PacketLoss(0.03),
+    Fault::Bandwidth(0.3),
+    Fault::StolenShare(0.5),
+];
 
 fn start_cluster(seed: u64) -> BudgetRun {
     let mut config = SimulationConfig {
@@ -40,6 +46,7 @@ fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
     let network = &mut cluster.network;
     match fault {
         Fault::SendDelayMs(delay_ms) => _ = network.machine_delays.insert(machine_id, delay_ms * MILLISECOND),
+        Fault::PacketLoss(probability) => cluster.set_packet_loss(machine_id, probability),
         Fault::Bandwidth(share) => {
             network.limit_bandwidth(machine_id, network.traffic[&machine_id].byte_count as f64 * 8e-6 * share)
         }
@@ -49,18 +56,23 @@ fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
     }
 }
 
-/// Requires that from 2 s after each fault, every second's p99 is within twice that before it.
+/// Requires that from 2 s after each fault, every second's p99 is within twice that before it, and no feed lags.
 fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: usize) {
     for (seed, fault) in (0..).zip(FAULTS) {
         let mut run = start_cluster(seed);
         let quiet_p99 = measure_p99(&mut run);
         let cluster = &mut run.simulation.cluster;
-        inject_fault(cluster, cluster.hosts[&select_node(cluster)].machine_id, fault);
+        let spec = cluster.map.nodes[&select_node(cluster)].clone();
+        inject_fault(cluster, spec.machine_id, fault);
         let p99s = [(); 4].map(|()| measure_p99(&mut run));
         let handover_count = get_counter(&run, "sequencer_handovers");
-        let description = format!("{fault:?}: p99 {quiet_p99} us, then {p99s:?}; {handover_count} handovers");
+        let description = format!(
+            "{:?}, {fault:?}: p99 {quiet_p99} us, then {p99s:?}; {handover_count} handovers",
+            spec.role
+        );
         println!("{description}");
         assert!(p99s[2..].iter().all(|&p99| p99 <= 2 * quiet_p99), "{description}");
+        assert_eq!(count_lagging_gateways(&mut run, 20 * MILLISECOND), 0, "{description}");
         assert_eq!(handover_count, expected_handover_count, "{description}");
     }
 }
@@ -68,6 +80,51 @@ fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: u
 #[test]
 fn slow_leader_is_replaced() {
     verify_faults(|cluster| cluster.find_leader().unwrap(), 1);
+}
+
+#[test]
+fn slow_follower_is_bypassed() {
+    verify_faults(|cluster| cluster.map.select_follower(0, cluster.find_leader().unwrap()), 0);
+}
+
+#[test]
+fn slow_proxy_is_bypassed() {
+    verify_faults(|cluster| cluster.find_busiest_proxy().unwrap(), 0);
+}
+
+#[test]
+fn slow_relay_is_bypassed() {
+    verify_faults(
+        |cluster| cluster.map.nodes[&cluster.map.list_write_gateways()[0]].log_sources[0].as_relay().unwrap(),
+        0,
+    );
+}
+
+#[test]
+fn slow_storage_machine_is_outvoted() {
+    verify_faults(|cluster| cluster.map.shards[0].replicas[0], 0);
+}
+
+#[test]
+fn jobs_without_a_majority_leave_machines_with_stolen_time_within_seconds() {
+    let mut run = start_cluster(0);
+    let quiet_p99 = measure_p99(&mut run);
+    let list_exposed_nodes = |cluster: &Cluster| {
+        let mut proxies = cluster.list_nodes(Role::Proxy);
+        proxies.retain(|proxy| !cluster.map.layout().standby_proxies.contains(proxy));
+        [Vec::from_iter(cluster.find_leader()), proxies, cluster.map.list_write_gateways()]
+    };
+    let cluster = &mut run.simulation.cluster;
+    let before = list_exposed_nodes(cluster);
+    for node_ids in &before {
+        inject_fault(cluster, cluster.hosts[&node_ids[0]].machine_id, Fault::StolenShare(0.25));
+    }
+    let p99s = [(); 8].map(|()| measure_p99(&mut run));
+    println!("a quarter is stolen: p99 {quiet_p99} us, then {p99s:?}");
+    for (before, after) in before.iter().zip(list_exposed_nodes(&run.simulation.cluster)) {
+        assert_eq!(Vec::from_iter(before.iter().filter(|node_id| !after.contains(node_id))), [&before[0]]);
+    }
+    assert!(p99s[7] < quiet_p99 * 5 / 4);
 }
 
 #[test]

@@ -28,9 +28,9 @@ fn measure_max_latency(run: &mut BudgetRun, duration: Microseconds) -> Microseco
     *run.measure_traffic(duration).latencies.last().unwrap()
 }
 
-fn count_lagging_gateways(run: &mut BudgetRun) -> usize {
+pub fn count_lagging_gateways(run: &mut BudgetRun, max_lag: Microseconds) -> usize {
     let revision = run.simulation.cluster.log.get_last_revision();
-    run.measure_traffic(MACHINE_DELAY / 2);
+    run.measure_traffic(max_lag);
     let cluster = &run.simulation.cluster;
     cluster
         .map
@@ -57,9 +57,9 @@ fn only_the_children_of_a_slow_relay_leave_it() {
         let previous_count = get_counter(&run, "stream_slow_source_switches");
         delay_node(&mut run, relay);
         run.measure_traffic(300 * MILLISECOND);
-        assert!(count_lagging_gateways(&mut run) >= child_count, "height {height}");
+        assert!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2) >= child_count, "height {height}");
         run.measure_traffic(4 * SECOND);
-        assert_eq!(count_lagging_gateways(&mut run), 0, "height {height}");
+        assert_eq!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2), 0, "height {height}");
         assert_eq!(
             get_counter(&run, "stream_slow_source_switches") - previous_count,
             child_count,
@@ -125,6 +125,6 @@ fn closed_connection_fails_over_at_once_although_new_connections_are_slow() {
         .into_iter()
         .for_each(|node_id| cluster.crash_node(node_id, CrashKind::Kill));
     assert!(measure_max_latency(&mut run, 500 * MILLISECOND) < 150 * MILLISECOND);
-    assert_eq!(count_lagging_gateways(&mut run), 0);
+    assert_eq!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2), 0);
     assert!(measure_max_latency(&mut run, 3 * SECOND) < MAX_NORMAL_LATENCY);
 }

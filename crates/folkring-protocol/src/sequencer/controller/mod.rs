@@ -6,11 +6,11 @@
 
 mod commands;
 mod companions;
-mod contention;
 mod growth;
 mod migration;
 mod replacement;
 mod slots;
+mod slow_machines;
 #[cfg(test)]
 mod tests;
 
@@ -47,7 +47,9 @@ struct Assessment {
     /// Nodes that have been silent for long enough to be replaced.
     dead_nodes: BTreeSet<NodeId>,
     voters: BTreeSet<NodeId>,
-    contention_percents: BTreeMap<MachineId, u8>,
+    /// The highest `own_delay` among each machine's nodes.
+    machine_delays: BTreeMap<MachineId, Duration>,
+    slow_machines: BTreeSet<MachineId>,
     full_replicas: BTreeSet<NodeId>,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
@@ -57,10 +59,13 @@ impl Assessment {
     /// A node that is not yet in `assessed_map` has not started.
     fn get_fitness(&self, assessed_map: &ClusterMap, node_id: NodeId) -> Fitness {
         let spec = assessed_map.nodes.get(&node_id);
-        let contention = spec.and_then(|spec| self.contention_percents.get(&spec.machine_id));
+        let is_unusable = spec.is_none_or(|spec| self.slow_machines.contains(&spec.machine_id));
         Fitness {
-            is_impaired: spec.is_none() || self.impaired_nodes.contains(&node_id),
-            contention_percent: contention.copied().unwrap_or(0),
+            is_impaired: is_unusable || self.impaired_nodes.contains(&node_id),
+            delay: spec
+                .and_then(|spec| self.machine_delays.get(&spec.machine_id))
+                .copied()
+                .unwrap_or(Duration::MAX),
         }
     }
 }
@@ -72,7 +77,8 @@ pub(super) struct Controller {
     /// The time since most machines were last silent.
     observed_duration: Duration,
     load_duration: Duration,
-    contention_duration: Duration,
+    move_duration: Duration,
+    machine_detectors: slow_machines::MachineDetectors,
     /// The commit index at the previous run. A replica that has not synced it is not caught up.
     previous_index: Option<u64>,
 }
@@ -81,7 +87,7 @@ pub(super) struct Controller {
 pub(super) struct ControllerRun {
     map: Arc<ClusterMap>,
     assessment: Assessment,
-    checks_contention: bool,
+    is_move_due: bool,
     /// At the end of a `rebalance_interval`: the load of each slot, and the least load of a hot shard.
     loads: Option<(Vec<u32>, u64)>,
 }
@@ -89,7 +95,7 @@ pub(super) struct ControllerRun {
 impl ControllerRun {
     /// The result still has the version from which it was derived.
     pub fn plan_map(self) -> Option<ClusterMap> {
-        let Self { map: current, assessment, checks_contention, loads } = self;
+        let Self { map: current, assessment, is_move_due, loads } = self;
         let mut map = (*current).clone();
         migration::migrate_map(&mut map);
         replacement::finish_joins(&mut map, &assessment);
@@ -98,13 +104,13 @@ impl ControllerRun {
             assessment.healthy_nodes.contains(node_id) && !assessment.full_replicas.contains(node_id)
         };
         let mut placement = Placement::new(&mut map, is_usable, &assessment.dead_nodes);
-        placement.contention_percents = assessment.contention_percents.clone();
+        placement.machine_delays = assessment.machine_delays.clone();
         growth::add_storage_groups(&mut placement);
         growth::adjust_stateless_roles(&mut placement);
         growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
-        if checks_contention {
-            contention::leave_contended_machines(&mut placement);
+        if is_move_due {
+            slow_machines::move_stateless_nodes(&mut placement, &assessment.slow_machines);
         }
         let counts = placement.counts;
         companions::adjust_machine_relays(&mut map);
@@ -130,15 +136,15 @@ impl Controller {
     /// Call it once per `health_interval`.
     pub fn prepare_run(&mut self, context: &Context, observations: Observations) -> ControllerRun {
         let (map, settings) = (observations.state.map.clone(), &context.settings);
-        self.contention_duration += settings.health_interval();
-        let checks_contention = self.contention_duration >= contention::CHECK_INTERVAL;
-        if checks_contention {
-            self.contention_duration = Duration::ZERO;
+        self.move_duration += settings.health_interval();
+        let is_move_due = self.move_duration >= slow_machines::MOVE_INTERVAL;
+        if is_move_due {
+            self.move_duration = Duration::ZERO;
         }
         let mut run = ControllerRun {
             map,
             assessment: self.assess_cluster(context, &observations),
-            checks_contention,
+            is_move_due,
             loads: None,
         };
         let is_moving = !run.map.slot_moves.is_empty();
@@ -166,8 +172,8 @@ impl Controller {
                 continue;
             };
             // A new node has not measured its machine for as long as the older ones.
-            let contention = assessment.contention_percents.entry(spec.machine_id).or_default();
-            *contention = node_health.contention_percent.max(*contention);
+            let delay = assessment.machine_delays.entry(spec.machine_id).or_default();
+            *delay = node_health.own_delay.max(*delay);
             let mut is_healthy = node_health.is_healthy;
             if let Role::Shard(shard_id) = spec.role {
                 let Some(report) = reports.get(&node_id) else { continue };
@@ -179,6 +185,8 @@ impl Controller {
             }
             assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
         }
+        assessment.slow_machines =
+            self.machine_detectors.find_slow_machines(context, &state.map, &assessment.machine_delays);
         // With a shorter delay, each new node would be replaced before its first report.
         let delay = context.settings.replacement_delay().max(context.settings.health_timeout());
         let had_silences = !self.silences.is_empty();

@@ -299,19 +299,19 @@ fn learner_without_a_pending_join_is_removed() {
     let voters = map.list_nodes(Role::Sequencer).collect();
     let learner = crate::topology::add_node(&mut map, crate::MachineId(5), Role::Sequencer);
     let assessment = super::Assessment { voters, ..Default::default() };
-    let next = super::ControllerRun { map: map.into(), assessment, checks_contention: false, loads: None }
+    let next = super::ControllerRun { map: map.into(), assessment, is_move_due: false, loads: None }
         .plan_map()
         .unwrap();
     assert!(!next.nodes.contains_key(&learner));
 }
 
 #[test]
-fn proxy_leaves_a_contended_machine_and_only_its_gateways_reconnect() {
+fn proxy_leaves_a_slow_machine_and_only_its_gateways_reconnect() {
     let mut model = Model::new(100);
     let before = model.state.map.clone();
     let proxy = before.list_nodes(Role::Proxy).next().unwrap();
     let machine_id = model.get_machine(proxy);
-    model.contention_percents.insert(machine_id, 30);
+    model.delays_ms.insert(machine_id, 10);
     model.run_for(15);
     assert_eq!(model.list_roles(machine_id), [Role::Gateway].into());
     assert_eq!(count_roles(&model.state.map), count_roles(&before));
@@ -323,20 +323,20 @@ fn proxy_leaves_a_contended_machine_and_only_its_gateways_reconnect() {
 }
 
 #[test]
-fn contention_that_follows_the_proxies_moves_them_at_a_bounded_rate() {
+fn delay_that_follows_the_proxies_moves_them_at_a_bounded_rate() {
     let mut model = Model::new(100);
     for _ in 0..60 {
         let proxies = model.state.map.list_nodes(Role::Proxy);
-        model.contention_percents = proxies.map(|proxy| (model.get_machine(proxy), 50)).collect();
+        model.delays_ms = proxies.map(|proxy| (model.get_machine(proxy), 10)).collect();
         model.run_for(1);
     }
     assert_eq!(model.state.map.version, 1 + 3 * 2, "each of three moves has two maps");
 }
 
 #[test]
-fn no_node_moves_when_every_machine_is_contended() {
+fn no_node_moves_when_every_machine_is_slow() {
     let mut model = Model::new(100);
-    model.contention_percents = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
+    model.delays_ms = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
     model.run_for(30);
     assert_eq!(model.state.map.version, 1);
 }

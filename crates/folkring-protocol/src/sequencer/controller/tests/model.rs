@@ -13,7 +13,7 @@ use crate::sequencer::controller::{Controller, Observations, execute_command};
 use crate::sequencer::entry::{AppliedState, EntryHeader, LogEntry};
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
-use crate::status::{CONTENTION_GAUGE, NodeHealth, NodeStatus, RoleStatus};
+use crate::status::{NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
 use crate::stream::DurableReport;
 use crate::topology::{TopologyOptions, plan_cluster};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings};
@@ -27,7 +27,7 @@ pub struct Model {
     pub health: HealthTable,
     pub down_machines: BTreeSet<MachineId>,
     pub full_machines: BTreeSet<MachineId>,
-    pub contention_percents: BTreeMap<MachineId, u64>,
+    pub delays_ms: BTreeMap<MachineId, u64>,
     pub uptimes_s: BTreeMap<NodeId, u64>,
     pub map_age_s: u64,
     pub slot_loads: Vec<u32>,
@@ -60,7 +60,7 @@ impl Model {
             health: HealthTable::default(),
             down_machines: BTreeSet::new(),
             full_machines: BTreeSet::new(),
-            contention_percents: BTreeMap::new(),
+            delays_ms: BTreeMap::new(),
             uptimes_s: BTreeMap::new(),
             map_age_s: 0,
             slot_loads: vec![0; SLOT_COUNT],
@@ -145,9 +145,9 @@ impl Model {
         {
             *self.uptimes_s.entry(node_id).or_default() += 1;
             let role = RoleStatus { is_healthy: self.is_caught_up(node_id), ..RoleStatus::default() };
-            let contention = self.contention_percents.get(&spec.machine_id);
+            let delay_ms = self.delays_ms.get(&spec.machine_id);
             let counters =
-                contention.map(|&percent| (CONTENTION_GAUGE.into(), percent)).into_iter().collect();
+                delay_ms.map(|&delay_ms| (OWN_DELAY_GAUGE.into(), delay_ms * 1_000)).into_iter().collect();
             let status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
             self.health.record_reports(&self.context, vec![NodeHealth::new(&status)]);
             let report = DurableReport {

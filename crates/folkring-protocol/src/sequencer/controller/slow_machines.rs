@@ -1,0 +1,86 @@
+//! Takes the jobs that no majority covers away from machines that stall or lose packets.
+//!
+//! Each node's estimate of its own delay is compared with that of a typical machine, by the rule of [`crate::delay`].
+//! A slow write gateway or active proxy gives its job to a spare within a few runs. Relays and proxies also move to
+//! other machines, but more slowly: that costs a new process, and their users have already routed around them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
+use crate::topology::Sharing;
+use crate::topology::placement::{Placement, STORAGE_RELAY};
+use crate::{ClusterMap, Context, MachineId, Role};
+
+/// Processes move only this often, since each move ends a gateway, whose clients must reconnect.
+pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(20);
+const MACHINES_PER_MOVE: usize = 100;
+const MIN_IMPROVEMENT_FACTOR: u32 = 3;
+
+/// Each with the machine's delay at the previous run.
+#[derive(Default)]
+pub(super) struct MachineDetectors(BTreeMap<MachineId, (SlownessDetector, Duration)>);
+
+impl MachineDetectors {
+    /// Call it once per run.
+    pub fn find_slow_machines(
+        &mut self,
+        context: &Context,
+        map: &ClusterMap,
+        delays: &BTreeMap<MachineId, Duration>,
+    ) -> BTreeSet<MachineId> {
+        // The machines of a local cluster are one host.
+        if map.is_local {
+            return BTreeSet::new();
+        }
+        // Any machine is less prompt when it is busy, so the write gateways are a second reference.
+        let write_gateways = map.layout().write_gateways.iter();
+        let busy_delays =
+            write_gateways.filter_map(|gateway| delays.get(&map.nodes.get(gateway)?.machine_id));
+        let typical_delay = compute_median(delays.values()).max(compute_median(busy_delays));
+        let period_count =
+            context.settings.health_interval().div_duration_f64(COMPARISON_PERIOD).ceil() as u32;
+        self.0.retain(|machine_id, _| delays.contains_key(machine_id));
+        for (&machine_id, &delay) in delays {
+            // A run covers several periods, but one report alone must not decide.
+            let (detector, previous_delay) = self.0.entry(machine_id).or_default();
+            let lasting_delay = std::mem::replace(previous_delay, delay).min(delay);
+            (0..period_count)
+                .for_each(|_| detector.compare_delays(context, Some(lasting_delay), typical_delay));
+        }
+        self.0
+            .iter()
+            .filter(|(_, (detector, _))| detector.is_slow())
+            .map(|(&machine_id, _)| machine_id)
+            .collect()
+    }
+}
+
+fn compute_median<'a>(delays: impl Iterator<Item = &'a Duration>) -> Option<Duration> {
+    let mut delays = Vec::from_iter(delays.copied());
+    delays.sort_unstable();
+    delays.get(delays.len() / 2).copied()
+}
+
+pub(super) fn move_stateless_nodes(placement: &mut Placement, slow_machines: &BTreeSet<MachineId>) {
+    let map = &*placement.map;
+    if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
+        return;
+    }
+    let is_stateless = |role| matches!(role, Role::Proxy | Role::Relay(_)) && role != STORAGE_RELAY;
+    let mut nodes: Vec<_> = (map.nodes.iter())
+        .filter(|(_, spec)| is_stateless(spec.role) && slow_machines.contains(&spec.machine_id))
+        .map(|(&node_id, spec)| (node_id, spec.role, spec.machine_id))
+        .collect();
+    nodes.sort_by_key(|&(_, _, source)| Reverse(placement.get_delay(source)));
+    nodes.truncate(map.machines.len().div_ceil(MACHINES_PER_MOVE));
+    for (node_id, role, source) in nodes {
+        if let Some(host) = placement.select_host(role, Some(node_id))
+            && placement.hosts[&host].is_empty()
+            && placement.get_delay(host) * MIN_IMPROVEMENT_FACTOR < placement.get_delay(source)
+        {
+            placement.add_joining_node(host, role, Some(node_id));
+        }
+    }
+}
