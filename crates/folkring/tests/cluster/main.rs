@@ -15,6 +15,7 @@ mod health;
 mod history_upgrade;
 mod hosts;
 mod import;
+mod layout;
 mod lifecycle;
 mod role_driver;
 mod stored_cluster;
