@@ -43,8 +43,11 @@ fn reports_nothing_durable_before_the_sync() {
 }
 
 #[test]
-fn empty_slice_is_durable_without_a_sync() {
+fn empty_slice_is_durable_without_a_sync_for_a_replica_without_its_machine_log() {
     let mut cluster = Cluster::with_history(1, create_settings());
+    cluster.commit_map(|map| map.nodes.values_mut().for_each(|spec| spec.log_sources.reverse()));
+    cluster.commit_transactions(50);
+    cluster.wait_until_durable();
     cluster.stalled_lane = Some(DiskLane::Log);
     cluster.commit_batch(0, None);
     cluster.wait_until_durable();
