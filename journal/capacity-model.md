@@ -59,8 +59,8 @@ selects its gateway by index. Unlike nodes, jobs do move during a short outage o
 ## Raising the plan
 
 Storage groups are never removed, so a wrong increase is permanent. The controller uses the least load of three `rebalance_interval`s:
-a 20 s import can touch two. It raises the plan only as far as the overcommit factor does not rise, which is the definition of spare
-machines. The plan never falls.
+a 20 s import can touch two. It raises the plan only as far as the machines carry it with the whole reserve. Requiring only that the
+overcommit factor does not rise changed the plan of 30 machines, which have no spare. The plan never falls.
 
 A forecast of a full disk does not by itself take spare machines. A cluster with small disks and no archive always has that
 forecast, and would turn every spare into storage and lengthen its write path. It takes added machines, or spares once every shard is full.

@@ -12,6 +12,14 @@ use crate::codec::{decode_value, encode_value};
 
 /// The share of its runnable time in which the hypervisor has recently not run the node's machine.
 pub const CONTENTION_GAUGE: &str = "cpu_contention_percent";
+// The gauges from which a [`NodeLoad`] is taken.
+pub(crate) const REQUESTS_GAUGE: &str = "gateway_submitted_requests";
+pub(crate) const FEEDS_GAUGE: &str = "gateway_feeds";
+pub(crate) const OPEN_OFFERS_GAUGE: &str = "shard_open_offers";
+
+/// Below this multiple of its reserve a disk is a problem, whatever its forecast.
+const LOW_SPACE_MULTIPLE: u64 = 4;
+pub const DISK_WARNING_S: u64 = 24 * 60 * 60;
 /// The node's estimate of the delay that its stalls and lost packets cause.
 pub const OWN_DELAY_GAUGE: &str = "own_delay_us";
 
@@ -50,6 +58,23 @@ pub struct MachineReport {
     pub cpu_load_percent: Option<u8>,
 }
 
+impl MachineReport {
+    /// Whether the disk is full, nearly full, or forecast to be full within [`DISK_WARNING_S`].
+    pub fn has_low_disk_space(&self) -> bool {
+        self.disk_full_in_s.is_some_and(|duration_s| duration_s < DISK_WARNING_S)
+            || self.disk_free_bytes.is_some_and(|bytes| bytes / LOW_SPACE_MULTIPLE < self.disk_reserve_bytes)
+    }
+}
+
+/// A node's part of the cluster's load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// Since the process started.
+    pub request_count: u64,
+    pub open_offer_count: u64,
+    pub feed_count: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,
@@ -66,15 +91,29 @@ pub struct NodeHealth {
     pub is_healthy: bool,
     /// The value of [`OWN_DELAY_GAUGE`].
     pub own_delay: Duration,
+    pub load: NodeLoad,
+    pub has_low_disk_space: bool,
     encoded_status: Bytes,
 }
 
 impl NodeHealth {
     pub fn new(status: &NodeStatus) -> Self {
         let encoded_status = encode_value(status).into();
-        let gauge = status.counters.iter().find(|(name, _)| name == OWN_DELAY_GAUGE);
-        let own_delay = Duration::from_micros(gauge.map_or(0, |&(_, delay_us)| delay_us));
-        Self { node_id: status.node_id, is_healthy: status.role.is_healthy, own_delay, encoded_status }
+        let get_gauge = |gauge: &str| {
+            status.counters.iter().find(|(name, _)| name == gauge).map_or(0, |&(_, value)| value)
+        };
+        Self {
+            node_id: status.node_id,
+            is_healthy: status.role.is_healthy,
+            own_delay: Duration::from_micros(get_gauge(OWN_DELAY_GAUGE)),
+            load: NodeLoad {
+                request_count: get_gauge(REQUESTS_GAUGE),
+                open_offer_count: get_gauge(OPEN_OFFERS_GAUGE),
+                feed_count: get_gauge(FEEDS_GAUGE),
+            },
+            has_low_disk_space: status.machine.as_ref().is_some_and(MachineReport::has_low_disk_space),
+            encoded_status,
+        }
     }
 
     pub fn decode_status(&self) -> NodeStatus {

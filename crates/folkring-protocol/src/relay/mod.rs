@@ -2,14 +2,13 @@
 
 mod scatter;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use folkring_book::Revision;
 
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::{PartsByHop, group_parts, send_parts};
 use crate::batch::{CommittedBatch, Control};
-use crate::pacing::TickBarrier;
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber};
 use crate::topology::collect_relayed_slots;
@@ -23,10 +22,6 @@ pub struct Relay {
     pub(crate) slots_map_version: u64,
     reports: ReportAggregator,
     scatter: ValidationScatter,
-    submits: Vec<Message>,
-    submit_barrier: TickBarrier,
-    /// The gateways that have submitted since the last failure of the link to the proxy.
-    gateways: BTreeSet<NodeId>,
     health: BTreeMap<NodeId, NodeHealth>,
     health_pacer: Pacer,
 }
@@ -40,9 +35,6 @@ impl Relay {
             slots_map_version: 0,
             reports: ReportAggregator::default(),
             scatter: ValidationScatter::default(),
-            submits: Vec::new(),
-            submit_barrier: TickBarrier::default(),
-            gateways: BTreeSet::new(),
             health: BTreeMap::new(),
             health_pacer: Pacer::default(),
         }
@@ -87,21 +79,6 @@ impl Relay {
             self.publisher.set_slots(slots);
         }
     }
-
-    fn forward_submits(&mut self, context: &mut Context) {
-        if !self.submit_barrier.try_release(context, !self.submits.is_empty()) {
-            return;
-        }
-        let submits = std::mem::take(&mut self.submits);
-        if let Some(proxy) = get_proxy(context) {
-            submits.into_iter().for_each(|message| context.send_message(proxy, message));
-        }
-    }
-}
-
-/// A relay uses only its preferred proxy. If that fails, its gateways switch to other relays.
-fn get_proxy(context: &Context) -> Option<NodeId> {
-    context.get_own_spec()?.request_targets.first().copied()
 }
 
 impl RoleMachine for Relay {
@@ -118,15 +95,6 @@ impl RoleMachine for Relay {
             Message::Durable(reports) => self.reports.add_reports(context, from, reports),
             Message::Validate { round, parts } => self.scatter.forward_parts(context, from, round, parts),
             Message::Validated { round, replies } => self.scatter.add_replies(context, round, replies),
-            Message::Submit { tick, .. } => {
-                self.submit_barrier.record_arrival(context, from, tick);
-                self.gateways.insert(from);
-                self.submits.push(message);
-            }
-            Message::ProbePath { .. } => self.submits.push(message),
-            Message::Responses { origin, .. }
-            | Message::PathProbed { origin, .. }
-            | Message::ProxyIncarnation { origin, .. } => context.send_message(origin.gateway, message),
             Message::Health { nodes, .. } => {
                 self.health.extend(nodes.into_iter().map(|node| (node.node_id, node)))
             }
@@ -134,20 +102,14 @@ impl RoleMachine for Relay {
         }
     }
 
-    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+    fn handle_link_down(&mut self, _: &mut Context, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
-        if get_proxy(context) == Some(peer) {
-            for gateway in std::mem::take(&mut self.gateways) {
-                context.send_message(gateway, Message::PathDown);
-            }
-        }
     }
 
     fn poll(&mut self, context: &mut Context) {
         self.receive_log(context, |_, _, _| {});
         self.publisher.poll(context);
         self.subscriber.poll(context);
-        self.forward_submits(context);
         self.scatter.poll(context);
         let Some(upstream) = self.subscriber.get_upstream(context) else { return };
         if let Some(reports) = self.reports.take_due_reports(context) {

@@ -73,6 +73,7 @@ fn select_nodes(
                 is_impaired && is_change,
                 zone_count,
                 is_change,
+                holder.is_some_and(|holder| map.get_zone(holder) != map.get_zone(node_id)),
                 machine_node_counts[&machine_id],
                 fitness,
             )

@@ -140,7 +140,7 @@ fn place_nodes(map: &mut ClusterMap, shard_count: Option<usize>) -> Option<RoleC
     let group_count = group_count.min(shard_count);
     for group_index in 0..group_count {
         let group_shard_count = (group_index + 1) * shard_count / group_count - placement.map.shards.len();
-        placement.add_storage_group(group_shard_count, &BTreeSet::new())?;
+        placement.add_storage_group(group_shard_count, |_| true)?;
     }
     for (role, count) in placement.list_stateless_counts() {
         for _ in 0..count {

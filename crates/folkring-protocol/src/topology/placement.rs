@@ -158,15 +158,19 @@ impl<'a> Placement<'a> {
     }
 
     /// Adds a relay and `shard_count` new shards, without slots, on the best machine of each zone that has no shards
-    /// and is not `excluded`. Returns `None` if a zone has no such machine.
-    pub fn add_storage_group(&mut self, shard_count: usize, excluded: &BTreeSet<MachineId>) -> Option<()> {
+    /// and is eligible. Returns `None` if a zone has no such machine.
+    pub fn add_storage_group(
+        &mut self,
+        shard_count: usize,
+        is_eligible: impl Fn(MachineId) -> bool,
+    ) -> Option<()> {
         let hosts = {
             let rank_host = self.build_ranking(false);
             let select_in_zone = |zone_index| {
                 let hosts = self.hosts.iter().filter(|&(host, roles)| {
                     self.get_zone_index(*host) == zone_index
                         && !roles.contains(&STORAGE_RELAY)
-                        && !excluded.contains(host)
+                        && is_eligible(*host)
                 });
                 hosts.min_by_key(|&(&host, roles)| rank_host(host, roles)).map(|(&host, _)| host)
             };

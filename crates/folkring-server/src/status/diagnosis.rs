@@ -5,14 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::status::MachineReport;
+use folkring_protocol::status::{DISK_WARNING_S, MachineReport};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
 
 use super::MachineStatus;
 
-/// Below this multiple of its reserve a disk is a problem, whatever its forecast.
-const LOW_SPACE_MULTIPLE: u64 = 4;
-const DISK_WARNING_S: u64 = 24 * 60 * 60;
 const MAX_NAMED_MACHINE_COUNT: usize = 12;
 
 pub(super) type MachineReports = BTreeMap<MachineId, MachineReport>;
@@ -83,7 +80,8 @@ fn describe_low_space(report: &MachineReport) -> Option<String> {
         Some(duration_s) => {
             Some(format!("has {free} free and will be full in about {:.1} hours", duration_s as f64 / 3600.0))
         }
-        None => (free_bytes / LOW_SPACE_MULTIPLE < report.disk_reserve_bytes)
+        None => report
+            .has_low_disk_space()
             .then(|| format!("has only {free} free, and counts as full at {reserve}")),
     }
 }

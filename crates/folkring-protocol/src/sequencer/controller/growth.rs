@@ -1,9 +1,8 @@
 //! Brings each role's count to that of a new cluster with the same machines and plan.
 
-use std::collections::BTreeSet;
-
+use super::Assessment;
 use crate::Role;
-use crate::topology::placement::Placement;
+use crate::topology::placement::{Placement, STORAGE_RELAY};
 use crate::topology::{MAX_SHARD_COUNT, SHARDS_PER_GROUP, compute_voter_count};
 
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
@@ -28,18 +27,34 @@ pub(super) fn add_sequencers(placement: &mut Placement) {
     }
 }
 
-/// Runs once after machines were added, because a new cluster may have too few shards for its planned groups.
-pub(super) fn add_storage_groups(placement: &mut Placement) {
-    if !placement.map.extension.is_growth_pending || !has_enough_hosts(placement) {
+/// Adds the planned groups only after machines were added or the plan was raised, because a new cluster may have too
+/// few shards for them. Beyond the plan, added machines form a group if a storage machine is low on disk space, and any
+/// machines do if every shard is full.
+pub(super) fn add_storage_groups(placement: &mut Placement, assessment: &Assessment) {
+    let (map, low_machines) = (&*placement.map, &assessment.low_space_machines);
+    let is_full = |replica| assessment.full_replicas.contains(replica);
+    let are_all_full = map.slot_owners.iter().all(|&shard_id| map.get_replicas(shard_id).iter().any(is_full))
+        && map.list_representative_slots().len() == map.shards.len();
+    if !(map.extension.is_growth_pending || are_all_full) {
         return;
     }
-    placement.map.extension.is_growth_pending = false;
-    for _ in placement.map.layout().storage_group_count..placement.counts.storage_group_count {
+    let is_low = |relay| low_machines.contains(&map.nodes[&relay].machine_id);
+    let needs_space = are_all_full || map.list_nodes(STORAGE_RELAY).any(is_low);
+    let group_count = map.layout().storage_group_count;
+    let is_ready = has_enough_hosts(placement);
+    let planned_count = if is_ready { placement.counts.storage_group_count } else { 0 };
+    for _ in group_count..planned_count.max(group_count + usize::from(needs_space)) {
         let shard_count = SHARDS_PER_GROUP.min(MAX_SHARD_COUNT - placement.map.shards.len());
-        if shard_count == 0 || placement.add_storage_group(shard_count, &BTreeSet::new()).is_none() {
+        let is_planned = placement.map.layout().storage_group_count < planned_count;
+        let is_eligible = |host| is_planned || !low_machines.contains(&host);
+        if shard_count == 0 || placement.add_storage_group(shard_count, is_eligible).is_none() {
             break;
         }
     }
+    // Machines that are added one at a time form a group when the third one runs.
+    let is_done =
+        if needs_space { placement.map.layout().storage_group_count > group_count } else { is_ready };
+    placement.map.extension.is_growth_pending &= !is_done;
 }
 
 /// Adds missing proxies and relays, and removes surplus ones from the zones that have the most.

@@ -6,6 +6,7 @@
 
 mod commands;
 mod companions;
+mod demand;
 mod growth;
 mod migration;
 mod replacement;
@@ -21,6 +22,7 @@ use std::time::Duration;
 pub(super) use self::commands::execute_command;
 use super::entry::AppliedState;
 use super::health::HealthTable;
+use crate::map::Load;
 use crate::stream::DurableReport;
 use crate::topology::placement::Placement;
 use crate::topology::{Fitness, assign_jobs, assign_links};
@@ -51,6 +53,9 @@ struct Assessment {
     machine_delays: BTreeMap<MachineId, Duration>,
     slow_machines: BTreeSet<MachineId>,
     full_replicas: BTreeSet<NodeId>,
+    low_space_machines: BTreeSet<MachineId>,
+    /// At the end of a `rebalance_interval`: the least load of the last few.
+    sustained_load: Option<Load>,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
 }
@@ -77,6 +82,7 @@ pub(super) struct Controller {
     /// The time since most machines were last silent.
     observed_duration: Duration,
     load_duration: Duration,
+    demand_meter: demand::DemandMeter,
     move_duration: Duration,
     machine_detectors: slow_machines::MachineDetectors,
     /// The commit index at the previous run. A replica that has not synced it is not caught up.
@@ -98,6 +104,9 @@ impl ControllerRun {
         let Self { map: current, assessment, is_move_due, loads } = self;
         let mut map = (*current).clone();
         migration::migrate_map(&mut map);
+        if let Some(load) = assessment.sustained_load {
+            demand::raise_plan(&mut map, load);
+        }
         replacement::finish_joins(&mut map, &assessment);
         replacement::remove_surplus_sequencers(&mut map, &assessment);
         let is_usable = |node_id: &NodeId| {
@@ -105,7 +114,7 @@ impl ControllerRun {
         };
         let mut placement = Placement::new(&mut map, is_usable, &assessment.dead_nodes);
         placement.machine_delays = assessment.machine_delays.clone();
-        growth::add_storage_groups(&mut placement);
+        growth::add_storage_groups(&mut placement, &assessment);
         growth::adjust_stateless_roles(&mut placement);
         growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
@@ -153,6 +162,19 @@ impl Controller {
             let min_hot_load =
                 settings.hot_shard_writes_per_s * self.load_duration.as_millis() as u64 / 1_000;
             run.loads = (!is_moving).then(|| (observations.slot_loads.to_vec(), min_hot_load));
+            let reports = run
+                .map
+                .nodes
+                .keys()
+                .filter_map(|&id| Some((id, observations.health.get_report(context, id)?.load)));
+            // The offers of a moving slot would count twice.
+            match is_moving {
+                true => self.demand_meter = Default::default(),
+                false => {
+                    run.assessment.sustained_load =
+                        self.demand_meter.finish_period(reports, self.load_duration)
+                }
+            }
             self.load_duration = Duration::ZERO;
             observations.slot_loads.fill(0);
         }
@@ -174,6 +196,7 @@ impl Controller {
             // A new node has not measured its machine for as long as the older ones.
             let delay = assessment.machine_delays.entry(spec.machine_id).or_default();
             *delay = node_health.own_delay.max(*delay);
+            assessment.low_space_machines.extend(node_health.has_low_disk_space.then_some(spec.machine_id));
             let mut is_healthy = node_health.is_healthy;
             if let Role::Shard(shard_id) = spec.role {
                 let Some(report) = reports.get(&node_id) else { continue };

@@ -1,6 +1,7 @@
 //! Runs the controller against a model of a cluster, in which each new node needs a few runs to catch up.
 
 mod model;
+mod sizing;
 
 use std::collections::{BTreeMap, BTreeSet};
 

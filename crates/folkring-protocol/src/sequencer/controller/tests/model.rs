@@ -8,12 +8,15 @@ use folkring_book::SLOT_COUNT;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::codec::encode_value;
-use crate::map::{LogSource, Plan};
+use crate::map::{Load, LogSource, Plan, REPLICA_COUNT};
 use crate::sequencer::controller::{Controller, Observations, execute_command};
 use crate::sequencer::entry::{AppliedState, EntryHeader, LogEntry};
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::membership::{LiveSequencer, Membership, RaftId};
-use crate::status::{NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
+use crate::status::{
+    FEEDS_GAUGE, MachineReport, NodeHealth, NodeStatus, OPEN_OFFERS_GAUGE, OWN_DELAY_GAUGE, REQUESTS_GAUGE,
+    RoleStatus,
+};
 use crate::stream::DurableReport;
 use crate::topology::{TopologyOptions, plan_cluster};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role, Settings};
@@ -27,6 +30,11 @@ pub struct Model {
     pub health: HealthTable,
     pub down_machines: BTreeSet<MachineId>,
     pub full_machines: BTreeSet<MachineId>,
+    /// Their disks are forecast to be full in an hour.
+    pub filling_machines: BTreeSet<MachineId>,
+    /// The first replica reports all of it.
+    pub load: Load,
+    request_count: u64,
     pub delays_ms: BTreeMap<MachineId, u64>,
     pub uptimes_s: BTreeMap<NodeId, u64>,
     pub map_age_s: u64,
@@ -60,6 +68,9 @@ impl Model {
             health: HealthTable::default(),
             down_machines: BTreeSet::new(),
             full_machines: BTreeSet::new(),
+            filling_machines: BTreeSet::new(),
+            load: Load::from_scale(0),
+            request_count: 0,
             delays_ms: BTreeMap::new(),
             uptimes_s: BTreeMap::new(),
             map_age_s: 0,
@@ -123,6 +134,7 @@ impl Model {
         for _ in 0..duration_s {
             self.context.now.0 += 1_000_000;
             self.map_age_s += 1;
+            self.request_count += self.load.requests_per_s;
             let reports = self.collect_reports();
             self.change_membership();
             self.slot_loads.iter_mut().zip(&self.slot_writes_per_s).for_each(|(load, rate)| *load += rate);
@@ -148,7 +160,18 @@ impl Model {
             let delay_ms = self.delays_ms.get(&spec.machine_id);
             let counters =
                 delay_ms.map(|&delay_ms| (OWN_DELAY_GAUGE.into(), delay_ms * 1_000)).into_iter().collect();
-            let status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
+            let mut status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
+            if self.filling_machines.contains(&spec.machine_id) {
+                status.machine =
+                    Some(MachineReport { disk_full_in_s: Some(3_600), ..MachineReport::default() });
+            }
+            if node_id == map.shards[0].replicas[0] {
+                status.counters.extend([
+                    (REQUESTS_GAUGE.into(), self.request_count),
+                    (FEEDS_GAUGE.into(), self.load.feed_count),
+                    (OPEN_OFFERS_GAUGE.into(), self.load.open_offer_count * REPLICA_COUNT as u64),
+                ]);
+            }
             self.health.record_reports(&self.context, vec![NodeHealth::new(&status)]);
             let report = DurableReport {
                 durable_index: self.state.index(),
