@@ -248,6 +248,7 @@ impl Benchmark {
                 self.append_entry(transactions.take_bytes());
                 let durability = Durability { map_version: map.version, shard_revisions };
                 Some(Message::Verdicts(VerdictBatch {
+                    grant: None,
                     name,
                     term,
                     verdicts,
@@ -279,6 +280,7 @@ impl Benchmark {
         self.context.now = self.context.now + TICK;
         let (origin, submissions) = (Origin { gateway: PEER, incarnation: 1 }, submissions.into());
         let submit = Message::Submit {
+            demand: Default::default(),
             origin,
             sequence: tick,
             tick: folkring_protocol::Tick { number: tick, load_percent: 0 },

@@ -11,6 +11,7 @@ pub mod certification;
 pub mod codec;
 mod context;
 mod delay;
+pub mod flow;
 pub mod gateway;
 mod keepalive;
 pub mod machine_log;

@@ -46,6 +46,7 @@ pub enum Message {
         tick: Tick,
         /// Only this process executes the submissions, since no other can recognize a duplicate.
         proxy_incarnation: Option<u64>,
+        demand: crate::flow::Demand,
         submissions: Bytes,
     },
     /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
@@ -53,6 +54,8 @@ pub enum Message {
         origin: Origin,
         /// Counts the messages of one proxy process on one path. It also skips a value after a missing `Submit`.
         sequence: u64,
+        /// `None` until a leader has granted this proxy credits.
+        grant: Option<crate::flow::Grant>,
         responses: Bytes,
     },
     /// Proxy to shard replicas, possibly through relays. A replica replies to the sender.
@@ -72,6 +75,7 @@ pub enum Message {
         map_version: u64,
         /// Of the replicas that validated `candidates`. The leader requires that they are on its log.
         positions: Vec<Position>,
+        demand: crate::flow::Demand,
         candidates: Bytes,
     },
     Verdicts(VerdictBatch),

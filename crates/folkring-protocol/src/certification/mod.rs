@@ -123,6 +123,8 @@ pub struct VerdictBatch {
     /// Committed, and at least every revision that was committed when the leader received the batch.
     pub commit_revision: Revision,
     pub durability: Durability,
+    /// With `None`, the proxy keeps its previous grant.
+    pub grant: Option<crate::flow::Grant>,
     pub stage_times: crate::StageTimes,
 }
 

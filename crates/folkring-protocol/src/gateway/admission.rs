@@ -1,9 +1,8 @@
 //! Decides which writes enter the cluster when it is saturated.
 //!
-//! A window bounds the work in flight and adapts to latency, so the backlog forms here, where it can be
-//! ordered and refused, rather than inside the cluster. Cancels bypass the window. Other trader writes go
-//! before proposals, but proposals keep half of the admissions, so a flood of posts cannot stop clearing.
-//! Within a class, subjects take turns.
+//! Writes without a credit (see [`crate::flow`]) wait here, where they can be ordered and refused. Cancels need no
+//! credit. Other trader writes and proposals alternate, so a flood of posts cannot stop clearing. Within a class,
+//! subjects take turns.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,8 +11,14 @@ use folkring_book::{Operation, Subject};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::PreparedWrite;
-use super::window::Window;
+use super::proxy_link::ProxyLink;
 use crate::{Context, Instant, Settings};
+
+/// A class is *shedding* for two of these periods after one in which it refused twice as many writes as it admitted.
+const SHEDDING_PERIOD: Duration = Duration::from_millis(250);
+/// Its queue timeout is then divided by this. Waiting no longer helps, and it keeps each refused request and its retries
+/// alive for seconds after the overload has ended.
+const SHEDDING_TIMEOUT_DIVISOR: u32 = 8;
 
 /// The priority classes, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +41,7 @@ impl From<&Operation> for WriteClass {
 impl WriteClass {
     pub const COUNT: usize = 3;
 
-    /// A write that has waited this long for the window is refused. The front end adds up to half as much, and the sum
+    /// A write that has waited this long for a credit is refused. The front end adds up to half as much, and the sum
     /// must stay below clients' timeouts, or they resend what is still queued.
     pub fn get_queue_timeout(self, settings: &Settings) -> Duration {
         match self {
@@ -50,7 +55,7 @@ impl WriteClass {
 pub(super) struct QueuedWrite {
     pub(super) ticket: u64,
     pub(super) write: PreparedWrite,
-    pub(super) deadline: Instant,
+    queued_at: Instant,
 }
 
 impl PreparedWrite {
@@ -75,6 +80,10 @@ struct FairQueue {
     queues: FxHashMap<Subject, (usize, VecDeque<QueuedWrite>)>,
     turn_order: VecDeque<Subject>,
     weight: usize,
+    /// The refusals of the period that ends at `period_end`, less twice its admissions.
+    refusal_balance: i64,
+    period_end: Instant,
+    shedding_until: Instant,
 }
 
 impl FairQueue {
@@ -83,6 +92,7 @@ impl FairQueue {
         let subject = &queued.write.request.subject;
         let subject_weight = self.queues.get(subject).map_or(0, |(weight, _)| *weight);
         if subject_weight * self.queues.len() >= capacity || self.weight >= 2 * capacity {
+            self.refusal_balance += 1;
             return false;
         }
         if subject_weight == 0 {
@@ -104,6 +114,7 @@ impl FairQueue {
         let weight = queued.write.compute_weight();
         *subject_weight -= weight;
         self.weight -= weight;
+        self.refusal_balance -= 2;
         if writes.is_empty() {
             self.queues.remove(&subject);
         } else {
@@ -112,11 +123,19 @@ impl FairQueue {
         Some(queued)
     }
 
-    fn remove_timed_out(&mut self, now: Instant, timed_out: &mut Vec<QueuedWrite>) {
+    fn remove_timed_out(&mut self, now: Instant, timeout: Duration, timed_out: &mut Vec<QueuedWrite>) {
+        if now >= self.period_end {
+            if std::mem::take(&mut self.refusal_balance) > 0 {
+                self.shedding_until = self.period_end + 2 * SHEDDING_PERIOD;
+            }
+            self.period_end = now + SHEDDING_PERIOD;
+        }
+        let timeout = if now < self.shedding_until { timeout / SHEDDING_TIMEOUT_DIVISOR } else { timeout };
         self.queues.retain(|_, (subject_weight, writes)| {
-            while let Some(queued) = writes.pop_front_if(|queued| now >= queued.deadline) {
+            while let Some(queued) = writes.pop_front_if(|queued| now >= queued.queued_at + timeout) {
                 *subject_weight -= queued.write.compute_weight();
                 self.weight -= queued.write.compute_weight();
+                self.refusal_balance += 1;
                 timed_out.push(queued);
             }
             !writes.is_empty()
@@ -129,72 +148,59 @@ const CANCELS: usize = WriteClass::Cancel as usize;
 const TRADER_WRITES: usize = WriteClass::TraderWrite as usize;
 const PROPOSALS: usize = WriteClass::Proposal as usize;
 
+#[derive(Default)]
 pub(super) struct Admission {
     queues: [FairQueue; WriteClass::COUNT],
     last_class: usize,
-    pub(super) window: Window,
-    /// Cancels in flight that have bypassed the window. No other write counts toward their limit.
+    /// Cancels in flight. No other write counts toward their limit.
     cancel_tickets: FxHashSet<u64>,
 }
 
 impl Admission {
-    pub(super) fn new(context: &Context) -> Self {
-        let window = Window::new(&context.settings);
-        Self {
-            queues: Default::default(),
-            last_class: PROPOSALS,
-            window,
-            cancel_tickets: FxHashSet::default(),
-        }
-    }
-
     pub(super) fn get_queued_weight(&self) -> usize {
         self.queues.iter().map(|queue| queue.weight).sum()
-    }
-
-    /// Whether a new write can skip the queues.
-    pub(super) fn has_capacity(&self, in_flight_weight: usize) -> bool {
-        in_flight_weight < self.window.get_limit() && self.get_queued_weight() == 0
     }
 
     /// Returns false if the write must be refused.
     pub(super) fn try_enqueue(&mut self, context: &Context, ticket: u64, write: PreparedWrite) -> bool {
         let (settings, class) = (&context.settings, write.get_class());
-        let deadline = context.now + class.get_queue_timeout(settings);
         self.queues[class as usize]
-            .try_push(QueuedWrite { ticket, write, deadline }, settings.max_queued_requests)
+            .try_push(QueuedWrite { ticket, write, queued_at: context.now }, settings.max_queued_requests)
     }
 
-    pub(super) fn take_next(&mut self, context: &Context, in_flight_weight: usize) -> Option<QueuedWrite> {
+    pub(super) fn take_next(&mut self, context: &Context, link: &ProxyLink) -> Option<QueuedWrite> {
         let settings = &context.settings;
         let cancel_reserve = (settings.min_in_flight_requests * 2).max(settings.max_in_flight_requests / 64);
-        if self.cancel_tickets.len() < self.window.get_limit() + cancel_reserve
+        if self.cancel_tickets.len()
+            < link.credits.get_credit_count().min(settings.max_in_flight_requests) + cancel_reserve
             && let Some(cancel) = self.queues[CANCELS].pop()
         {
             self.cancel_tickets.insert(cancel.ticket);
             return Some(cancel);
         }
-        if in_flight_weight >= self.window.get_limit() {
+        if !link.has_credit(context) {
             return None;
         }
         (0..2).find_map(|_| {
-            self.last_class = if self.last_class == PROPOSALS { TRADER_WRITES } else { PROPOSALS };
+            self.last_class = if self.last_class == TRADER_WRITES { PROPOSALS } else { TRADER_WRITES };
             self.queues[self.last_class].pop()
         })
     }
 
     /// Returns the writes that have waited too long.
-    pub(super) fn remove_timed_out(&mut self, now: Instant) -> Vec<QueuedWrite> {
+    pub(super) fn remove_timed_out(&mut self, context: &Context) -> Vec<QueuedWrite> {
         let mut timed_out = Vec::new();
-        self.queues.iter_mut().for_each(|queue| queue.remove_timed_out(now, &mut timed_out));
+        for class in [WriteClass::Cancel, WriteClass::TraderWrite, WriteClass::Proposal] {
+            self.queues[class as usize].remove_timed_out(
+                context.now,
+                class.get_queue_timeout(&context.settings),
+                &mut timed_out,
+            );
+        }
         timed_out
     }
 
     pub(super) fn record_completion(&mut self, ticket: u64) {
         self.cancel_tickets.remove(&ticket);
-    }
-
-    pub(super) fn record_latency(&mut self, context: &Context, latency: Duration, in_flight_weight: usize) {
-        self.window.record_commit(context, latency, in_flight_weight, self.get_queued_weight() > 0);
     }
 }

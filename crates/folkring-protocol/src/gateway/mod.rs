@@ -17,7 +17,6 @@ mod result_pacer;
 mod stale_filter;
 #[cfg(test)]
 pub(crate) mod tests;
-mod window;
 
 use std::time::Duration;
 
@@ -49,6 +48,8 @@ struct Statistics {
     unfiltered_count: u64,
     overload_refusal_count: u64,
     joined_count: u64,
+    /// Writes that found no credit.
+    delayed_count: u64,
 }
 
 pub struct Gateway {
@@ -74,9 +75,9 @@ impl Gateway {
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
             joins: Joins::default(),
-            admission: Admission::new(context),
+            admission: Admission::default(),
             queue_timeout_pacer: Pacer::default(),
-            proxy_link: ProxyLink::default(),
+            proxy_link: ProxyLink::new(context),
             reads: Reads::default(),
             pages: Pages::default(),
             outputs: Vec::new(),
@@ -102,13 +103,15 @@ impl Gateway {
             Attempt::Excess => self.refuse_write(ticket, None),
             Attempt::First => {
                 let join_key = JoinKey::new(&write);
-                if self.admission.has_capacity(self.proxy_link.in_flight_weight()) {
+                if self.proxy_link.has_credit(context) && self.admission.get_queued_weight() == 0 {
                     self.proxy_link.submit_task(
                         context,
                         Caller::Write { ticket, join_key },
                         &Task::Write(write),
                     );
-                } else if !self.admission.try_enqueue(context, ticket, write) {
+                } else if self.admission.try_enqueue(context, ticket, write) {
+                    self.statistics.delayed_count += 1;
+                } else {
                     self.refuse_write(ticket, join_key);
                 }
             }
@@ -187,6 +190,7 @@ impl Gateway {
             }
         }
         if has_reached_leader {
+            self.proxy_link.credits.record_leader_result();
             self.proxy_link.paths.record_progress(context, from);
         }
     }
@@ -194,7 +198,7 @@ impl Gateway {
     fn handle_completion(
         &mut self,
         context: &mut Context,
-        Completion { caller, response, latency, stage_times }: Completion,
+        Completion { caller, response, stage_times }: Completion,
     ) {
         if let Caller::Write { ticket, .. } = caller {
             self.admission.record_completion(ticket);
@@ -209,18 +213,12 @@ impl Gateway {
             }
             _ => return,
         };
-        match &result {
-            WriteResult::Committed(_) => {
-                self.admission.record_latency(context, latency, self.proxy_link.in_flight_weight());
-            }
-            WriteResult::Rejected(rejection) if rejection.leg_index.is_some() => {
-                let is_stale = matches!(
-                    rejection.reason(),
-                    RejectionReason::StaleVersion | RejectionReason::OfferClosed
-                );
-                self.statistics.unfiltered_count += u64::from(is_stale);
-            }
-            _ => {}
+        if let WriteResult::Rejected(rejection) = &result
+            && rejection.leg_index.is_some()
+        {
+            let is_stale =
+                matches!(rejection.reason(), RejectionReason::StaleVersion | RejectionReason::OfferClosed);
+            self.statistics.unfiltered_count += u64::from(is_stale);
         }
         self.complete_write(ticket, join_key, result, stage_times);
     }
@@ -231,7 +229,6 @@ impl Gateway {
                 StreamEvent::Batch(batch) => {
                     self.proxy_link.send_pacer.observe_entry(context, &batch);
                     self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
-                    self.admission.window.observe_log_time(&context.settings, batch.log_time);
                     let summary = self.filter.apply_batch(&batch);
                     self.outputs.push(GatewayOutput::Batch(batch, summary));
                 }
@@ -250,15 +247,16 @@ impl Gateway {
     }
 
     fn admit_queued_writes(&mut self, context: &mut Context) {
+        self.proxy_link.credits.end_leases(context, self.admission.get_queued_weight() > 0);
         let interval = context.settings.proposal_queue_timeout() / 16;
         if self.admission.get_queued_weight() > 0 && self.queue_timeout_pacer.poll_periodic(context, interval)
         {
-            for queued in self.admission.remove_timed_out(context.now) {
+            for queued in self.admission.remove_timed_out(context) {
                 self.refuse_write(queued.ticket, JoinKey::new(&queued.write));
             }
         }
         while let Some(QueuedWrite { ticket, write, .. }) =
-            self.admission.take_next(context, self.proxy_link.in_flight_weight())
+            self.admission.take_next(context, &self.proxy_link)
         {
             let join_key = JoinKey::new(&write);
             if !self.reject_if_stale(ticket, join_key, &write) {
@@ -271,9 +269,10 @@ impl Gateway {
 impl RoleMachine for Gateway {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Responses { origin, sequence, responses }
+            Message::Responses { origin, sequence, grant, responses }
                 if origin.incarnation == context.incarnation =>
             {
+                self.proxy_link.credits.grant = grant.unwrap_or(self.proxy_link.credits.grant);
                 self.proxy_link.detect_loss(from, sequence);
                 self.handle_responses(context, from, &responses);
             }
@@ -323,6 +322,7 @@ impl RoleMachine for Gateway {
             self.handle_completion(context, completion);
         }
         self.admit_queued_writes(context);
+        self.proxy_link.queued_weight = self.admission.get_queued_weight();
         if let Some(check_id) = self.joins.poll_check(context) {
             self.proxy_link.submit_task(context, Caller::JoinCheck { check_id }, &Task::ReadRevision);
         }
@@ -340,7 +340,8 @@ impl RoleMachine for Gateway {
         context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
         context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
         context.set_gauge("gateway_joined_retries", self.statistics.joined_count);
-        context.set_gauge("gateway_admission_window", self.admission.window.get_limit() as u64);
+        context.set_gauge("gateway_admission_window", self.proxy_link.credits.get_credit_count() as u64);
+        context.set_gauge("gateway_delayed_writes", self.statistics.delayed_count);
         context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
     }
 

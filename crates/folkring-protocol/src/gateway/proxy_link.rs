@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::joins::JoinKey;
 use super::paths::{Paths, get_origin};
 use crate::codec::append_value;
+use crate::flow::CreditAccount;
 use crate::pacing::TickPacer;
 use crate::task::{Response, Task};
 use crate::{Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
@@ -31,7 +32,6 @@ pub(super) enum Caller {
 pub(super) struct Completion {
     pub(super) caller: Caller,
     pub(super) response: Response,
-    pub(super) latency: Duration,
     pub(super) stage_times: StageTimes,
 }
 
@@ -64,6 +64,9 @@ pub(super) struct ProxyLink {
     unsent: Vec<(u64, Range<usize>, TaskState)>,
     sent: FxHashMap<u64, SentTask>,
     in_flight_weight: usize,
+    pub(super) credits: CreditAccount,
+    /// Of the writes that wait for credits.
+    pub(super) queued_weight: usize,
     last_task_id: u64,
     last_sequence: u64,
     pub(super) paths: Paths,
@@ -75,13 +78,19 @@ pub(super) struct ProxyLink {
 }
 
 impl ProxyLink {
-    pub(super) fn in_flight_weight(&self) -> usize {
-        self.in_flight_weight
+    pub(super) fn new(context: &Context) -> Self {
+        Self { credits: CreditAccount::new(&context.settings), ..Self::default() }
+    }
+
+    /// Whether another write may be submitted.
+    pub(super) fn has_credit(&self, context: &Context) -> bool {
+        self.credits.has_credit() && self.in_flight_weight < context.settings.max_in_flight_requests
     }
 
     pub(super) fn submit_task(&mut self, context: &mut Context, caller: Caller, task: &Task) {
         let weight = if let Task::Write(write) = task { write.compute_weight() } else { 0 };
         self.in_flight_weight += weight;
+        self.credits.take_credits(context.now, weight);
         self.last_task_id += 1;
         let start = self.buffer.len();
         append_value(&mut self.buffer, &(self.last_task_id, task));
@@ -119,6 +128,7 @@ impl ProxyLink {
                     sequence: self.last_sequence,
                     tick: self.tick,
                     proxy_incarnation,
+                    demand: self.credits.take_demand(self.queued_weight),
                     submissions,
                 },
             );
@@ -194,13 +204,14 @@ impl ProxyLink {
         stage_times.assign_remainder(Stage::ProxyNetwork, context.now.duration_since(sent_at));
         stage_times.assign_remainder(Stage::Tick, latency);
         self.in_flight_weight -= state.weight;
+        self.credits.record_result(state.started_at, context.now, state.weight);
         let response = match response {
             Response::Write(WriteResult::Refused(_)) if state.was_resent => {
                 Response::Write(WriteResult::Unknown(UnknownCause::Timeout))
             }
             response => response,
         };
-        Some(Completion { caller: state.caller, response, latency, stage_times })
+        Some(Completion { caller: state.caller, response, stage_times })
     }
 
     /// Resends overdue tasks, and returns those that have exceeded `request_timeout`.

@@ -40,6 +40,7 @@ use crate::batch::{LogGeneration, Position};
 use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::delay::estimate_own_delay;
+use crate::flow::Grant;
 use crate::message::Origin;
 use crate::pacing::TickBarrier;
 use crate::status::RoleStatus;
@@ -69,7 +70,8 @@ pub struct Proxy {
     responder: Responder,
     /// Requests that wait for a replica's disk, by the time of their next validation.
     loading: BTreeMap<Instant, Vec<Request>>,
-    started_count: usize,
+    /// The credits of all gateways of this proxy.
+    grant: Option<Grant>,
     /// Of the newest verdicts. Their durability says nothing about a transaction that an earlier generation lost.
     generation: LogGeneration,
     commit_revision: Revision,
@@ -94,7 +96,7 @@ impl Proxy {
             submitter: Submitter::default(),
             responder: Responder::default(),
             loading: BTreeMap::new(),
-            started_count: 0,
+            grant: None,
             generation: LogGeneration::default(),
             commit_revision: Revision(0),
             earlier_commit_revisions: Default::default(),
@@ -163,17 +165,10 @@ impl Proxy {
     }
 
     fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(ReplyRoute, u64)>) {
-        let is_cancel = matches!(&task, Task::Write(write) if write.request.operation.is_cancel());
-        let capacity = context.settings.max_proxy_requests * if is_cancel { 2 } else { 1 };
-        self.started_count += 1;
         // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
         let deadline = context.now + context.settings.request_timeout() / 2;
         let request =
             Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
-        if self.started_count - self.responder.finished_count > capacity {
-            context.count_event("proxy_overload_refusals");
-            return self.refuse_request(context, request, Refusal::Overloaded);
-        }
         let needs_read_revision = request.task.needs_read_revision();
         self.start_attempt(context, request, needs_read_revision);
     }
@@ -253,6 +248,8 @@ impl Proxy {
         }
         let Some(batch) = self.submitter.take_batch(reply.name) else { return };
         self.submitter.observe_leader(context, from, reply.term, from);
+        self.grant = reply.grant.or(self.grant);
+        self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));
         let mut stage_times = reply.stage_times;
         stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
@@ -322,7 +319,7 @@ impl Proxy {
                 effect: request.build_effect(&write.request, revision, log_time, patch),
             }),
             // An expiry has no caller.
-            (Verdict::Committed { .. }, _) => return self.responder.finished_count += 1,
+            (Verdict::Committed { .. }, _) => return,
         };
         self.responder.respond(context, request, Response::Write(result));
     }
@@ -339,7 +336,8 @@ impl RoleMachine for Proxy {
                     Message::ProxyIncarnation { origin, incarnation: context.incarnation },
                 );
             }
-            Message::Submit { origin, sequence, tick, submissions, .. } => {
+            Message::Submit { origin, sequence, tick, demand, submissions, .. } => {
+                self.submitter.divider.record_demand(context.now, origin.gateway, demand);
                 self.barrier.record_arrival(context, from, tick);
                 (self.is_tick_unused, self.submitter.tick) = (false, self.barrier.get_tick(context));
                 self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);

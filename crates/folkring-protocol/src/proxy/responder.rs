@@ -9,6 +9,7 @@ use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 use super::request::{ReplyRoute, Request};
 use crate::certification::Durability;
 use crate::codec::append_value;
+use crate::flow::Grant;
 use crate::task::{Response, Task, TimedResponse};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
@@ -29,7 +30,8 @@ pub(super) struct Responder {
     /// The last `sequence` by first hop and gateway.
     sequences: BTreeMap<(NodeId, NodeId), u64>,
     send_at: Option<Instant>,
-    pub(super) finished_count: usize,
+    /// The grant for each gateway.
+    pub(super) grant: Option<Grant>,
 }
 
 impl Responder {
@@ -99,7 +101,6 @@ impl Responder {
         if matches!(response, Response::Write(WriteResult::Committed(_))) {
             (self.waiting_since, last_stage) = (None, Stage::Durability);
         }
-        self.finished_count += 1;
         let Some((route, ticket)) = request.reply_to else { return };
         self.send_at.get_or_insert(context.now + context.get_tick_length());
         let (buffer, last_times) =
@@ -125,7 +126,12 @@ impl Responder {
             let sequence = self.advance_sequence(route);
             context.send_message(
                 route.hop,
-                Message::Responses { origin: route.origin, sequence, responses: buffer.into() },
+                Message::Responses {
+                    origin: route.origin,
+                    sequence,
+                    grant: self.grant,
+                    responses: buffer.into(),
+                },
             );
         }
     }

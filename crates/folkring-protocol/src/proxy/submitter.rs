@@ -9,6 +9,7 @@ use super::allocate_batch_name;
 use super::candidate::CandidateEncoder;
 use super::request::Request;
 use crate::batch::Position;
+use crate::flow::CreditDivider;
 use crate::stream::LeaderTracker;
 use crate::validation::BatchName;
 use crate::{ClusterMap, Context, Instant, Message, NodeId};
@@ -41,6 +42,8 @@ pub(super) struct Submitter {
     last_sequence: u64,
     /// The label of the next batch.
     pub(super) tick: crate::Tick,
+    /// The demands of the gateways, which each batch passes on.
+    pub(super) divider: CreditDivider,
     /// Batches that will get no verdict. Their requests start again.
     pub(super) abandoned: Vec<Batch>,
 }
@@ -127,6 +130,7 @@ impl Submitter {
                     tick: self.tick,
                     map_version: batch.map.version,
                     positions,
+                    demand: self.divider.take_demand(context.now),
                     candidates,
                 },
             );

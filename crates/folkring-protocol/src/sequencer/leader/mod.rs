@@ -18,6 +18,7 @@ use super::entry::EntryHeader;
 use super::health::HealthTable;
 use crate::batch::{Position, TransactionWriter};
 use crate::certification::{CandidateReader, Verdict, VerdictWriter};
+use crate::flow::{CreditController, Demand, ReplicaLagMeter};
 use crate::map::LogSource;
 use crate::pacing::{TickBarrier, TickController};
 use crate::validation::BatchName;
@@ -44,6 +45,8 @@ pub(super) struct Leader {
     horizons: Horizons,
     entry_barrier: TickBarrier,
     tick_controller: TickController,
+    credits: CreditController,
+    replica_lag: ReplicaLagMeter,
 }
 
 impl Leader {
@@ -75,6 +78,8 @@ impl Leader {
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
             tick_controller: TickController::default(),
+            credits: CreditController::new(context.now),
+            replica_lag: ReplicaLagMeter::default(),
         }
     }
 
@@ -91,7 +96,8 @@ impl Leader {
             Message::Certify { term, .. } if term != self.term => {
                 context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
             }
-            Message::Certify { name, tick, map_version, positions, candidates, .. } => {
+            Message::Certify { name, tick, map_version, positions, demand, candidates, .. } => {
+                self.update_credits(context, consensus, from, demand);
                 self.entry_barrier.record_arrival(context, from, tick);
                 if map_version < state.map.version {
                     context.send_message(from, Message::Map(state.map.clone()));
@@ -112,6 +118,25 @@ impl Leader {
             Message::Admin { tag, command } => self.maintenance.queue_command(from, tag, command),
             _ => {}
         }
+    }
+
+    fn update_credits(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        proxy: NodeId,
+        demand: Demand,
+    ) {
+        let state = consensus.applied();
+        let get_progress = |replica| {
+            let report = self.durability.reports().get(&replica);
+            report.map(|report| (report.applied_revision, report.durable_revision)).unwrap_or_default()
+        };
+        let shards =
+            state.map.list_shards().map(|shard_id| state.map.get_replicas(shard_id).map(get_progress));
+        let replica_lag = self.replica_lag.measure_lag(context.now, state.position.revision, shards);
+        let load_percent = self.entry_barrier.get_tick(context).load_percent;
+        self.credits.record_demand(context, proxy, demand, load_percent, replica_lag);
     }
 
     fn certify_batch(
@@ -216,7 +241,9 @@ impl Leader {
             }
             self.run_maintenance(context, consensus);
         }
-        if let Some(latency) = self.verdicts.release_verdicts(context, consensus, &mut self.durability) {
+        if let Some(latency) =
+            self.verdicts.release_verdicts(context, consensus, &mut self.durability, self.credits.grant())
+        {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
             self.tick_controller.record_entry(context, latency, load_percent);
         }

@@ -8,6 +8,7 @@ use folkring_book::{Revision, UnixMillis};
 
 use super::durability::DurabilityTracker;
 use crate::certification::VerdictBatch;
+use crate::flow::Grant;
 use crate::sequencer::consensus::Consensus;
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Stage, StageTimes};
@@ -83,6 +84,7 @@ impl VerdictQueue {
         context: &mut Context,
         consensus: &Consensus,
         tracker: &mut DurabilityTracker,
+        grant: Option<Grant>,
     ) -> Option<Duration> {
         let (state, mut entry_latency) = (consensus.applied(), None);
         while let Some(mut pending) =
@@ -109,6 +111,7 @@ impl VerdictQueue {
                 log_time: pending.log_time,
                 commit_revision: state.position.revision,
                 durability: tracker.durability().clone(),
+                grant,
                 stage_times: pending.stage_times,
             };
             context.send_message(pending.name.proxy, Message::Verdicts(batch));

@@ -233,6 +233,7 @@ impl Group {
         self.last_id += 1;
         let name = BatchName { proxy: CLIENT, incarnation: 0, sequence: self.last_id };
         Message::Certify {
+            demand: Default::default(),
             tick: crate::Tick { number: name.sequence, load_percent: 0 },
             name,
             term: self.get_consensus(index).term(),

@@ -1,0 +1,122 @@
+//! The credits of one gateway.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::controller::QUEUE_DELAY;
+use super::{Demand, Grant};
+use crate::{Context, Instant, Settings};
+
+/// Writes that are admitted within this time share one lease.
+const LEASE_RESOLUTION_US: u64 = 1_024;
+/// After this time without a result from the leader, leases stop ending. It outlasts an election, and bounds the
+/// backlog that an outage leaves in the proxies.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct CreditAccount {
+    pub grant: Grant,
+    /// Each lease's start, in units of `LEASE_RESOLUTION_US`, and the credits that it still holds.
+    leases: VecDeque<(u64, u64)>,
+    held_count: u64,
+    /// When the first write after the leader's last result was admitted.
+    silent_since: Option<Instant>,
+    completions: Demand,
+}
+
+impl CreditAccount {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            grant: Grant {
+                credit_count: 4 * settings.min_in_flight_requests as u64,
+                lease_us: QUEUE_DELAY.as_micros() as u64,
+            },
+            ..Self::default()
+        }
+    }
+
+    pub fn get_credit_count(&self) -> usize {
+        self.grant.credit_count as usize
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.held_count < self.grant.credit_count
+    }
+
+    /// A cancel or a large write may take more credits than remain.
+    pub fn take_credits(&mut self, now: Instant, weight: usize) {
+        let (start, weight) = (now.0 / LEASE_RESOLUTION_US, weight as u64);
+        match self.leases.back_mut() {
+            Some((last_start, count)) if *last_start == start => *count += weight,
+            _ => self.leases.push_back((start, weight)),
+        }
+        self.held_count += weight;
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn record_result(&mut self, admitted_at: Instant, now: Instant, weight: usize) {
+        let (start, weight) = (admitted_at.0 / LEASE_RESOLUTION_US, weight as u64);
+        if let Ok(index) = self.leases.binary_search_by_key(&start, |&(start, _)| start) {
+            let count = &mut self.leases[index].1;
+            assert!(*count >= weight, "a result returns {weight} credits to a lease that holds {count}");
+            *count -= weight;
+            self.held_count -= weight;
+        }
+        self.completions.completed_weight += weight;
+        self.completions.latency_sum_us += weight * (now.0 - admitted_at.0);
+    }
+
+    pub fn record_leader_result(&mut self) {
+        self.silent_since = None;
+    }
+
+    /// With `is_waiting`, also requests a poll for the end of the next lease.
+    pub fn end_leases(&mut self, context: &mut Context, is_waiting: bool) {
+        let is_silent = self.silent_since.is_some_and(|since| context.now > since + MAX_SILENCE);
+        while let Some(&(start, count)) = self.leases.front() {
+            let end = Instant((start + 1) * LEASE_RESOLUTION_US + self.grant.lease_us);
+            if count > 0 && (is_silent || context.now < end) {
+                if is_waiting && !is_silent {
+                    context.request_poll(end);
+                }
+                return;
+            }
+            self.leases.pop_front();
+            self.held_count -= count;
+        }
+    }
+
+    pub fn take_demand(&mut self, queued_weight: usize) -> Demand {
+        Demand { weight: self.held_count + queued_weight as u64, ..std::mem::take(&mut self.completions) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::gateway::tests::build_context;
+
+    #[test]
+    fn credits_return_by_lease_until_the_leader_has_been_silent_for_a_second() {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let mut account = CreditAccount::new(&context.settings);
+        account.grant = Grant { credit_count: 10, lease_us: 100_000 };
+        let mut admitted_counts = [0; 3];
+        for now_ms in 0..3_000 {
+            context.now = Instant(now_ms * 1_000);
+            if now_ms == 2_000 {
+                // Its lease has ended, so it returns no credit.
+                account.record_result(Instant(0), context.now, 1);
+                assert!(!account.has_credit());
+                account.record_leader_result();
+            }
+            account.end_leases(context, true);
+            while account.has_credit() {
+                account.take_credits(context.now, 1);
+                admitted_counts[now_ms as usize / 1_000] += 1;
+            }
+        }
+        assert_eq!(admitted_counts, [100, 0, 100]);
+    }
+}
