@@ -1,7 +1,7 @@
 //! Reads each page of a snapshot from its shard once for many downloads.
 //!
 //! When every fleet bootstraps, one copy of the book per gateway would saturate the storage machines, and the relays
-//! too if they carried it. So the gateways of a group share the work: each page has one owner among them, which
+//! too if they carried it. So the feed gateways of a group share the work: each page has one owner among them, which
 //! reads it from the shard and serves the others. A gateway whose peer fails reads from the shard itself.
 //!
 //! A page at a committed revision never changes, so no copy needs invalidation.
@@ -21,7 +21,7 @@ use crate::query::{Scan, ScanCursor, ShardQuery, ShardReply};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Role};
 
 /// Bounds the connections of a gateway.
-const MAX_GROUP_SIZE: usize = 33;
+const MAX_GROUP_SIZE: usize = 64;
 const MAX_CONCURRENT_SHARD_READS: usize = 6;
 const MAX_CACHE_BYTES: usize = 192 << 20;
 const CACHE_RETENTION: Duration = Duration::from_secs(15);
@@ -271,10 +271,10 @@ mod tests {
         ScanItems::OfferColumns(vec![ColumnChunk { offer_count: 1, columns, public_length: 1 }])
     }
 
-    /// Every running gateway of 40 machines reads every page. Returns the number of queries that shards received.
+    /// Every running gateway of 100 machines reads every page. Returns the number of queries that shards received.
     fn download_pages(stopped_gateway_count: usize) -> usize {
         let map =
-            std::sync::Arc::new(plan_cluster(vec![Default::default(); 40], &Default::default()).unwrap());
+            std::sync::Arc::new(plan_cluster(vec![Default::default(); 100], &Default::default()).unwrap());
         let mut gateways = BTreeMap::new();
         for node_id in map.list_feed_gateways().into_iter().skip(stopped_gateway_count) {
             let mut context = Context::new(node_id, u64::MAX - 3, map.clone(), Default::default());

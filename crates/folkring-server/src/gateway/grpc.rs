@@ -17,6 +17,7 @@ use tower::ServiceExt;
 
 use super::Service;
 use super::auth::Caller;
+use super::background::STEP_BYTES;
 use super::core_link::CoreView;
 use super::error::ApiResult;
 use super::feed::FeedFormat;
@@ -104,7 +105,8 @@ impl Router {
         macro_rules! call_unary {
             ($method:ident) => {{
                 let read = service.$method(&caller, Message::decode(request)?);
-                create_unary_response(&service.authenticator.authorize_result(&caller, read).await?)
+                create_read_response(&service, service.authenticator.authorize_result(&caller, read).await?)
+                    .await?
             }};
         }
         // A command may revoke its own caller.
@@ -143,6 +145,13 @@ impl Router {
 
 fn create_unary_response(message: &impl Message) -> Response {
     create_response(stream::iter([Ok(encode_message(message))]))
+}
+
+async fn create_read_response(service: &Service, message: impl Message + 'static) -> ApiResult<Response> {
+    if message.encoded_len() <= STEP_BYTES {
+        return Ok(create_unary_response(&message));
+    }
+    service.run_background_job(None, move |_| create_unary_response(&message)).await
 }
 
 async fn report_health(reporter: HealthReporter, mut view: tokio::sync::watch::Receiver<CoreView>) {

@@ -10,6 +10,7 @@ use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router};
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Reason};
+use folkring_book::Revision;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
@@ -18,7 +19,9 @@ use super::auth::Caller;
 use super::error::{ApiError, ApiResult, get_http_status};
 use super::feed::{FeedFormat, encode_error_event};
 use super::fleets::BufferReservation;
-use super::json::{check_required_ids, create_json_response, decode_body, decode_query, read_body};
+use super::json::{
+    check_required_ids, create_json_response, create_read_response, decode_body, decode_query, read_body,
+};
 use super::scrape::ScrapeScope;
 use super::timing::add_timing_header;
 
@@ -37,7 +40,7 @@ macro_rules! get_route {
                 apply_path_id(&uri, stringify!($id_field), &mut request.$id_field)?;
             )?
             let response = service.authenticator.authorize_result(&caller, service.$method(&caller, request));
-            ApiResult::Ok(create_json_response(StatusCode::OK, &response.await?))
+            create_read_response(&service, None, response.await?).await
         })
     };
 }
@@ -75,7 +78,7 @@ pub fn list_get_routes() -> Vec<Route> {
     vec![
         ("/v1/offers", "GetOffers", get_route!(get_offers)),
         ("/v1/proposals/{*proposal_id}", "GetProposal", get(get_proposal)),
-        ("/v1/snapshot", "GetSnapshot", get_route!(get_snapshot)),
+        ("/v1/snapshot", "GetSnapshot", get(get_snapshot)),
         ("/v1/changes", "StreamFeed", get(stream_changes)),
         (
             "/v1/members/{member_id}/offers",
@@ -181,7 +184,18 @@ async fn look_up_offers(service: SharedService, request: Request) -> ApiResult<R
     let (caller, _, body) = read_request(request).await?;
     let response =
         service.authenticator.authorize_result(&caller, service.get_offers(&caller, decode_body(&body)?));
-    Ok(create_json_response(StatusCode::OK, &response.await?))
+    create_read_response(&service, None, response.await?).await
+}
+
+async fn get_snapshot(
+    service: SharedService,
+    Extension(caller): Authentication,
+    uri: Uri,
+) -> ApiResult<Response> {
+    let caller = caller?;
+    let read = service.get_snapshot(&caller, decode_query(&uri)?);
+    let page = service.authenticator.authorize_result(&caller, read).await?;
+    create_read_response(&service, Some(Revision(page.revision)), page).await
 }
 
 async fn get_proposal(

@@ -11,12 +11,15 @@ use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::Response;
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Reason};
+use folkring_book::Revision;
 use http_body_util::BodyExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_path_to_error::{Path, Segment};
 
+use super::Service;
+use super::background::PacedBuffer;
 use super::error::{ApiError, ApiResult, truncate_text};
 use super::fleets::BufferReservation;
 
@@ -30,6 +33,28 @@ const MAX_QUOTED_VALUE_BYTES: usize = 80;
 pub fn create_json_response(status: StatusCode, value: &impl Serialize) -> Response {
     let mut encoded = Vec::with_capacity(1024);
     serde_json::to_writer(&mut encoded, value).expect("responses hold only valid enum values and times");
+    wrap_json_body(status, encoded)
+}
+
+/// Like [`create_json_response`], for a `value` that can be large. `revision` is that of a listing which expires with it.
+pub async fn create_read_response(
+    service: &Service,
+    revision: Option<Revision>,
+    value: impl Serialize + Send + 'static,
+) -> ApiResult<Response> {
+    let mut buffer = PacedBuffer::new(None);
+    if serde_json::to_writer(&mut buffer, &value).is_ok() {
+        return Ok(wrap_json_body(StatusCode::OK, buffer.bytes));
+    }
+    let encoded = service.run_background_job(revision, move |pacer| {
+        let mut buffer = PacedBuffer::new(Some(pacer));
+        serde_json::to_writer(&mut buffer, &value).expect("responses hold only valid enum values and times");
+        buffer.bytes
+    });
+    Ok(wrap_json_body(StatusCode::OK, encoded.await?))
+}
+
+fn wrap_json_body(status: StatusCode, encoded: Vec<u8>) -> Response {
     let mut response = Response::new(Body::from(encoded));
     *response.status_mut() = status;
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));

@@ -23,8 +23,8 @@ use tower::ServiceExt;
 use super::metrics::GaugeGuard;
 use super::parse_errors::JsonErrorSocket;
 use super::{Service, grpc, http};
-use crate::transport::select_congestion_control;
 use crate::transport::shaping::shape_client_socket;
+use crate::transport::{limit_unsent_bytes, select_congestion_control};
 
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -74,6 +74,7 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
             continue;
         }
         select_congestion_control(&socket);
+        limit_unsent_bytes(&socket);
         let (server, tls) = (server.clone(), tls.clone());
         tokio::spawn(async move {
             let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));

@@ -10,6 +10,7 @@
 
 mod admin;
 mod auth;
+mod background;
 mod backup;
 mod cluster_status;
 mod console;
@@ -65,6 +66,7 @@ pub struct FrontEndConfig {
 /// The state that all connections share.
 struct Service {
     authenticator: auth::Authenticator,
+    background: background::Background,
     cluster: ClusterConfig,
     core: core_link::CoreHandle,
     feed: feed::Feed,
@@ -87,16 +89,17 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
     let (statistics_link, statistics, exchange_statistics) =
         statistics::create_task(config.node_id, node_directory, fleets.clone(), core.view.clone());
     front_end.statistics = Some(statistics_link);
-    let (snapshots, pace_chunks) = snapshot::Snapshots::new(config.worker_thread_count);
+    let (background, release_steps) = background::Background::new(config.worker_thread_count);
     let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
     let service = Arc::new(Service {
         authenticator,
+        background,
         cluster: config.cluster,
         core,
         feed: feed::Feed::default(),
         fleets,
         metrics,
-        snapshots,
+        snapshots: snapshot::Snapshots::default(),
         statistics,
         status_probe: cluster_status::StatusProbe::new(config.machine),
         submitted_weights: Arc::default(),
@@ -110,7 +113,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
         if service.core.view.clone().wait_for(|view| view.map.version > 0).await.is_err() {
             return;
         }
-        tokio::spawn(pace_chunks);
+        tokio::spawn(release_steps);
         tokio::spawn(exchange_statistics);
         let tls = config.tls.map(TlsAcceptor::from);
         let acceptor = tokio::spawn(listener::accept_connections(listener, tls, service.clone()));

@@ -16,6 +16,9 @@ use super::page_token::PageToken;
 
 const DEFAULT_PAGE_SIZE: u32 = 1000;
 const OFFERS_PER_STEP: usize = 1000;
+/// The first step of a lookup, and the least one. It holds at most [`WANTS_PER_STEP`] wants.
+const MIN_OFFERS_PER_STEP: usize = 32;
+const WANTS_PER_STEP: usize = 32 << 10;
 const MAX_LISTED_WANT_COUNT: usize = 1_000_000;
 
 /// Submits a read and binds the fields of the response variant that answers it.
@@ -32,24 +35,6 @@ struct Page {
     revision: Revision,
     items: ScanItems,
     next_page_token: String,
-}
-
-impl Page {
-    fn into_offer_page(self, caller: &Caller) -> v1::OfferPage {
-        let ScanItems::Offers(offers) = self.items else { unreachable!("an offer table holds offers") };
-        v1::OfferPage {
-            revision: self.revision.0,
-            offers: encode_offers(caller, offers),
-            next_page_token: self.next_page_token,
-        }
-    }
-}
-
-fn encode_offers(caller: &Caller, mut offers: Vec<Offer>) -> Vec<v1::Offer> {
-    if caller.is_solver() {
-        offers.iter_mut().for_each(|offer| offer.client_reference.clear());
-    }
-    offers.iter().map(Into::into).collect()
 }
 
 fn parse_order(text: &str) -> ApiResult<Order> {
@@ -125,7 +110,7 @@ impl Service {
         offers.iter().try_for_each(|offer| {
             caller.check_offer_access(offer.member_id, format_args!("offer_id {}", offer.offer_id))
         })?;
-        Ok(v1::OfferList { revision: revision.0, offers: encode_offers(caller, offers) })
+        Ok(v1::OfferList { revision: revision.0, offers: self.encode_offers(caller, None, offers).await? })
     }
 
     pub async fn get_snapshot(
@@ -135,10 +120,9 @@ impl Service {
     ) -> ApiResult<v1::OfferPage> {
         caller.check_book_access()?;
         let revision = request.revision.map(Revision);
-        Ok(self
-            .read_page(ScanTable::Offers, revision, request.page_size, &request.page_token)
-            .await?
-            .into_offer_page(caller))
+        let page =
+            self.read_page(ScanTable::Offers, revision, request.page_size, &request.page_token).await?;
+        self.encode_offer_page(caller, page).await
     }
 
     pub async fn list_member_offers(
@@ -162,7 +146,33 @@ impl Service {
             order: parse_order(&request.order)?,
             includes_closed,
         });
-        Ok(self.read_page(table, None, request.page_size, &request.page_token).await?.into_offer_page(caller))
+        let page = self.read_page(table, None, request.page_size, &request.page_token).await?;
+        self.encode_offer_page(caller, page).await
+    }
+
+    async fn encode_offer_page(&self, caller: &Caller, page: Page) -> ApiResult<v1::OfferPage> {
+        let ScanItems::Offers(offers) = page.items else { unreachable!("an offer table holds offers") };
+        Ok(v1::OfferPage {
+            revision: page.revision.0,
+            offers: self.encode_offers(caller, Some(page.revision), offers).await?,
+            next_page_token: page.next_page_token,
+        })
+    }
+
+    async fn encode_offers(
+        &self,
+        caller: &Caller,
+        revision: Option<Revision>,
+        offers: Vec<Offer>,
+    ) -> ApiResult<Vec<v1::Offer>> {
+        let is_solver = caller.is_solver();
+        let encode_offer = move |mut offer: Offer| {
+            if is_solver {
+                offer.client_reference.clear();
+            }
+            (&offer).into()
+        };
+        self.convert_records(revision, offers, |offer| offer.wants.len(), encode_offer).await
     }
 
     pub async fn list_receipts(
@@ -178,10 +188,9 @@ impl Service {
             includes_owner_fills: false,
         };
         read_core!(let ReadResponse::Receipts { receipts, last_revision, .. } = self, request);
-        Ok(v1::ReceiptPage {
-            receipts: receipts.iter().map(Into::into).collect(),
-            last_revision: last_revision.0,
-        })
+        let receipts =
+            self.convert_records(None, receipts, |receipt| receipt.fills.len(), |receipt| (&receipt).into());
+        Ok(v1::ReceiptPage { receipts: receipts.await?, last_revision: last_revision.0 })
     }
 
     /// Reads in steps, because the size of the result is unknown in advance: one offer can have 1,024 alternatives.
@@ -190,9 +199,11 @@ impl Service {
         mut offer_ids: &[OfferId],
         mut named_revision: Option<Revision>,
     ) -> ApiResult<(Revision, Vec<Offer>)> {
-        let (mut all_offers, mut want_count) = (Vec::new(), 0);
+        let (mut all_offers, mut want_count) = (Vec::new(), 0_usize);
         loop {
-            let (step_ids, remaining_ids) = offer_ids.split_at(offer_ids.len().min(OFFERS_PER_STEP));
+            let step_length = (WANTS_PER_STEP * all_offers.len() / want_count.max(1))
+                .clamp(MIN_OFFERS_PER_STEP, OFFERS_PER_STEP);
+            let (step_ids, remaining_ids) = offer_ids.split_at(offer_ids.len().min(step_length));
             let request = ReadRequest::Offers { offer_ids: step_ids.to_vec(), revision: named_revision };
             read_core!(let ReadResponse::Offers { revision, offers } = self, request);
             want_count += offers.iter().map(|offer| offer.wants.len()).sum::<usize>();

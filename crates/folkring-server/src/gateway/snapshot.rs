@@ -3,8 +3,7 @@
 //! - Shards encode the chunks, and the core shares them between downloads at one revision, also across gateways.
 //! - Downloads that accept any recent revision therefore wait for a shared one. Every gateway derives the same
 //!   revisions from the log's timestamps, without a message.
-//! - One chunk is released per scheduler round, so the event loop never waits behind hundreds of socket writes.
-//!   Between machines, where sending is expensive, the rate is limited too.
+//! - Sending is [background work](super::background), with a deadline.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,11 +18,10 @@ use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
 use folkring_protocol::query::{ColumnChunk, Scan, ScanItems, ScanTable};
 use futures::{Stream, StreamExt, stream};
-use parking_lot::Mutex;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::Service;
 use super::auth::Caller;
@@ -37,16 +35,14 @@ const RANGE_COUNT: u32 = SLOT_COUNT as u32 / SLOTS_PER_RANGE;
 /// Coprime to `RANGE_COUNT`. Consecutive reads are this far apart, so they go to different shards.
 const RANGE_STRIDE: u32 = 197;
 /// Each gateway starts up to this many ranges into the order. Otherwise all request a page from its owner at once,
-/// and with no bound the shards would have to send the whole book at once.
-const MAX_RANGE_OFFSET: u32 = 64;
+/// and with a high bound the pages in flight would wait at the shards until their requests time out.
+const MAX_RANGE_OFFSET: u32 = 16;
 const OFFERS_PER_PAGE: u32 = 16_384;
 const MAX_CONCURRENT_RANGES: usize = 6;
 const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
 /// An idle log yields no shared revision, so after this time a download reads the current one.
 const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
-/// For all downloads together, per thread. Receiving and sending this much takes about a quarter of a small core.
-const NETWORK_BYTES_PER_S: f64 = 25e6;
-/// The rate limit never makes a download take longer than this, because its revision expires.
+/// Pacing never makes a download take longer than this, because its revision expires.
 const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
 const COLUMNS_FIELD_NUMBER: u32 = 3;
 
@@ -55,34 +51,20 @@ pub struct Snapshots {
     shared_revision: watch::Sender<(Revision, Instant)>,
     /// The last batch's `log_time`, in units of `SHARED_REVISION_INTERVAL`.
     interval_index: AtomicU64,
-    chunk_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     range_offset: u32,
-    bytes_per_s: f64,
-    next_send_time: Mutex<Instant>,
+}
+
+impl Default for Snapshots {
+    fn default() -> Self {
+        Self {
+            shared_revision: watch::Sender::new((Revision(0), Instant::now())),
+            interval_index: AtomicU64::new(0),
+            range_offset: rand::random_range(0..MAX_RANGE_OFFSET),
+        }
+    }
 }
 
 impl Snapshots {
-    /// Also returns the task that releases chunks. It is a task rather than a lock, which a stalled download
-    /// could hold.
-    pub fn new(worker_thread_count: usize) -> (Self, impl Future<Output = ()>) {
-        let (chunk_requests, mut receiver) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
-        let pace_chunks = async move {
-            while let Some(request) = receiver.recv().await {
-                let _ = request.send(());
-                tokio::task::yield_now().await;
-            }
-        };
-        let snapshots = Self {
-            shared_revision: watch::Sender::new((Revision(0), Instant::now())),
-            interval_index: AtomicU64::new(0),
-            chunk_requests,
-            range_offset: rand::random_range(0..MAX_RANGE_OFFSET),
-            bytes_per_s: NETWORK_BYTES_PER_S * (1 + worker_thread_count) as f64,
-            next_send_time: Mutex::new(Instant::now()),
-        };
-        (snapshots, pace_chunks)
-    }
-
     /// Shares the revision of the first batch of each interval.
     pub fn observe_batch(&self, batch: &CommittedBatch) {
         let interval_index = batch.log_time / SHARED_REVISION_INTERVAL.as_millis() as u64;
@@ -100,23 +82,6 @@ impl Snapshots {
         let usable = receiver
             .wait_for(|&(revision, end_time)| revision >= minimum_revision && Instant::now() < end_time);
         Some(timeout(SHARED_REVISION_TIMEOUT, usable).await.ok()?.ok()?.0)
-    }
-
-    /// Returns when `byte_count` bytes may be sent, which is `deadline` at the latest.
-    fn reserve_send_time(&self, byte_count: usize, now: Instant, deadline: Instant) -> Instant {
-        let mut next_send_time = self.next_send_time.lock();
-        let send_time = now.max(*next_send_time);
-        if send_time > deadline {
-            return deadline;
-        }
-        *next_send_time = send_time + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s);
-        send_time
-    }
-
-    async fn wait_for_chunk_release(&self) {
-        let (sender, receiver) = oneshot::channel();
-        let _ = self.chunk_requests.send(sender);
-        let _ = receiver.await;
     }
 }
 
@@ -151,8 +116,7 @@ impl Service {
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
         let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
-        let (is_shared, is_local) =
-            (request.minimum_revision.is_some(), self.core.view.borrow().map.is_local);
+        let is_shared = request.minimum_revision.is_some();
         let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
         let service = self.clone();
         let mut ranges = stream::iter(list_ranges(slots.clone(), self.snapshots.range_offset))
@@ -163,15 +127,11 @@ impl Service {
             while let Some(range) = ranges.next().await {
                 self.authenticator.check_validity(&caller)?;
                 let (slot_count, chunks) = range?;
-                let byte_count = chunks.iter().map(|chunk| chunk.columns.len()).sum();
-                let deadline = start_time + MAX_PACED_DURATION * header.completed_slot_count / slots.len() as u32;
-                let now = Instant::now();
-                let send_time = self.snapshots.reserve_send_time(byte_count, now, deadline);
-                if !is_local && send_time > now {
-                    sleep_until(send_time).await;
-                }
-                for chunk in chunks {
-                    self.snapshots.wait_for_chunk_release().await;
+                let chunk_count = chunks.len();
+                for (index, chunk) in chunks.into_iter().enumerate() {
+                    let slot_position = header.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
+                    let deadline = start_time + MAX_PACED_DURATION * slot_position / slots.len() as u32;
+                    self.background.pace_stream(chunk.columns.len(), Duration::ZERO, deadline).await;
                     header.offer_count = chunk.offer_count;
                     self.metrics.snapshot_offer_count.inc_by(chunk.offer_count.into());
                     let columns = visibility.select_columns(chunk);

@@ -7,7 +7,7 @@ use folkring_protocol::query::ColumnChunk;
 
 use super::auth::Caller;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Visibility {
     WithoutReferences,
     WithReferences,

@@ -128,19 +128,20 @@ pub fn select_congestion_control(stream: &TcpStream) {
 /// costs latency. The value exceeds the 40 ms for which a peer can delay its acknowledgement.
 fn shorten_retransmission_timeout(stream: &TcpStream) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let timeout_us: libc::c_int = 50_000;
+    set_tcp_option(stream, TCP_RTO_MIN_US, 50_000);
+}
+
+/// The kernel otherwise accepts megabytes for each client that does not read, and they cost CPU time and memory. This
+/// does not limit the data in flight.
+pub fn limit_unsent_bytes(stream: &TcpStream) {
+    set_tcp_option(stream, libc::TCP_NOTSENT_LOWAT, 128 << 10);
+}
+
+fn set_tcp_option(stream: &TcpStream, option: libc::c_int, value: libc::c_int) {
     let (descriptor, length) =
-        (std::os::fd::AsRawFd::as_raw_fd(stream), size_of_val(&timeout_us) as libc::socklen_t);
+        (std::os::fd::AsRawFd::as_raw_fd(stream), size_of_val(&value) as libc::socklen_t);
     // SAFETY: `stream` keeps `descriptor` open, and the pointer is valid for `length` bytes.
-    unsafe {
-        libc::setsockopt(
-            descriptor,
-            libc::IPPROTO_TCP,
-            TCP_RTO_MIN_US,
-            (&raw const timeout_us).cast(),
-            length,
-        )
-    };
+    unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, (&raw const value).cast(), length) };
 }
 
 fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {

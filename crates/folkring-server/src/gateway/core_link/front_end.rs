@@ -150,7 +150,11 @@ impl FrontEnd {
                 }
                 GatewayOutput::Batch(batch, summary) => {
                     self.log_time.send_replace((batch.log_time > 0).then_some((batch.log_time, now)));
-                    drop(self.log_events.send(LogEvent::Batch(batch, summary)))
+                    drop(self.log_events.send(LogEvent::Batch {
+                        batch,
+                        summary,
+                        load_percent: context.load_percent,
+                    }))
                 }
                 GatewayOutput::FeedStarted(revision) => {
                     drop(self.log_events.send(LogEvent::Started(revision)))

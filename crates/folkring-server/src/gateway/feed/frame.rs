@@ -8,7 +8,6 @@ use folkring_api::columns::{Encoder, decode_changes};
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{OfferChange, Revision, UnixMillis};
 use folkring_protocol::batch::{CommittedBatch, Transaction};
-use parking_lot::Mutex;
 use prost::Message;
 
 use crate::gateway::error::ApiError;
@@ -37,14 +36,11 @@ pub struct Frame {
     pub after_revision: Revision,
     pub last_revision: Revision,
     messages: Messages,
-    /// Server-sent events by visibility, encoded on first use. They are ten times larger, so only the newest frames
-    /// keep them; `None` afterwards.
-    event_cache: Mutex<Option<[Option<Bytes>; 2]>>,
 }
 
 impl Frame {
     fn new(after_revision: Revision, last_revision: Revision, messages: Messages) -> Self {
-        Self { after_revision, last_revision, messages, event_cache: Mutex::new(Some([None, None])) }
+        Self { after_revision, last_revision, messages }
     }
 
     /// Returns a frame that its first reader encodes, unless `batch` is empty or too large for one frame.
@@ -69,19 +65,10 @@ impl Frame {
     }
 
     pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
-        if format == FeedFormat::Grpc {
-            return self.get_message(visibility);
+        match format {
+            FeedFormat::Grpc => self.get_message(visibility),
+            FeedFormat::ServerSentEvents => self.encode_events(visibility),
         }
-        match &mut *self.event_cache.lock() {
-            Some(cache) => {
-                cache[visibility as usize].get_or_insert_with(|| self.encode_events(visibility)).clone()
-            }
-            None => self.encode_events(visibility),
-        }
-    }
-
-    pub fn drop_event_cache(&self) {
-        *self.event_cache.lock() = None;
     }
 
     /// Constant, so it omits the later encoding of a deferred frame.
@@ -125,7 +112,7 @@ impl Frame {
             let event = ChangeEvent { revision: Revision(revision), offers: offers.collect() };
             write_event(&mut text, format_args!("id: {revision}"), &event);
         }
-        text.into()
+        text.into_boxed_slice().into()
     }
 }
 
@@ -169,8 +156,12 @@ impl FrameBuilder {
         self.last_revision > self.after_revision
     }
 
+    pub fn count_rows(&self) -> usize {
+        self.encoder.count_rows()
+    }
+
     pub fn is_full(&self) -> bool {
-        self.encoder.count_rows() >= MAX_FRAME_ROW_COUNT
+        self.count_rows() >= MAX_FRAME_ROW_COUNT
     }
 
     /// Ignores a transaction at or before the builder's position.

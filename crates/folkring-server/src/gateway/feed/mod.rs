@@ -6,10 +6,15 @@
 //! dropped that position too.
 
 mod activity;
+mod event_cache;
 mod frame;
+mod frame_interval;
 mod publisher;
 mod ring;
 mod subscription;
+
+use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 
 use folkring_book::Revision;
 use folkring_protocol::batch::CommittedBatch;
@@ -25,11 +30,18 @@ const MAX_CONCURRENT_LOG_READS: usize = 4;
 pub enum LogEvent {
     /// Batches continue after this revision.
     Started(Revision),
-    Batch(CommittedBatch, BatchSummary),
+    Batch {
+        batch: CommittedBatch,
+        summary: BatchSummary,
+        load_percent: u8,
+    },
 }
 
 pub struct Feed {
     ring: watch::Sender<ring::Ring>,
+    event_cache: Mutex<event_cache::EventCache>,
+    /// The frames that current subscribers have taken since the last one was published.
+    write_count: AtomicU32,
     log_read_permits: Semaphore,
     recent_loops: Mutex<activity::RecentLoops>,
 }
@@ -38,6 +50,8 @@ impl Default for Feed {
     fn default() -> Self {
         Self {
             ring: watch::Sender::default(),
+            event_cache: Mutex::default(),
+            write_count: AtomicU32::new(0),
             log_read_permits: Semaphore::new(MAX_CONCURRENT_LOG_READS),
             recent_loops: Mutex::default(),
         }
@@ -45,6 +59,15 @@ impl Default for Feed {
 }
 
 impl Feed {
+    /// The time since a later revision than `revision` arrived.
+    pub fn find_age(&self, revision: Revision) -> Duration {
+        match self.ring.borrow().find_frame_after(revision) {
+            ring::Lookup::Frame { added_at, .. } => added_at.elapsed(),
+            ring::Lookup::Current | ring::Lookup::TooNew => Duration::ZERO,
+            ring::Lookup::TooOld => Duration::MAX,
+        }
+    }
+
     pub fn get_last_revision(&self) -> Revision {
         self.ring.borrow().last_revision().unwrap_or_default()
     }

@@ -1,8 +1,7 @@
 //! Turns committed batches into frames.
-//!
-//! Each frame costs one socket write per subscriber, whatever its size. So the minimum time between frames grows with
-//! the number of subscribers, which bounds the writes per second. A change after a pause is published at once.
+//! A change after a pause is published at once, and later ones after a [`FrameInterval`].
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use folkring_book::Revision;
@@ -13,23 +12,21 @@ use tokio::time::{Instant, timeout_at};
 
 use super::LogEvent;
 use super::frame::{FeedFormat, Frame, FrameBuilder};
+use super::frame_interval::{FrameInterval, MAX_FRAME_INTERVAL};
 use crate::gateway::Service;
 use crate::gateway::visibility::Visibility;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The first heartbeat after a change comes early, so that a subscriber can soon tell an idle feed from a hung one.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(100);
-const LOOPBACK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(200);
-/// A write to another machine costs several times more CPU than one on loopback.
-const NETWORK_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_millis(1);
-const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(25);
-/// The resolution of the runtime's timer. A shorter interval is not applied.
-const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 
 struct Publisher<'a> {
     service: &'a Service,
     builder: FrameBuilder,
     last_publish_time: Instant,
+    frame_interval: FrameInterval,
+    /// The writes for the frame before the last. A subscriber that does not read causes none.
+    previous_write_count: u32,
     /// Whether a heartbeat has followed the last change.
     is_idle: bool,
 }
@@ -40,13 +37,19 @@ pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedRe
         service,
         builder: FrameBuilder::new(Revision(0)),
         last_publish_time: Instant::now(),
+        frame_interval: FrameInterval::new(Instant::now()),
+        previous_write_count: 0,
         is_idle: true,
     };
     let mut events = Vec::new();
     while timeout_at(publisher.compute_deadline(), log_events.recv_many(&mut events, 64)).await != Ok(0) {
         for event in events.drain(..) {
             match event {
-                LogEvent::Batch(batch, summary) => publisher.push_batch(batch, summary),
+                LogEvent::Batch { batch, summary, load_percent } => {
+                    service.background.observe_batch(&batch, load_percent);
+                    publisher.frame_interval.record_load(Instant::now(), load_percent);
+                    publisher.push_batch(batch, summary);
+                }
                 LogEvent::Started(revision) => publisher.restart_after(revision),
             }
         }
@@ -67,14 +70,13 @@ impl Publisher<'_> {
             return self.last_publish_time
                 + if self.is_idle { HEARTBEAT_INTERVAL } else { FIRST_HEARTBEAT_DELAY };
         }
-        let is_local = self.service.core.view.borrow().map.is_local;
-        let interval =
-            if is_local { LOOPBACK_INTERVAL_PER_SUBSCRIBER } else { NETWORK_INTERVAL_PER_SUBSCRIBER };
-        let interval = match self.service.metrics.feed_stream_count.get() as u32 {
-            0 => MAX_FRAME_INTERVAL,
-            subscriber_count => MAX_FRAME_INTERVAL.min(interval * subscriber_count),
-        };
-        self.last_publish_time + if interval < MIN_FRAME_INTERVAL { Duration::ZERO } else { interval }
+        if self.service.metrics.feed_stream_count.get() == 0 {
+            return self.last_publish_time + MAX_FRAME_INTERVAL;
+        }
+        // Not every subscriber may have taken the last frame yet.
+        let write_count = self.previous_write_count.max(self.service.feed.write_count.load(Relaxed));
+        let subscriber_count = self.service.metrics.feed_stream_count.get() as u32;
+        self.last_publish_time + self.frame_interval.compute_interval(write_count.min(subscriber_count))
     }
 
     fn push_batch(&mut self, batch: CommittedBatch, BatchSummary { loop_count, change_count }: BatchSummary) {
@@ -118,6 +120,7 @@ impl Publisher<'_> {
     }
 
     fn append_frame(&mut self, frame: Frame) {
+        self.previous_write_count = self.service.feed.write_count.swap(0, Relaxed);
         self.service.fleets.set_feed_revision(frame.last_revision);
         (self.last_publish_time, self.is_idle) = (Instant::now(), false);
         let retention = self.service.core.view.borrow().settings.revision_retention();

@@ -13,8 +13,6 @@ const MAX_RING_BYTES: usize = 256 << 20;
 /// Beyond this size a frame is retained only for a limited time, so that a cluster with little load stays small.
 const BASE_RING_BYTES: usize = 48 << 20;
 const MAX_FRAME_RETENTION: Duration = Duration::from_secs(35);
-/// The number of newest frames that keep their server-sent events.
-const EVENT_CACHE_FRAME_COUNT: usize = 16;
 
 struct Entry {
     frame: Arc<Frame>,
@@ -35,7 +33,10 @@ pub struct Ring {
 
 pub enum Lookup {
     /// The frame ends after the position. It can also start before it.
-    Frame(Arc<Frame>),
+    Frame {
+        frame: Arc<Frame>,
+        added_at: Instant,
+    },
     /// The position is the ring's last revision.
     Current,
     TooOld,
@@ -67,9 +68,6 @@ impl Ring {
         self.disconnected_heartbeat_count = 0;
         self.byte_count += frame.count_bytes();
         self.entries.push_back(Entry { frame: Arc::new(frame), added_at: now });
-        if let Some(frame) = self.list_newest_frames().nth(EVENT_CACHE_FRAME_COUNT) {
-            frame.drop_event_cache();
-        }
         let retention = revision_retention.min(MAX_FRAME_RETENTION);
         let get_limit = |time: Instant| if now < time + retention { MAX_RING_BYTES } else { BASE_RING_BYTES };
         while let Some(Entry { frame, .. }) =
@@ -80,16 +78,18 @@ impl Ring {
     }
 
     pub fn find_frame_after(&self, position: Revision) -> Lookup {
-        let frame = match (self.last_revision, self.list_newest_frames().next()) {
+        let entry = match (self.last_revision, self.entries.back()) {
             (Some(last_revision), _) if position == last_revision => return Lookup::Current,
             (Some(last_revision), _) if position > last_revision => return Lookup::TooNew,
-            (_, Some(newest)) if newest.after_revision == position => Some(newest),
+            (_, Some(newest)) if newest.frame.after_revision == position => Some(newest),
             _ => {
-                let index = self.entries.partition_point(|entry| entry.frame.last_revision <= position);
-                self.entries.get(index).map(|entry| &entry.frame)
+                self.entries.get(self.entries.partition_point(|entry| entry.frame.last_revision <= position))
             }
         };
-        frame.filter(|frame| frame.after_revision <= position).cloned().map_or(Lookup::TooOld, Lookup::Frame)
+        match entry.filter(|entry| entry.frame.after_revision <= position) {
+            Some(entry) => Lookup::Frame { frame: entry.frame.clone(), added_at: entry.added_at },
+            None => Lookup::TooOld,
+        }
     }
 }
 
@@ -136,7 +136,7 @@ mod tests {
         assert!(matches!(ring.find_frame_after(Revision(last_revision)), Lookup::Current));
         assert!(matches!(ring.find_frame_after(Revision(last_revision + 1)), Lookup::TooNew));
 
-        let Lookup::Frame(frame) = ring.find_frame_after(Revision(101)) else {
+        let Lookup::Frame { frame, .. } = ring.find_frame_after(Revision(101)) else {
             panic!("revision 102 is retained")
         };
         let (_, changes) = frame.split_after(Revision(101)).decode_changes(Visibility::WithReferences);

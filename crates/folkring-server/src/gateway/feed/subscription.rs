@@ -1,33 +1,48 @@
 //! One subscriber's position, and where its next frame comes from.
+//!
+//! Catching up is [background work](crate::gateway::background), but pacing never slows it below twice the rate
+//! of the log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::v1::{self, Reason};
-use folkring_book::Revision;
+use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use futures::Stream;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::frame::{FeedFormat, Frame, FrameBuilder};
 use super::ring::{Lookup, Ring};
 use crate::gateway::Service;
 use crate::gateway::auth::Caller;
+use crate::gateway::background::measure_step;
 use crate::gateway::error::{ApiError, ApiResult};
 use crate::gateway::metrics::GaugeGuard;
 use crate::gateway::reads::read_core;
 use crate::gateway::visibility::Visibility;
 
+/// A subscriber that is further behind than this is catching up.
+const MAX_LIVE_LAG: Duration = Duration::from_secs(1);
+/// Encoding a frame of this size as server-sent events is one step.
+const MAX_BACKLOG_FRAME_ROW_COUNT: usize = 1024;
+
 struct Subscription {
     service: Arc<Service>,
     ring: watch::Receiver<Ring>,
     position: Revision,
-    /// Frames read from the log that follow `position`.
-    backlog: VecDeque<Frame>,
+    /// Frames read from the log that follow `position`, each with the log time of its last entry.
+    backlog: VecDeque<(Frame, UnixMillis)>,
+    /// The age of the last frame when it was read.
+    lag: Duration,
+    /// While the subscriber is catching up: the time by which pacing must have let it become current.
+    catch_up_deadline: Option<Instant>,
     heartbeat_count: u64,
     max_disconnected_heartbeat_count: u32,
 }
@@ -55,9 +70,14 @@ impl Service {
             }
             loop {
                 let frame = subscription.read_frame().await?;
+                let encode_frame = || match format {
+                    FeedFormat::ServerSentEvents => self.feed.event_cache.lock().get_or_encode(&frame, visibility),
+                    FeedFormat::Grpc => frame.encode(format, visibility),
+                };
+                let bytes = subscription.pace_frame(encode_frame).await;
                 self.authenticator.check_validity(&caller)?;
                 reported_position.store(frame.last_revision.0, Relaxed);
-                yield frame.encode(format, visibility);
+                yield bytes;
             }
         })
     }
@@ -82,6 +102,8 @@ impl Subscription {
             ring,
             position,
             backlog: VecDeque::new(),
+            lag: Duration::ZERO,
+            catch_up_deadline: None,
             heartbeat_count,
             max_disconnected_heartbeat_count,
         };
@@ -92,7 +114,28 @@ impl Subscription {
         Ok(subscription)
     }
 
+    /// Encodes the frame that was read last, and waits until it may be sent.
+    async fn pace_frame(&mut self, encode_frame: impl FnOnce() -> Bytes) -> Bytes {
+        if self.lag <= MAX_LIVE_LAG {
+            self.catch_up_deadline = None;
+            self.service.feed.write_count.fetch_add(1, Relaxed);
+            return encode_frame();
+        }
+        // At twice the rate of the log, catching up takes as long as the lag.
+        let (now, remaining_time) = (Instant::now(), self.lag);
+        // A subscriber that stops reading for a while gains no right to an unpaced burst.
+        let earliest_deadline = now + remaining_time.saturating_sub(MAX_LIVE_LAG);
+        let deadline =
+            self.catch_up_deadline.map_or(now + remaining_time, |time| time.max(earliest_deadline));
+        self.catch_up_deadline = Some(deadline);
+        let (bytes, encoding_time) = measure_step(encode_frame);
+        let frame_deadline = now + (deadline - now).saturating_sub(remaining_time).min(MAX_LIVE_LAG);
+        self.service.background.pace_stream(bytes.len(), encoding_time, frame_deadline).await;
+        bytes
+    }
+
     async fn read_frame(&mut self) -> ApiResult<Arc<Frame>> {
+        self.lag = Duration::ZERO;
         let frame = loop {
             if let Some(frame) = self.find_frame().await? {
                 break frame;
@@ -111,13 +154,23 @@ impl Subscription {
         if self.backlog.is_empty() {
             let lookup = self.ring.borrow_and_update().find_frame_after(self.position);
             match lookup {
-                Lookup::Frame(frame) if frame.after_revision == self.position => return Ok(Some(frame)),
-                Lookup::Frame(frame) => return Ok(Some(Arc::new(frame.split_after(self.position)))),
+                Lookup::Frame { frame, added_at } => {
+                    self.lag = added_at.elapsed();
+                    let is_whole = frame.after_revision == self.position;
+                    return Ok(Some(if is_whole {
+                        frame
+                    } else {
+                        Arc::new(frame.split_after(self.position))
+                    }));
+                }
                 Lookup::Current | Lookup::TooNew => return Ok(None),
                 Lookup::TooOld => self.read_log().await.map_err(describe_lag_error)?,
             }
         }
-        Ok(self.backlog.pop_front().map(Arc::new))
+        let Some((frame, log_time)) = self.backlog.pop_front() else { return Ok(None) };
+        let current_log_time = self.service.core.estimate_log_time().unwrap_or(log_time);
+        self.lag = Duration::from_millis(current_log_time.saturating_sub(log_time));
+        Ok(Some(Arc::new(frame)))
     }
 
     /// Returns whether a heartbeat has occurred since the last call.
@@ -146,7 +199,7 @@ impl Subscription {
     }
 }
 
-async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> VecDeque<Frame> {
+async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> VecDeque<(Frame, UnixMillis)> {
     assert!(
         batches.first().is_none_or(|batch| batch.previous.revision <= after_revision),
         "the log must have no gap"
@@ -155,14 +208,14 @@ async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> V
     for batch in batches {
         for transaction in batch.decode_transactions() {
             builder.push_transaction(&transaction, batch.log_time);
-            if builder.is_full() {
-                frames.push_back(builder.take_frame());
+            if builder.count_rows() >= MAX_BACKLOG_FRAME_ROW_COUNT {
+                frames.push_back((builder.take_frame(), batch.log_time));
                 tokio::task::yield_now().await;
             }
         }
     }
-    if builder.has_transactions() {
-        frames.push_back(builder.take_frame());
+    if let Some(batch) = batches.last().filter(|_| builder.has_transactions()) {
+        frames.push_back((builder.take_frame(), batch.log_time));
     }
     frames
 }

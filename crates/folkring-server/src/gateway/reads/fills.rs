@@ -85,7 +85,7 @@ impl Service {
             fills.retain(|fill| fill.revision <= last_revision);
         }
         Ok(v1::FillStreamPage {
-            fills: self.encode_fills(None, &fills).await?,
+            fills: self.encode_fills(None, fills).await?,
             last_revision: last_revision.0,
         })
     }
@@ -97,7 +97,7 @@ impl Service {
     ) -> ApiResult<v1::FillPage> {
         let ScanItems::Fills(fills) = page.items else { unreachable!("a fill table holds fills") };
         Ok(v1::FillPage {
-            fills: self.encode_fills(recent_revision, &fills).await?,
+            fills: self.encode_fills(recent_revision, fills).await?,
             next_page_token: page.next_page_token,
         })
     }
@@ -106,7 +106,7 @@ impl Service {
     async fn encode_fills(
         &self,
         recent_revision: Option<Revision>,
-        fills: &[MemberFill],
+        fills: Vec<MemberFill>,
     ) -> ApiResult<Vec<v1::FillRecord>> {
         let revision = match recent_revision {
             None if !fills.is_empty() => Some(self.read_revision().await?),
@@ -125,13 +125,13 @@ impl Service {
         };
         let references = futures::stream::iter(steps).map(read_step).buffer_unordered(CONCURRENT_STEP_COUNT);
         let references = FxHashMap::from_iter(references.try_concat().await?);
-        let encode_fill = |record: &MemberFill| v1::FillRecord {
+        let encode_fill = move |record: MemberFill| v1::FillRecord {
             client_reference: references
                 .get(&record.fill.offer_id)
                 .map(ToString::to_string)
                 .unwrap_or_default(),
-            ..record.into()
+            ..(&record).into()
         };
-        Ok(fills.iter().map(encode_fill).collect())
+        self.convert_records(None, fills, |_| 1, encode_fill).await
     }
 }
