@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::Proxy;
 use super::request::{Observation, Request};
 use crate::Context;
+use crate::task::Task;
 
 /// Requests whose offers are prefetched together.
 pub(super) const PREFETCH_GROUP_SIZE: usize = 32;
@@ -38,9 +39,12 @@ impl Proxy {
             let mut remaining = requests.drain(..);
             while remaining.len() > 0 {
                 if let Some(cache) = &self.follower.cache {
-                    let mut offer_ids = SmallVec::<[OfferId; 128]>::new();
+                    let mut offer_ids = SmallVec::<[OfferId; 256]>::new();
                     for request in remaining.as_slice().iter().take(PREFETCH_GROUP_SIZE) {
                         request.task.visit_named_offers(|offer_id, _| offer_ids.push(offer_id));
+                        if let Task::Write(write) = &request.task {
+                            cache.prefetch_id(write.digest.key);
+                        }
                     }
                     cache.prefetch_offers(offer_ids.iter().copied());
                 }

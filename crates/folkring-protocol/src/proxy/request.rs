@@ -84,7 +84,9 @@ impl RequestState {
     pub(super) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) -> bool {
         self.observations.clear();
         self.positions.clear();
-        let mut hit_count = 0;
+        let (mut hit_count, mut check_count) = (0, 1);
+        self.task.visit_named_offers(|_, _| check_count += 1);
+        self.observations.reserve_exact(check_count);
         self.task.visit_checks(settings, |check| {
             self.observations.push(match cache.and_then(|cache| Some((cache, cache.answer_check(check)?))) {
                 Some((cache, answer)) => {

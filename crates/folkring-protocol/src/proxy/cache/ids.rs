@@ -7,10 +7,10 @@
 
 use std::collections::BTreeMap;
 
+use folkring_book::store::prefetch_address;
 use folkring_book::{RequestKey, Slot, UnixMillis};
-use rustc_hash::FxHashSet;
 
-use crate::batch::LoggedRequest;
+use crate::batch::{LoggedRequest, RequestDigest};
 use crate::map::SlotSet;
 use crate::validation::{CachePage, IdTimes};
 
@@ -18,20 +18,58 @@ use crate::validation::{CachePage, IdTimes};
 const RETENTION_S: u64 = 30;
 /// Bounds the memory for the ids of fast clocks.
 const MAX_SECOND_COUNT: usize = 1_024;
-/// A second has several sets, so that none takes long to grow.
-const SETS_PER_SECOND: usize = 64;
-/// The most that a hash set uses for a fingerprint.
-const BYTES_PER_ID: usize = 12;
+const EMPTY_ENTRY: u32 = 0;
 
+/// The part of a request key that every logged request has.
+#[derive(Clone, Copy)]
+pub(super) struct TimedId {
+    time_s: u64,
+    slot: Slot,
+    fingerprint: u32,
+}
+
+impl TimedId {
+    /// Returns `None` for an id that is not a UUIDv7.
+    #[inline]
+    pub fn from_request(request: &LoggedRequest) -> Option<Self> {
+        Some(Self { time_s: request.time_s?, slot: request.slot, fingerprint: request.fingerprint.max(1) })
+    }
+
+    #[inline]
+    pub fn from_key(key: RequestKey) -> Option<Self> {
+        Self::from_request(&RequestDigest { key, body_hash: 0 }.into())
+    }
+
+    #[inline]
+    fn compute_first_index(self, table: &[u32]) -> usize {
+        let hash = self.fingerprint ^ u32::from(self.slot.0) << 20;
+        ((u64::from(hash) * table.len() as u64) >> 32) as usize
+    }
+
+    /// Returns the index of the fingerprint, or of the empty entry at which linear probing ends.
+    #[inline]
+    fn probe_table(self, table: &[u32]) -> usize {
+        let mut index = self.compute_first_index(table);
+        while ![EMPTY_ENTRY, self.fingerprint].contains(&table[index]) {
+            index = if index + 1 == table.len() { 0 } else { index + 1 };
+        }
+        index
+    }
+}
+
+#[derive(Default)]
 struct Second {
-    fingerprints: Box<[FxHashSet<u32>; SETS_PER_SECOND]>,
+    /// A table is never rehashed, which would stall the proxy. When the last one is 3/4 full, another is added.
+    tables: Vec<Vec<u32>>,
+    free_count: usize,
     id_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct IdFilter {
     seconds: BTreeMap<u64, Second>,
-    id_count: usize,
+    /// Of all tables.
+    entry_count: usize,
     floor_s: u64,
     unknown_times_s: IdTimes,
     /// The slots whose ids from before the start of the cache are in `unknown_times_s`.
@@ -40,38 +78,47 @@ pub(super) struct IdFilter {
 
 impl IdFilter {
     #[inline]
-    pub fn is_absent(&self, key: &RequestKey) -> bool {
-        let has_fingerprint =
-            |second: &Second| second.fingerprints[select_set(key.slot)].contains(&(key.low as u32));
-        key.time_s.is_some_and(|time_s| {
-            time_s >= self.floor_s
-                && self.known_slots.contains(key.slot)
-                && !self.unknown_times_s.contains(time_s)
-                && !self.seconds.get(&time_s).is_some_and(has_fingerprint)
-        })
+    fn get_tables(&self, id: TimedId) -> &[Vec<u32>] {
+        self.seconds.get(&id.time_s).map_or(&[], |second| &second.tables)
     }
 
     #[inline]
-    pub fn insert_request(&mut self, request: &LoggedRequest) {
-        let Some(time_s) = request.time_s.filter(|&time_s| time_s >= self.floor_s) else { return };
-        let second = match self.seconds.get_mut(&time_s) {
-            Some(second) => second,
-            None => self.add_second(time_s),
+    pub fn prefetch_id(&self, id: TimedId) {
+        self.get_tables(id).iter().for_each(|table| prefetch_address(&table[id.compute_first_index(table)]));
+    }
+
+    #[inline]
+    pub fn is_absent(&self, id: TimedId) -> bool {
+        id.time_s >= self.floor_s
+            && self.known_slots.contains(id.slot)
+            && !self.unknown_times_s.contains(id.time_s)
+            && self.get_tables(id).iter().all(|table| table[id.probe_table(table)] == EMPTY_ENTRY)
+    }
+
+    #[inline]
+    pub fn insert_id(&mut self, id: TimedId) {
+        let second = match self.seconds.get_mut(&id.time_s) {
+            Some(second) if second.free_count > 0 => second,
+            _ if id.time_s < self.floor_s => return,
+            _ => self.add_table(id.time_s),
         };
-        second.fingerprints[select_set(request.slot)].insert(request.fingerprint);
-        second.id_count += 1;
-        self.id_count += 1;
+        let table = second.tables.last_mut().expect("free_count is positive");
+        let index = id.probe_table(table);
+        table[index] = id.fingerprint;
+        (second.id_count, second.free_count) = (second.id_count + 1, second.free_count - 1);
     }
 
     /// A second probably gets as many ids as its predecessor.
     #[cold]
-    fn add_second(&mut self, time_s: u64) -> &mut Second {
-        let id_count = self.seconds.get(&time_s.wrapping_sub(1)).map_or(0, |previous| previous.id_count);
-        let create_set =
-            |_| FxHashSet::with_capacity_and_hasher(id_count / SETS_PER_SECOND, Default::default());
-        self.seconds
-            .entry(time_s)
-            .or_insert(Second { fingerprints: Box::new(std::array::from_fn(create_set)), id_count: 0 })
+    fn add_table(&mut self, time_s: u64) -> &mut Second {
+        let id_counts =
+            self.seconds.range(time_s.saturating_sub(1)..=time_s).map(|(_, second)| second.id_count);
+        let length = 2 * id_counts.fold(2, usize::max);
+        self.entry_count += length;
+        let second = self.seconds.entry(time_s).or_default();
+        second.tables.push(vec![EMPTY_ENTRY; length]);
+        second.free_count = length * 3 / 4;
+        second
     }
 
     /// `page` must not be older than the first inserted request. Returns whether it has made further slots known.
@@ -110,15 +157,12 @@ impl IdFilter {
                 self.floor_s = first_s + 1;
                 first_s
             };
-            self.id_count -= self.seconds.remove(&time_s).expect("time_s is a key").id_count;
+            let second = self.seconds.remove(&time_s).expect("time_s is a key");
+            self.entry_count -= second.tables.iter().map(Vec::len).sum::<usize>();
         }
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.id_count * BYTES_PER_ID
+        self.entry_count * size_of::<u32>()
     }
-}
-
-fn select_set(slot: Slot) -> usize {
-    slot.index() % SETS_PER_SECOND
 }

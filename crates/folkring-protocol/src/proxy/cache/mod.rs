@@ -12,9 +12,9 @@ mod warming;
 use std::collections::VecDeque;
 
 use folkring_book::store::{decode_leg_terms, decode_terms};
-use folkring_book::{OfferId, OfferState, Revision, UnixMillis};
+use folkring_book::{OfferId, OfferState, RequestKey, Revision, UnixMillis};
 
-use self::ids::IdFilter;
+use self::ids::{IdFilter, TimedId};
 use self::offers::OfferTable;
 use self::warming::Warming;
 use crate::batch::{Change, CommittedBatch, Control, Detail, LoggedTerms, Position};
@@ -81,10 +81,11 @@ impl Cache {
     /// `batch` must be whole: neither a slice nor the projection for gateways.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
-        let mut group = Vec::with_capacity(PREFETCH_GROUP_SIZE);
+        let (mut group, mut ids) =
+            (Vec::with_capacity(PREFETCH_GROUP_SIZE), Vec::with_capacity(PREFETCH_GROUP_SIZE));
         batch.visit_transactions(|transaction| {
             if let Some(request) = &transaction.request {
-                self.ids.insert_request(request);
+                ids.extend(TimedId::from_request(request));
             } else {
                 let revision = transaction.revision;
                 assert!(
@@ -96,11 +97,11 @@ impl Cache {
             for change in &transaction.changes {
                 group.push((transaction.revision, *change, terms));
                 if group.len() == PREFETCH_GROUP_SIZE {
-                    self.apply_changes(&mut group);
+                    self.apply_group(&mut group, &mut ids);
                 }
             }
         });
-        self.apply_changes(&mut group);
+        self.apply_group(&mut group, &mut ids);
         if let Some(Control::IdHorizon(horizon)) = batch.control {
             self.ids.apply_horizon(horizon);
         }
@@ -109,7 +110,8 @@ impl Cache {
         self.warming.record_position(batch.position);
     }
 
-    fn apply_changes(&mut self, group: &mut Vec<LoggedChange>) {
+    fn apply_group(&mut self, group: &mut Vec<LoggedChange>, ids: &mut Vec<TimedId>) {
+        ids.iter().for_each(|&id| self.ids.prefetch_id(id));
         self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id), true);
         self.warming.record_changes(group);
         for (revision, change, terms) in &*group {
@@ -129,6 +131,7 @@ impl Cache {
             }
         }
         group.clear();
+        ids.drain(..).for_each(|id| self.ids.insert_id(id));
     }
 
     /// `log_time` is that of the transactions after `position`.
@@ -150,11 +153,16 @@ impl Cache {
         self.offers.prefetch_offers(offer_ids, false);
     }
 
+    #[inline]
+    pub fn prefetch_id(&self, key: RequestKey) {
+        TimedId::from_key(key).inspect(|&id| self.ids.prefetch_id(id));
+    }
+
     /// Returns `None` if only a shard can answer.
     #[inline]
     pub fn answer_check(&self, check: Check) -> Option<Answer> {
         let offer_id = match check {
-            Check::Id(key) => return self.ids.is_absent(&key).then_some(Answer::IdAbsent),
+            Check::Id(key) => return self.ids.is_absent(TimedId::from_key(key)?).then_some(Answer::IdAbsent),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
             Check::OpenOffers { .. } | Check::CachePage(_) => return None,
         };

@@ -12,10 +12,9 @@ use smallvec::SmallVec;
 
 use crate::codec::{append_varints, take_array, take_constraints, take_varint};
 
-/// An index entry is a fingerprint above the offset of a record, or `EMPTY_ENTRY`.
 const OFFSET_BITS: u32 = 19;
 const OFFSET_MASK: u32 = (1 << OFFSET_BITS) - 1;
-const EMPTY_ENTRY: u32 = u32::MAX;
+const GROUP_SIZE: usize = 16;
 const MAX_PARTITION_BYTES: usize = 1 << OFFSET_BITS;
 
 // A record is a header, then as varints the length of the rest, the key's `quotient`, the age of `version` and
@@ -62,9 +61,10 @@ impl<'a> Record<'a> {
     #[inline(always)]
     fn take_state(&mut self, post_revision: Revision) -> OfferState {
         let (status, fields) = (self.get_status(), &mut self.fields);
-        let [version_age, filled_quantity] =
-            [(); 2].map(|()| take_varint_if(fields, self.header & HAS_PROGRESS != 0));
-        let [age_and_flag, quantity] = [(); 2].map(|()| take_varint_if(fields, true));
+        let has_progress = self.header & HAS_PROGRESS != 0;
+        let (version_age, filled_quantity) =
+            (take_varint_if(fields, has_progress), take_varint_if(fields, has_progress));
+        let (age_and_flag, quantity) = (take_varint_if(fields, true), take_varint_if(fields, true));
         let (lot_size, minimum_fill, expires_at) =
             if age_and_flag & 1 == 0 { (0, 0, None) } else { take_constraints(fields) };
         let terms_version = Revision(post_revision.0 + (age_and_flag >> 1));
@@ -111,54 +111,94 @@ fn mix_bits(value: u64) -> u64 {
     value.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
+/// Index entries in one cache line, which a lookup compares all at once. They are filled in order.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Group {
+    /// One byte of each entry's hash, or 0 for an empty entry.
+    tags: [u8; GROUP_SIZE],
+    /// The offset of each record, below five further bits of its hash.
+    values: [[u8; 3]; GROUP_SIZE],
+}
+
+impl Group {
+    #[inline(always)]
+    fn count_entries(&self) -> usize {
+        GROUP_SIZE - u128::from_le_bytes(self.tags).leading_zeros() as usize / 8
+    }
+
+    /// Returns the high bit of each byte of `tags` that equals `tag`.
+    #[inline(always)]
+    fn match_tag(&self, tag: u8) -> u128 {
+        const LOW_BITS: u128 = u128::from_le_bytes([0x7f; GROUP_SIZE]);
+        let differences = u128::from_le_bytes(self.tags) ^ u128::from_le_bytes([tag; GROUP_SIZE]);
+        !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS)
+    }
+}
+
 #[derive(Default)]
 #[repr(align(64))]
 struct Partition {
     /// Only a compaction changes the capacity.
     records: Vec<u8>,
-    /// Linear probing, at most 7/8 full.
-    index: Vec<u32>,
+    /// At most 7/8 full. A full group overflows into the next one.
+    index: Vec<Group>,
     offer_count: usize,
 }
 
 impl Partition {
-    /// Returns the first bucket to probe, and the fingerprint.
+    /// Returns the first group to probe, the tag, and the bits above the offset.
     #[inline(always)]
-    fn hash_key(&self, quotient: u64) -> (usize, u32) {
+    fn hash_key(&self, quotient: u64) -> (usize, u8, u32) {
         let hash = mix_bits(quotient);
-        ((((hash >> 32) * self.index.len() as u64) >> 32) as usize, hash as u32 & !OFFSET_MASK)
+        let group_index = ((hash >> 32) * self.index.len() as u64) >> 32;
+        (group_index as usize, ((hash >> 24) as u8).max(1), hash as u32 & 0x00ff_ffff & !OFFSET_MASK)
     }
 
-    /// Returns the first bucket that is empty, or that has the fingerprint and an offset for which `resolve` gives a value.
+    /// Returns the index of the first entry that is empty, or that has the hash and an offset for which `resolve` gives a value.
     #[inline(always)]
     fn probe_index<T>(&self, quotient: u64, resolve: impl Fn(usize) -> Option<T>) -> (usize, Option<T>) {
-        let (mut bucket, fingerprint) = self.hash_key(quotient);
-        while let Some(&entry) = self.index.get(bucket).filter(|&&entry| entry != EMPTY_ENTRY) {
-            if entry & !OFFSET_MASK == fingerprint
-                && let Some(value) = resolve((entry & OFFSET_MASK) as usize)
-            {
-                return (bucket, Some(value));
+        let (mut group_index, tag, high_bits) = self.hash_key(quotient);
+        while let Some(group) = self.index.get(group_index) {
+            let mut matches = group.match_tag(tag);
+            while matches != 0 {
+                let index_in_group = matches.trailing_zeros() as usize / 8;
+                let [low, middle, high] = group.values[index_in_group];
+                let offset = u32::from_le_bytes([low, middle, high, 0]) ^ high_bits;
+                if offset <= OFFSET_MASK
+                    && let Some(value) = resolve(offset as usize)
+                {
+                    return (group_index * GROUP_SIZE + index_in_group, Some(value));
+                }
+                matches &= matches - 1;
             }
-            bucket = if bucket + 1 == self.index.len() { 0 } else { bucket + 1 };
+            if group.count_entries() < GROUP_SIZE {
+                return (group_index * GROUP_SIZE + group.count_entries(), None);
+            }
+            group_index = if group_index + 1 == self.index.len() { 0 } else { group_index + 1 };
         }
-        (bucket, None)
+        (0, None)
     }
 
     #[inline(always)]
     fn find_record(&self, key: Key) -> (usize, Option<Record<'_>>) {
-        self.probe_index(key.quotient, |offset| {
-            let record = Record::parse_at(&self.records, offset);
-            ((record.quotient, record.header & SLOT_MASK) == (key.quotient, key.slot)).then_some(record)
-        })
+        self.probe_index(
+            key.quotient,
+            #[inline(always)]
+            |offset| {
+                let record = Record::parse_at(&self.records, offset);
+                ((record.quotient, record.header & SLOT_MASK) == (key.quotient, key.slot)).then_some(record)
+            },
+        )
     }
 
     fn has_room(&self, record_bytes: usize) -> bool {
         self.records.len() + record_bytes <= self.records.capacity().min(MAX_PARTITION_BYTES)
-            && 8 * (self.offer_count + 1) <= 7 * self.index.len()
+            && 8 * (self.offer_count + 1) <= 7 * GROUP_SIZE * self.index.len()
     }
 
     fn count_bytes(&self) -> usize {
-        self.records.capacity() + size_of::<u32>() * self.index.capacity()
+        self.records.capacity() + size_of::<Group>() * self.index.capacity()
     }
 
     /// Keeps the records that are not superseded and satisfy `is_retained`. The index is invalid afterwards.
@@ -184,11 +224,11 @@ impl Partition {
     fn resize_storage(&mut self, record_bytes: usize, slack_percent: usize, max_bytes: usize) -> usize {
         let add_slack = |size: usize| size + size * slack_percent / 100;
         let (mut offset, initial_count) = (0, self.offer_count);
-        let (capacity, bucket_count) = loop {
+        let (capacity, group_count) = loop {
             let capacity = add_slack(self.records.len() - offset) + record_bytes;
-            let bucket_count = (8 * (add_slack(self.offer_count) + 1)).div_ceil(7);
-            if capacity + size_of::<u32>() * bucket_count <= max_bytes {
-                break (capacity, bucket_count);
+            let group_count = (8 * (add_slack(self.offer_count) + 1)).div_ceil(7 * GROUP_SIZE);
+            if capacity + size_of::<Group>() * group_count <= max_bytes {
+                break (capacity, group_count);
             } else if self.offer_count == 0 {
                 break (0, 0);
             }
@@ -198,7 +238,7 @@ impl Partition {
         self.records.drain(..offset);
         self.records.shrink_to(capacity);
         self.records.reserve_exact(capacity - self.records.len());
-        self.index = vec![EMPTY_ENTRY; bucket_count];
+        self.index = vec![Group::default(); group_count];
         offset = 0;
         while offset < self.records.len() {
             let Record { quotient, end_offset, .. } = Record::parse_at(&self.records, offset);
@@ -209,8 +249,11 @@ impl Partition {
     }
 
     #[inline(always)]
-    fn index_record(&mut self, bucket: usize, quotient: u64, offset: usize) {
-        self.index[bucket] = self.hash_key(quotient).1 | offset as u32;
+    fn index_record(&mut self, entry_index: usize, quotient: u64, offset: usize) {
+        let (_, tag, high_bits) = self.hash_key(quotient);
+        let (group, [value @ .., _]) =
+            (&mut self.index[entry_index / GROUP_SIZE], (high_bits | offset as u32).to_le_bytes());
+        (group.tags[entry_index % GROUP_SIZE], group.values[entry_index % GROUP_SIZE]) = (tag, value);
     }
 }
 
@@ -314,10 +357,10 @@ impl OfferTable {
     #[inline]
     pub fn insert_offer(&mut self, offer_id: OfferId, state: &OfferState, terms: &[&[u8]]) {
         let key = self.codec.build_key(offer_id);
-        let (bucket, record) = self.partitions[key.partition_index].find_record(key);
+        let (entry_index, record) = self.partitions[key.partition_index].find_record(key);
         let offsets = record.map(|record| (record.offset, record.end_offset));
         let header = encode_record(&mut self.buffer, key, offer_id, state, terms);
-        self.store_record(key, bucket, offsets, header);
+        self.store_record(key, entry_index, offsets, header);
     }
 
     /// Does nothing if the offer is absent.
@@ -325,12 +368,12 @@ impl OfferTable {
     pub fn update_state(&mut self, offer_id: OfferId, update: impl FnOnce(&mut OfferState)) {
         let key = self.codec.build_key(offer_id);
         let partition = &self.partitions[key.partition_index];
-        let (bucket, Some(mut record)) = partition.find_record(key) else { return };
+        let (entry_index, Some(mut record)) = partition.find_record(key) else { return };
         let mut state = record.take_state(offer_id.post_revision());
         update(&mut state);
         let terms = &partition.records[partition.records.len() - record.fields.len()..record.end_offset];
         let header = encode_record(&mut self.buffer, key, offer_id, &state, &[terms]);
-        self.store_record(key, bucket, Some((record.offset, record.end_offset)), header);
+        self.store_record(key, entry_index, Some((record.offset, record.end_offset)), header);
     }
 
     /// Stores the record in `buffer` in place of the one at `old_offsets`. One that can never fit only removes that.
@@ -338,7 +381,7 @@ impl OfferTable {
     fn store_record(
         &mut self,
         key: Key,
-        mut bucket: usize,
+        mut entry_index: usize,
         old_offsets: Option<(usize, usize)>,
         header: u16,
     ) {
@@ -361,10 +404,10 @@ impl OfferTable {
             if !self.partitions[key.partition_index].has_room(record_bytes) {
                 return;
             }
-            bucket = self.partitions[key.partition_index].find_record(key).0;
+            entry_index = self.partitions[key.partition_index].find_record(key).0;
         }
         let partition = &mut self.partitions[key.partition_index];
-        partition.index_record(bucket, key.quotient, partition.records.len());
+        partition.index_record(entry_index, key.quotient, partition.records.len());
         partition.offer_count += 1;
         partition.records.extend_from_slice(&header.to_le_bytes());
         append_varints(&mut partition.records, [self.buffer.len() as u64]);
