@@ -256,6 +256,7 @@ impl Benchmark {
                     commit_revision,
                     durability,
                     stage_times: Default::default(),
+                    clock: Default::default(),
                 }))
             }
             Message::Responses { responses, .. } => {

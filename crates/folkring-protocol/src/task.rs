@@ -1,10 +1,35 @@
 //! What a gateway asks of a proxy, and what it receives.
 
-use folkring_book::{OfferId, RequestKey, Revision, WriteResult};
+use folkring_book::{OfferId, Rejection, RequestKey, Revision, WriteRequest, WriteResult};
 use serde::{Deserialize, Serialize};
 
 use crate::StageTimes;
-pub use crate::gateway::PreparedWrite;
+use crate::batch::RequestDigest;
+use crate::map::Authorization;
+
+/// A structurally valid write with its hashes. Any thread can prepare one, which keeps this work off the
+/// gateway's event loop.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PreparedWrite {
+    pub(crate) digest: RequestDigest,
+    pub(crate) request: WriteRequest,
+    pub(crate) authorization: Authorization,
+}
+
+impl PreparedWrite {
+    /// `buffer` is scratch space.
+    pub fn new(request: WriteRequest, buffer: &mut Vec<u8>) -> Result<Self, Rejection> {
+        request.check_structure()?;
+        let body_hash = request.operation.compute_body_hash(buffer);
+        let digest = RequestDigest { key: request.compute_key(), body_hash };
+        Ok(Self { digest, request, authorization: Authorization::default() })
+    }
+
+    #[inline]
+    pub fn with_authorization(self, authorization: Authorization) -> Self {
+        Self { authorization, ..self }
+    }
+}
 
 /// A ticket, which the response repeats, and the work.
 pub type Submission = (u64, Task);

@@ -126,6 +126,8 @@ pub struct VerdictBatch {
     /// With `None`, the proxy keeps its previous grant.
     pub grant: Option<crate::flow::Grant>,
     pub stage_times: crate::StageTimes,
+    /// For a proxy that does not follow the log.
+    pub clock: crate::ClockSample,
 }
 
 /// The input to the acknowledgement rule.

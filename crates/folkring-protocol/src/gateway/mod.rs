@@ -29,7 +29,7 @@ use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
-pub use self::request::{BatchSummary, GatewayOutput, PreparedWrite, ReadError, ReadRequest, ReadResponse};
+pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
 use self::result_pacer::ResultPacer;
 pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
@@ -37,6 +37,7 @@ use crate::codec::decode_values;
 use crate::query::ShardQuery;
 use crate::status::RoleStatus;
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
+pub use crate::task::PreparedWrite;
 use crate::task::{Response, Task, TimedResponse};
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, StageTimes};
 

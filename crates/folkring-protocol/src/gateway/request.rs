@@ -1,39 +1,12 @@
 //! What the gateway's front end submits, and what it receives.
 
-use folkring_book::{
-    MemberFill, Offer, OfferId, Receipt, Rejection, RequestId, Revision, Subject, WriteRequest, WriteResult,
-};
+use folkring_book::{MemberFill, Offer, OfferId, Receipt, RequestId, Revision, Subject, WriteResult};
 use thiserror::Error;
 
 use crate::admin::AdminCommand;
-use crate::batch::{CommittedBatch, RequestDigest};
-use crate::map::Authorization;
+use crate::batch::CommittedBatch;
 use crate::query::{Scan, ScanCursor, ScanItems};
 use crate::status::ClusterStatus;
-
-/// A structurally valid write with its hashes. Any thread can prepare one, which keeps this work off the
-/// gateway's event loop.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct PreparedWrite {
-    pub(crate) digest: RequestDigest,
-    pub(crate) request: WriteRequest,
-    pub(crate) authorization: Authorization,
-}
-
-impl PreparedWrite {
-    /// `buffer` is scratch space.
-    pub fn new(request: WriteRequest, buffer: &mut Vec<u8>) -> Result<Self, Rejection> {
-        request.check_structure()?;
-        let body_hash = request.operation.compute_body_hash(buffer);
-        let digest = RequestDigest { key: request.compute_key(), body_hash };
-        Ok(Self { digest, request, authorization: Authorization::default() })
-    }
-
-    #[inline]
-    pub fn with_authorization(self, authorization: Authorization) -> Self {
-        Self { authorization, ..self }
-    }
-}
 
 /// A read without a revision is linearizable.
 #[derive(Clone, Debug, PartialEq)]

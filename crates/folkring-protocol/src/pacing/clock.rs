@@ -30,7 +30,7 @@ const MIN_CHANGE_FACTOR: f64 = 1.1;
 const ANNOUNCEMENT_US: u64 = 100_000;
 
 /// Tick `first_tick` begins at `start_us`. It and later ticks last `length_us`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Schedule {
     first_tick: u64,
     start_us: u64,
@@ -49,7 +49,7 @@ impl Schedule {
 }
 
 /// A sender's estimate of the leader's clock.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClockSample {
     pub clock_us: u64,
     schedule: Schedule,
@@ -88,6 +88,11 @@ impl TickClock {
 
     pub fn create_sample(&self, now: Instant) -> ClockSample {
         ClockSample { clock_us: self.remote.read_us(now), schedule: self.schedule }
+    }
+
+    /// Adopts only the length of the ticks, which is all that a barrier needs.
+    pub fn adopt_schedule(&mut self, sample: ClockSample) {
+        self.schedule = sample.schedule;
     }
 
     pub fn record_sample(&mut self, now: Instant, sample: ClockSample) {

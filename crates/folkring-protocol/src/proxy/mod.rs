@@ -250,6 +250,7 @@ impl Proxy {
         self.submitter.observe_leader(context, from, reply.term, from);
         self.grant = reply.grant.or(self.grant);
         self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));
+        context.tick_clock.adopt_schedule(reply.clock);
         let mut stage_times = reply.stage_times;
         stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
         self.commit_revision = self.commit_revision.max(reply.commit_revision);
@@ -347,10 +348,11 @@ impl RoleMachine for Proxy {
                 let max_silence = context.settings.stream_timeout() / 2;
                 let has_leader = self.submitter.has_prompt_leader(context)
                     && context.tick_clock.sampled_at.is_none_or(|time| context.now < time + max_silence);
-                context.send_message(
-                    from,
-                    Message::PathProbed { origin, tag, has_leader, own_delay: estimate_own_delay(context) },
-                );
+                // This much keeps gateways from returning to a cold cache, and alone makes none leave it.
+                let warming_delay =
+                    context.settings.slow_route_margin() * self.follower.is_warming(context).into();
+                let own_delay = estimate_own_delay(context) + warming_delay;
+                context.send_message(from, Message::PathProbed { origin, tag, has_leader, own_delay });
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {

@@ -113,6 +113,7 @@ impl VerdictQueue {
                 durability: tracker.durability().clone(),
                 grant,
                 stage_times: pending.stage_times,
+                clock: context.tick_clock.create_sample(context.now),
             };
             context.send_message(pending.name.proxy, Message::Verdicts(batch));
             false
