@@ -59,6 +59,8 @@ pub struct Context {
     pub load_percent: u8,
     /// The share of the TCP segments that this machine has recently sent and lost. The driver sets it.
     pub packet_loss_percent: f64,
+    /// The share of its runnable time in which the hypervisor has recently not run this machine. The driver sets it.
+    pub stolen_percent: u8,
     /// The memory of the machine or container, if the driver knows it.
     pub machine_memory_bytes: Option<u64>,
     pub(crate) background_budget: BackgroundBudget,
@@ -79,6 +81,7 @@ impl Context {
             wall_clock: 0,
             load_percent: 0,
             packet_loss_percent: 0.0,
+            stolen_percent: 0,
             machine_memory_bytes: None,
             background_budget: BackgroundBudget::default(),
             tick_clock: TickClock::new(&settings),

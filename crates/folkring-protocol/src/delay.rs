@@ -21,6 +21,7 @@ const MAX_OWN_DELAY: Duration = Duration::from_millis(20);
 const TOLERATED_LOSS_PERCENT: f64 = 0.5;
 /// A few lost packets cost a retransmission timeout each, too rarely for any one peer to notice within a second.
 const DELAY_PER_LOSS_PERCENT: Duration = Duration::from_millis(10);
+const DELAY_PER_STOLEN_PERCENT: Duration = Duration::from_micros(300);
 
 /// The fourth-power mean of delays. Unlike a mean or a median, it shows occasional stalls: if one sample in sixteen
 /// is delayed, the result is half of that delay.
@@ -44,7 +45,7 @@ impl DelayMeter {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct SlownessDetector {
     excess_sum_ms: f64,
     is_slow: bool,
@@ -106,14 +107,17 @@ impl JitterMeter {
     }
 }
 
-pub(crate) fn estimate_loss_delay(context: &Context) -> Duration {
-    let excess_percent = (context.packet_loss_percent - TOLERATED_LOSS_PERCENT).max(0.0);
-    DELAY_PER_LOSS_PERCENT.mul_f64(excess_percent).min(MAX_OWN_DELAY)
+/// The tail delay that the kernel's counters imply. Unlike a measured delay, it does not grow with the node's load.
+pub(crate) fn estimate_host_delay(context: &Context) -> Duration {
+    let loss_percent = (context.packet_loss_percent - TOLERATED_LOSS_PERCENT).max(0.0);
+    let delay = DELAY_PER_LOSS_PERCENT.mul_f64(loss_percent)
+        + DELAY_PER_STOLEN_PERCENT * context.stolen_percent.into();
+    delay.min(MAX_OWN_DELAY)
 }
 
 /// The tail delay that this node adds to what passes through it. An occasional probe would miss most of it.
 pub(crate) fn estimate_own_delay(context: &Context) -> Duration {
-    context.tick_clock.jitter_meter.mean_jitter + estimate_loss_delay(context)
+    context.tick_clock.jitter_meter.mean_jitter.max(estimate_host_delay(context))
 }
 
 #[cfg(test)]

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-const AVERAGING_TIME_S: f64 = 10.0;
+const AVERAGING_TIME_S: f64 = 2.0;
 /// Assumed uncontended ticks, so that a few stolen ticks do not make an idle machine look contended.
-const PRIOR_TICK_COUNT: f64 = 50.0;
+const PRIOR_TICK_COUNT: f64 = 20.0;
 
 /// Cumulative clock ticks of all cores.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -209,8 +209,8 @@ mod tests {
 
     #[test]
     fn contention_is_the_recent_stolen_share_of_runnable_time() {
-        assert_eq!(measure_contention(&[(60, 40.0, 30.0)]), 46);
-        assert_eq!(measure_contention(&[(60, 40.0, 30.0), (30, 40.0, 0.0)]), 2);
-        assert_eq!(measure_contention(&[(60, 100.0, 0.0), (1, 99.0, 1.0)]), 1);
+        assert_eq!(measure_contention(&[(60, 40.0, 30.0)]), 44);
+        assert_eq!(measure_contention(&[(60, 40.0, 30.0), (6, 40.0, 0.0)]), 2);
+        assert_eq!(measure_contention(&[(60, 100.0, 0.0), (1, 99.0, 1.0)]), 4);
     }
 }

@@ -1,6 +1,7 @@
 //! The leader's table of health reports, and the cluster status that any sequencer derives.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkring_book::Refusal;
 
@@ -10,18 +11,34 @@ use super::leader::Leader;
 use crate::status::{ClusterStatus, NodeHealth};
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
+/// Each report with the time at which it expires.
 #[derive(Default)]
 pub(super) struct HealthTable(BTreeMap<NodeId, (NodeHealth, Instant)>);
 
 impl HealthTable {
     pub fn record_reports(&mut self, context: &Context, nodes: Vec<NodeHealth>) {
-        self.0.extend(nodes.into_iter().map(|health| (health.node_id, (health, context.now))));
+        self.0.extend(
+            nodes
+                .into_iter()
+                .map(|health| (health.node_id, (health, context.now + context.settings.health_timeout()))),
+        );
+    }
+
+    /// Each report with its remaining lifetime.
+    pub fn export_reports(&self, context: &Context) -> Vec<(&NodeHealth, Duration)> {
+        self.0.values().map(|(health, expires_at)| (health, expires_at.duration_since(context.now))).collect()
+    }
+
+    pub fn import_reports(&mut self, context: &Context, reports: Vec<(NodeHealth, Duration)>) {
+        for (health, lifetime) in reports {
+            self.0.entry(health.node_id).or_insert((health, context.now + lifetime));
+        }
     }
 
     /// The node's report, unless it is older than `health_timeout`.
     pub fn get_report(&self, context: &Context, node_id: NodeId) -> Option<&NodeHealth> {
-        let (health, reported_at) = self.0.get(&node_id)?;
-        (context.now < *reported_at + context.settings.health_timeout()).then_some(health)
+        let (health, expires_at) = self.0.get(&node_id)?;
+        (context.now < *expires_at).then_some(health)
     }
 }
 

@@ -8,6 +8,7 @@ pub mod certifier;
 mod consensus;
 mod controller;
 mod entry;
+mod handover;
 mod health;
 mod leader;
 mod log;
@@ -25,6 +26,7 @@ use self::certifier::Certifier;
 use self::consensus::Consensus;
 pub use self::consensus::{DurableMark, SequencerMessage};
 use self::entry::{AppliedState, EntryHeader, LogEntry};
+use self::handover::Handover;
 use self::health::MapSender;
 use self::leader::{Leader, Plan};
 use self::log::{EntryLog, RetentionCompletion, WrittenRecord};
@@ -64,6 +66,7 @@ pub struct Sequencer {
     spare_certifier: Option<Certifier>,
     /// Messages for the leader that arrived between its election and its first commit.
     deferred_messages: Vec<(NodeId, Message)>,
+    handover: Handover,
     publication: Publication,
     map_sender: MapSender,
     reachability: LeaderReachability,
@@ -81,6 +84,7 @@ impl Sequencer {
             leader: None,
             spare_certifier: Some(create_certifier(context)),
             deferred_messages: Vec::new(),
+            handover: Handover::default(),
             publication: Publication::default(),
             map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
@@ -136,8 +140,10 @@ impl Sequencer {
         }
     }
 
+    /// A proxy that learned of a leader before its `TermStarted` would submit its backlog with outdated validations.
     fn announce_leader(&self, context: &mut Context, to: NodeId) {
-        if let Some(leader) = self.consensus.get_leader() {
+        let has_term_started = self.consensus.applied().term == self.consensus.term();
+        if let Some(leader) = self.consensus.get_leader().filter(|_| has_term_started) {
             context.send_message(to, Message::Leader { term: self.consensus.term(), leader });
         }
     }
@@ -233,6 +239,7 @@ impl RoleMachine for Sequencer {
                 self.publication.handle_notice_request(context, from)
             }
             Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
+            Message::LeaderState { term, state } => self.handover.received_state = Some((term, state)),
             Message::FindLeader => self.handle_leader_search(context, from),
             Message::FetchLog { .. } if self.consensus.applied().is_awaiting_first_leader() => {}
             Message::FetchLog { tag, request } => {
@@ -304,6 +311,7 @@ impl RoleMachine for Sequencer {
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {
+            self.handover.poll(context, &self.consensus, leader);
             leader.poll(context, &mut self.consensus);
             self.publication.poll_leader(context, &self.consensus);
             self.map_sender.poll(context, &leader.health);

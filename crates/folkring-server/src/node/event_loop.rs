@@ -221,7 +221,8 @@ impl EventLoop {
             if !context.map().is_local {
                 context.packet_loss_percent = self.loss.measure_loss().unwrap_or(0.0);
                 context.set_gauge("packet_loss_per_million", (context.packet_loss_percent * 1e4) as u64);
-                context.set_gauge(CONTENTION_GAUGE, self.contention.add_sample(Instant::now(), times));
+                context.stolen_percent = self.contention.add_sample(Instant::now(), times) as u8;
+                context.set_gauge(CONTENTION_GAUGE, context.stolen_percent.into());
             }
         }
         if let Some(usage) = read_process_usage(std::process::id()) {

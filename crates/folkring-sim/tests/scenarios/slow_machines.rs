@@ -128,6 +128,25 @@ fn jobs_without_a_majority_leave_machines_with_stolen_time_within_seconds() {
 }
 
 #[test]
+fn dead_node_is_replaced_although_no_leader_lasts_for_the_replacement_delay() {
+    let mut run = BudgetRun::new(40, 0.01);
+    let proxy = run.simulation.cluster.list_nodes(Role::Proxy)[0];
+    run.simulation.cluster.crash_node(proxy, folkring_sim::CrashKind::PowerLoss);
+    for _ in 0..8 {
+        let cluster = &mut run.simulation.cluster;
+        cluster.network.clear_faults();
+        inject_fault(
+            cluster,
+            cluster.hosts[&cluster.find_leader().unwrap()].machine_id,
+            Fault::SendDelayMs(20),
+        );
+        run.measure_traffic(5 * SECOND);
+    }
+    assert_eq!(get_counter(&run, "sequencer_handovers"), 8);
+    assert!(!run.simulation.cluster.map.nodes.contains_key(&proxy));
+}
+
+#[test]
 fn handover_pauses_clearing_for_a_few_round_trips() {
     let mut run = start_cluster(0);
     let cluster = &mut run.simulation.cluster;

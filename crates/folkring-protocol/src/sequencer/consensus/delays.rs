@@ -12,7 +12,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::delay::{COMPARISON_PERIOD, DelayMeter, SlownessDetector, estimate_loss_delay};
+use crate::delay::{COMPARISON_PERIOD, DelayMeter, SlownessDetector, estimate_host_delay};
 use crate::sequencer::membership::RaftId;
 use crate::{Action, Context, Instant, Message, NodeId};
 
@@ -128,7 +128,7 @@ impl Consensus {
         round_trips.sort_unstable();
         let farthest = round_trips.get(peers.len().saturating_sub(1) / 2);
         self.delays.quorum_delay =
-            farthest.map(|&delay| delay + estimate_saturation_delay(context) + estimate_loss_delay(context));
+            farthest.map(|&delay| delay + estimate_saturation_delay(context) + estimate_host_delay(context));
         let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);
         context.set_gauge("sequencer_quorum_delay_us", quorum_delay_us);
         if !self.is_leader() {

@@ -192,6 +192,11 @@ impl Consensus {
         }
     }
 
+    /// The voter to which this leader is handing over.
+    pub fn get_successor(&self) -> Option<NodeId> {
+        self.raft.lead_transferee.map(|successor| RaftId(successor).node_id())
+    }
+
     /// The voters that the others can elect without this one.
     pub(super) fn list_successors(&self) -> Vec<RaftId> {
         let get_flag =

@@ -17,7 +17,7 @@ const TOLERATED_PERCENT: u64 = 115;
 /// If the machines cannot carry the whole increase, it is reduced in this many steps.
 const INCREASE_STEP_COUNT: u64 = 8;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct DemandMeter {
     /// Of each gateway's process, at the end of the last period.
     request_counts: BTreeMap<NodeId, u64>,

@@ -1,7 +1,7 @@
 //! Repairs, grows and rebalances the cluster, by deriving the next map from the current one.
 //!
 //! All progress is recorded in the map, so a new leader continues where the last one stopped. The controller
-//! itself holds only timers, and these start again with each leader: after an outage of the whole cluster, no
+//! itself holds only timers, and these start again with each election: after an outage of the whole cluster, no
 //! node looks dead. Nothing is removed before its successor has caught up.
 
 mod commands;
@@ -75,7 +75,7 @@ impl Assessment {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Controller {
     /// Durations add one `health_interval` per run, so a pause of the leader does not count.
     silences: BTreeMap<NodeId, Duration>,

@@ -17,9 +17,11 @@ use crate::{ClusterMap, Context, MachineId, Role};
 pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(20);
 const MACHINES_PER_MOVE: usize = 100;
 const MIN_IMPROVEMENT_FACTOR: u32 = 3;
+/// A new map disturbs more than a new route does, so it must gain more.
+const MAP_CHANGE_COST: Duration = Duration::from_millis(1);
 
 /// Each with the machine's delay at the previous run.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct MachineDetectors(BTreeMap<MachineId, (SlownessDetector, Duration)>);
 
 impl MachineDetectors {
@@ -38,7 +40,9 @@ impl MachineDetectors {
         let write_gateways = map.layout().write_gateways.iter();
         let busy_delays =
             write_gateways.filter_map(|gateway| delays.get(&map.nodes.get(gateway)?.machine_id));
-        let typical_delay = compute_median(delays.values()).max(compute_median(busy_delays));
+        let typical_delay = compute_median(delays.values())
+            .max(compute_median(busy_delays))
+            .map(|delay| delay + MAP_CHANGE_COST);
         let period_count =
             context.settings.health_interval().div_duration_f64(COMPARISON_PERIOD).ceil() as u32;
         self.0.retain(|machine_id, _| delays.contains_key(machine_id));

@@ -10,6 +10,7 @@ use crate::sequencer::Completion;
 use crate::sequencer::consensus::Consensus;
 use crate::sequencer::controller::{self, Controller, Observations};
 use crate::sequencer::entry::EntryHeader;
+use crate::sequencer::health::HealthTable;
 use crate::{ClusterMap, Context, DiskLane, Message, NodeId, Pacer};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
@@ -70,6 +71,11 @@ impl Leader {
         if let Some(header) = header.filter(|_| consensus.can_propose()) {
             self.maintenance.change_index = self.propose_entry(context, consensus, header);
         }
+    }
+
+    /// The health reports, the controller and the slot loads.
+    pub fn get_transferable_state(&mut self) -> (&mut HealthTable, &mut Controller, &mut [u32]) {
+        (&mut self.health, &mut self.maintenance.controller, self.certifier.slot_loads_mut())
     }
 
     fn propose_periodic_entry(&mut self, context: &mut Context, consensus: &mut Consensus) {

@@ -319,7 +319,10 @@ fn proxy_leaves_a_slow_machine_and_only_its_gateways_reconnect() {
     for gateway in model.state.map.list_nodes(Role::Gateway).filter(|id| before.nodes.contains_key(id)) {
         let (old, new) = (&before.nodes[&gateway], &model.state.map.nodes[&gateway]);
         assert_eq!(new.log_sources[0], old.log_sources[0]);
-        assert_eq!(new.request_targets[0] != old.request_targets[0], old.request_targets[0] == proxy);
+        // The other gateways use the standby proxies, one of which has taken over.
+        if before.layout().write_gateways.contains(&gateway) {
+            assert_eq!(new.request_targets[0] != old.request_targets[0], old.request_targets[0] == proxy);
+        }
     }
 }
 
