@@ -70,6 +70,7 @@ pub struct OfferStore {
     oldest_revision: Revision,
     /// Open offers that have an expiry.
     expiries: BTreeSet<(UnixMillis, OfferId)>,
+    expiry_insert_count: u64,
     open_count: usize,
 }
 
@@ -107,6 +108,7 @@ impl Default for OfferStore {
             marks: VecDeque::new(),
             oldest_revision: Revision(0),
             expiries: BTreeSet::new(),
+            expiry_insert_count: 0,
             open_count: 0,
         }
     }
@@ -127,7 +129,7 @@ impl OfferStore {
         if offer_id <= table.last_id {
             return Err(InvariantError::IdNotAscending { offer_id, last_id: table.last_id });
         }
-        self.expiries.extend(get_expiry_key(&record));
+        self.expiries.extend(get_expiry_key(&record).inspect(|_| self.expiry_insert_count += 1));
         self.open_count += 1;
         table.append_record(record);
         Ok(())
@@ -151,7 +153,7 @@ impl OfferStore {
         record.undo_sequence = self.undo_log.save_edited_record(std::mem::replace(record, edited));
         if record.is_open() {
             *hash = hash.wrapping_add(record.compute_hash());
-            self.expiries.extend(get_expiry_key(record));
+            self.expiries.extend(get_expiry_key(record).inspect(|_| self.expiry_insert_count += 1));
         } else {
             self.closed_ids.push_item(offer_id);
             self.open_count -= 1;
@@ -242,6 +244,19 @@ impl OfferStore {
     /// Iterates over the open offers that have an expiry, in the order of `(expires_at, offer_id)`.
     pub fn list_expiries(&self, first: (UnixMillis, OfferId)) -> impl Iterator<Item = (UnixMillis, OfferId)> {
         self.expiries.range(first..).copied()
+    }
+
+    /// Like [`Self::list_expiries`], for the offers whose `expires_at` is at most `due_time`.
+    pub fn list_due_expiries(
+        &self,
+        due_time: UnixMillis,
+    ) -> impl DoubleEndedIterator<Item = (UnixMillis, OfferId)> {
+        self.expiries.range(..=(due_time, OfferId(u64::MAX))).copied()
+    }
+
+    /// The number of inserts and edits so far that left an offer with an `expires_at`.
+    pub fn expiry_insert_count(&self) -> u64 {
+        self.expiry_insert_count
     }
 
     fn assert_retained(&self, revision: Revision) {

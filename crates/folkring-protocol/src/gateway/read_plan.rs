@@ -13,7 +13,7 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 
 impl ScanItems {
     /// Returns the item count and the approximate size in bytes.
-    pub(super) fn measure(&self) -> (usize, usize) {
+    pub(crate) fn measure(&self) -> (usize, usize) {
         match self {
             Self::Offers(offers) => {
                 (offers.len(), offers.iter().map(|offer| 64 + 24 * offer.wants.len()).sum())

@@ -230,6 +230,7 @@ impl Shard {
         let is_map = matches!(batch.control, Some(Control::Map(_)));
         let previous_slots = is_map.then(|| self.replica.state.slots().required.clone());
         let transaction_count = self.replica.state.apply_batch(&batch)?;
+        context.background_budget.observe_batch(context.now, &batch);
         self.importer.observe_batch(&mut self.replica, &batch);
         if previous_slots.is_some_and(|slots| slots != self.replica.state.slots().required) {
             self.restart_subscription();
@@ -278,7 +279,7 @@ impl Shard {
             JobOutcome::History(outcome) => self.handle_history_outcome(context, is_active, outcome)?,
             JobOutcome::QueryRead(sender, reply) => {
                 self.reader.reading_count -= 1;
-                context.send_message(sender, reply?);
+                self.reader.finish_read(context, sender, reply?);
             }
             JobOutcome::Inspected(sequencer, reply) => {
                 self.inspection.finish_read();

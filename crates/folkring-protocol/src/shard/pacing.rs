@@ -2,6 +2,9 @@
 //!
 //! A flush or checkpoint at full speed takes the disk, and on a small machine the core, from the log. Its steps
 //! therefore follow the replica's write rate, with a slow minimum rate so that the task ends without load too.
+//! An urgent merge or checkpoint takes further steps from the [background budget](crate::background).
+
+use std::time::Duration;
 
 use super::state::ShardState;
 use crate::{Context, Instant};
@@ -13,6 +16,7 @@ const FLUSH_PERCENT: usize = 200;
 const DEFERRABLE_PERCENT: usize = 125;
 /// Bounds a step after a long pause, in multiples of `shard_step_count`.
 const MAX_STEP_MULTIPLE: usize = 64;
+const CPU_TIME_PER_ITEM: Duration = Duration::from_nanos(300);
 
 #[derive(Debug)]
 pub struct StepPacer {
@@ -51,7 +55,12 @@ impl StepPacer {
         let due_count = (state.history.insert_count() - self.insert_count) as usize * percent / 100;
         let is_slowed = self.is_deferrable && (self.is_deferred || due_count > 0);
         let interval = context.settings.shard_tick() / if is_slowed { 1 } else { MIN_STEPS_PER_TICK };
-        if !is_urgent
+        let is_budgeted = is_urgent && self.is_deferrable;
+        let is_immediate = is_urgent && (!is_budgeted || context.is_background_step_due());
+        if is_immediate && is_budgeted {
+            context.charge_background_step(CPU_TIME_PER_ITEM * step_count as u32);
+        }
+        if !is_immediate
             && due_count < step_count
             && self.last_step_at.is_some_and(|time| !context.is_due(time + interval))
         {

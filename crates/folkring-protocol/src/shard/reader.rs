@@ -1,6 +1,8 @@
 //! Schedules queries: each waits for its revision, and one poll executes a bounded amount of them.
+//! Bulk queries also wait for the [background budget](crate::background), and other queries pass them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use folkring_book::Revision;
 
@@ -9,25 +11,79 @@ use super::history::reader::ReadFailure;
 use super::history_jobs::HistoryOutcome;
 use super::query::QueryPlan;
 use super::replica::{JobOutcome, Replica};
-use crate::query::{Scan, ScanTable, ShardQuery, ShardReply};
-use crate::{Context, Instant, Message, NodeId};
+use crate::background::OVERDUE_SHARE_FACTOR;
+use crate::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
+use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 const MAX_PENDING_COUNT: usize = 4096;
 /// Validation shares the read lane, so few query jobs may be ahead of it.
 const MAX_READING_COUNT: usize = 4;
+const MAX_INTERACTIVE_ITEM_COUNT: u32 = 128;
+const MAX_STEP_ITEM_COUNT: u32 = 1024;
 
 struct PendingQuery {
     sender: NodeId,
     tag: u64,
     revision: Revision,
     query: ShardQuery,
-    deadline: Instant,
+    received_at: Instant,
+}
+
+/// A bulk query whose reply is not charged yet.
+#[derive(Clone, Copy)]
+struct BulkRead {
+    sender: NodeId,
+    tag: u64,
+    share_factor: u32,
 }
 
 #[derive(Default)]
 pub struct Reader {
     pending: VecDeque<PendingQuery>,
     pub reading_count: usize,
+    /// The one bulk query that may be on the disk. Its cost is known only afterwards.
+    bulk_read: Option<BulkRead>,
+}
+
+/// Whether `query` is part of a download, export, backup or copy, rather than a read that a user is waiting for.
+fn is_bulk_query(query: &ShardQuery) -> bool {
+    match query {
+        ShardQuery::Offers(offer_ids) => offer_ids.len() > MAX_INTERACTIVE_ITEM_COUNT as usize,
+        ShardQuery::Scan(Scan {
+            table: ScanTable::MemberOffers(_) | ScanTable::MemberFills(_),
+            limit,
+            ..
+        }) => *limit > MAX_STEP_ITEM_COUNT,
+        ShardQuery::Scan(Scan { limit, .. }) | ShardQuery::Receipts { limit, .. } => {
+            *limit > MAX_INTERACTIVE_ITEM_COUNT
+        }
+    }
+}
+
+/// The sender continues from the cursor or revision in the reply.
+fn limit_step(query: &mut ShardQuery) {
+    match query {
+        ShardQuery::Offers(_) | ShardQuery::Scan(Scan { table: ScanTable::OfferColumns, .. }) => {}
+        ShardQuery::Scan(Scan { limit, .. }) | ShardQuery::Receipts { limit, .. } => {
+            *limit = MAX_STEP_ITEM_COUNT.min(*limit)
+        }
+    }
+}
+
+/// The time to read, encode and send `reply`. The background budget corrects an error by the measured load.
+fn estimate_cpu_time(reply: &ShardReply) -> Duration {
+    let item_ns: usize = match reply {
+        ShardReply::Offers(offers) | ShardReply::Scan { items: ScanItems::Offers(offers), .. } => {
+            offers.iter().map(|offer| 400 + 30 * offer.wants.len()).sum()
+        }
+        ShardReply::Scan { items: ScanItems::Fills(fills), .. } => 1_000 * fills.len(),
+        ShardReply::Scan { items, .. } => 10 * items.measure().1,
+        ShardReply::Receipts { receipts, owner_fills, .. } => {
+            2_000 * receipts.len() + 1_000 * owner_fills.len()
+        }
+        _ => 0,
+    };
+    Duration::from_nanos(20_000 + item_ns as u64)
 }
 
 /// An upper bound of the offers that `query` visits, plus a fixed cost.
@@ -57,8 +113,17 @@ impl Reader {
             context.count_event("shard_queries_refused");
             return context.send_message(sender, Message::QueryReply { tag, reply: ShardReply::Unavailable });
         }
-        let deadline = context.now + context.settings.shard_wait_timeout();
-        self.pending.push_back(PendingQuery { sender, tag, revision, query, deadline });
+        self.pending.push_back(PendingQuery { sender, tag, revision, query, received_at: context.now });
+    }
+
+    /// Sends the reply that a disk job has read.
+    pub fn finish_read(&mut self, context: &mut Context, sender: NodeId, message: Message) {
+        if let Message::QueryReply { tag, reply } = &message
+            && let Some(read) = self.bulk_read.take_if(|read| (read.sender, read.tag) == (sender, *tag))
+        {
+            context.charge_background_step(estimate_cpu_time(reply) / read.share_factor);
+        }
+        context.send_message(sender, message);
     }
 
     /// A replica that is behind still answers for the revisions that it has applied, but only one that
@@ -70,18 +135,29 @@ impl Reader {
         is_trusted: bool,
         is_current: bool,
     ) {
+        // A job that fails, or needs the archive, ends without a reply.
+        self.bulk_read.take_if(|_| self.reading_count == 0);
         let (mut index, mut cost) = (0, 0);
         while let Some(pending) = self.pending.get(index) {
             if cost >= context.settings.shard_step_count {
                 return context.request_poll(context.now);
             }
             let is_applied = pending.revision <= replica.state.revision();
-            let is_refused = !is_trusted || !is_applied && !is_current || context.is_due(pending.deadline);
-            if !is_refused && (!is_applied || self.reading_count >= MAX_READING_COUNT) {
+            let deadline = pending.received_at + context.settings.shard_wait_timeout();
+            let is_refused = !is_trusted || !is_applied && !is_current || context.is_due(deadline);
+            let is_bulk = is_bulk_query(&pending.query);
+            // After a longer wait, the sender would repeat the query on another replica.
+            let max_pause =
+                context.settings.read_attempt_timeout().min(context.settings.shard_wait_timeout()) / 2;
+            let is_paused = is_bulk
+                && (self.bulk_read.is_some() || !context.is_background_step_due())
+                && !context.is_due(pending.received_at + max_pause);
+            if !is_refused && (!is_applied || is_paused || self.reading_count >= MAX_READING_COUNT) {
                 index += 1;
                 continue;
             }
-            let Some(PendingQuery { sender, tag, revision, query, .. }) = self.pending.remove(index) else {
+            let Some(PendingQuery { sender, tag, revision, mut query, .. }) = self.pending.remove(index)
+            else {
                 break;
             };
             if is_refused {
@@ -92,10 +168,23 @@ impl Reader {
             if matches!(query, ShardQuery::Scan(Scan { table: ScanTable::Backup, .. })) {
                 replica.retention.pin_revision(context, &replica.state, revision);
             }
+            limit_step(&mut query);
             cost += estimate_cost(&query);
+            let middle_revision =
+                replica.state.offers.oldest_revision().0.midpoint(replica.state.revision().0);
+            let share_factor = if revision.0 < middle_revision { OVERDUE_SHARE_FACTOR } else { 1 };
             match replica.state.plan_query(revision, query, &context.settings) {
-                QueryPlan::Reply(reply) => context.send_message(sender, Message::QueryReply { tag, reply }),
-                QueryPlan::Read(lane, history, read_reply) => {
+                QueryPlan::Reply(reply) => {
+                    if is_bulk {
+                        context.charge_background_step(estimate_cpu_time(&reply) / share_factor);
+                    }
+                    context.send_message(sender, Message::QueryReply { tag, reply });
+                }
+                QueryPlan::Read(mut lane, history, read_reply) => {
+                    if is_bulk {
+                        self.bulk_read.get_or_insert(BulkRead { sender, tag, share_factor });
+                        lane = DiskLane::Background;
+                    }
                     self.reading_count += 1;
                     replica.run_job(context, lane, move || match read_reply(&history) {
                         Ok(reply) => JobOutcome::QueryRead(sender, Ok(Message::QueryReply { tag, reply })),

@@ -1,6 +1,7 @@
 //! Shard replicas against a scripted log, compared with a model that keeps everything.
 
 mod archive;
+mod background;
 mod cluster;
 mod generator;
 mod movement;
