@@ -8,7 +8,6 @@ use folkring_protocol::{
     Action, DiskJob, DiskLane, Instant, NodeId,
     gateway::{PageKey, ReadRequest},
     query::ScanTable,
-    status::CONTENTION_GAUGE,
 };
 use rand::RngExt;
 
@@ -122,12 +121,8 @@ impl Cluster {
     }
 
     fn poll_node(&mut self, node_id: NodeId) {
-        let Host { role, machine_id, .. } = self.hosts[&node_id];
-        let contention_percent = self.contention_percents.get(&machine_id).copied();
+        let Host { role, .. } = self.hosts[&node_id];
         let process = self.update_clocks(node_id);
-        if let Some(percent) = contention_percent {
-            process.node.context.set_gauge(CONTENTION_GAUGE, percent);
-        }
         process.poll_time = Microseconds::MAX;
         self.run_front_end(node_id);
         let process = self.get_process(node_id);
@@ -176,7 +171,8 @@ impl Cluster {
 
     fn schedule_disk_event(&mut self, node_id: NodeId, event: Event) {
         let delay = self.random.random_range(1..=self.config.maximum_disk_latency / 2);
-        self.schedule_event(delay, node_id, event);
+        let added_delay = self.disk_delays.get(&self.hosts[&node_id].machine_id).unwrap_or(&0) / 2;
+        self.schedule_event(delay + added_delay, node_id, event);
     }
 
     /// The completion is a later event, so a crash can come between a job's effect and its report.

@@ -112,8 +112,8 @@ pub struct Cluster {
     /// The newest map that any node has saved.
     pub map: Arc<ClusterMap>,
     pub clock_offsets_ms: BTreeMap<MachineId, i64>,
-    /// What each machine reports to the controller. Its nodes do not run more slowly.
-    pub contention_percents: BTreeMap<MachineId, u64>,
+    /// Added to each disk job of a machine.
+    pub disk_delays: BTreeMap<MachineId, Microseconds>,
     /// Other nodes are infinitely fast.
     pub cpu_costs: BTreeMap<NodeId, CpuCost>,
     pub log: CommittedLog,
@@ -153,7 +153,7 @@ impl Cluster {
             hosts: BTreeMap::new(),
             map: map.clone(),
             clock_offsets_ms: BTreeMap::new(),
-            contention_percents: BTreeMap::new(),
+            disk_delays: BTreeMap::new(),
             cpu_costs: BTreeMap::new(),
             log: CommittedLog::default(),
             archive: Arc::default(),

@@ -73,7 +73,7 @@ impl Cluster {
         *self.archive.is_unreachable.lock() = false;
         self.release_held_messages();
         self.clock_offsets_ms.clear();
-        self.contention_percents.values_mut().for_each(|percent| *percent = 0);
+        self.disk_delays.clear();
         for node_id in self.hosts.keys().copied().collect::<Vec<_>>() {
             self.hosts[&node_id].disk.clear_pending_failures();
             self.hosts[&node_id].disk.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);

@@ -7,6 +7,8 @@ use folkring_sim::{BudgetRun, Cluster, MILLISECOND, Microseconds, SECOND, Simula
 
 use crate::slow_nodes::{count_lagging_gateways, get_counter};
 
+const MACHINE_COUNT: usize = 40;
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     SendDelayMs(u64),
@@ -14,23 +16,26 @@ enum Fault {
     /// The share of its undisturbed traffic, in both directions together, that the machine can send.
     Bandwidth(f64),
     StolenShare(f64),
+    DiskDelayMs(u64),
 }
 
-const FAULTS: [Fault; 5] = [
+const FAULTS: [Fault; 6] = [
     Fault::SendDelayMs(20),
     Fault::SendDelayMs(60),
     Fault::PacketLoss(0.03),
     Fault::Bandwidth(0.3),
     Fault::StolenShare(0.5),
+    // A sync at 15 IOPS.
+    Fault::DiskDelayMs(600),
 ];
 
-fn start_cluster(seed: u64) -> BudgetRun {
+fn start_cluster(seed: u64, machine_count: usize) -> BudgetRun {
     let mut config = SimulationConfig {
         seed,
         maximum_network_latency: 1_500,
         maximum_disk_latency: 2 * MILLISECOND,
         maximum_poll_delay: 300,
-        ..BudgetRun::build_config(40)
+        ..BudgetRun::build_config(machine_count)
     };
     config.settings.batch_interval_us = 5_000;
     BudgetRun::from_simulation(Simulation::new(config), 0.1)
@@ -47,6 +52,7 @@ fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
     match fault {
         Fault::SendDelayMs(delay_ms) => _ = network.machine_delays.insert(machine_id, delay_ms * MILLISECOND),
         Fault::PacketLoss(probability) => cluster.set_packet_loss(machine_id, probability),
+        Fault::DiskDelayMs(delay_ms) => _ = cluster.disk_delays.insert(machine_id, delay_ms * MILLISECOND),
         Fault::Bandwidth(share) => {
             network.limit_bandwidth(machine_id, network.traffic[&machine_id].byte_count as f64 * 8e-6 * share)
         }
@@ -59,7 +65,7 @@ fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
 /// Requires that from 2 s after each fault, every second's p99 is within twice that before it, and no feed lags.
 fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: usize) {
     for (seed, fault) in (0..).zip(FAULTS) {
-        let mut run = start_cluster(seed);
+        let mut run = start_cluster(seed, MACHINE_COUNT);
         let quiet_p99 = measure_p99(&mut run);
         let cluster = &mut run.simulation.cluster;
         let spec = cluster.map.nodes[&select_node(cluster)].clone();
@@ -107,7 +113,8 @@ fn slow_storage_machine_is_outvoted() {
 
 #[test]
 fn jobs_without_a_majority_leave_machines_with_stolen_time_within_seconds() {
-    let mut run = start_cluster(0);
+    // A smaller cluster has no standby proxy.
+    let mut run = start_cluster(0, 100);
     let quiet_p99 = measure_p99(&mut run);
     let list_exposed_nodes = |cluster: &Cluster| {
         let mut proxies = cluster.list_nodes(Role::Proxy);
@@ -148,7 +155,7 @@ fn dead_node_is_replaced_although_no_leader_lasts_for_the_replacement_delay() {
 
 #[test]
 fn handover_pauses_clearing_for_a_few_round_trips() {
-    let mut run = start_cluster(0);
+    let mut run = start_cluster(0, MACHINE_COUNT);
     let cluster = &mut run.simulation.cluster;
     inject_fault(cluster, cluster.hosts[&cluster.find_leader().unwrap()].machine_id, Fault::SendDelayMs(6));
     let [latency_before, latency_during] = [0, 1].map(|expected_handover_count| {
@@ -169,7 +176,7 @@ const SWITCH_COUNTERS: [&str; 3] =
 #[test]
 fn distant_failure_domains_cost_at_most_four_round_trips_and_cause_no_switch() {
     for round_trip in [2 * MILLISECOND, 20 * MILLISECOND] {
-        let mut run = start_cluster(0);
+        let mut run = start_cluster(0, MACHINE_COUNT);
         let quiet_p99 = measure_p99(&mut run);
         let Cluster { map, network, .. } = &mut run.simulation.cluster;
         for (&sender, machine) in &map.machines {
@@ -186,7 +193,7 @@ fn distant_failure_domains_cost_at_most_four_round_trips_and_cause_no_switch() {
 #[test]
 fn roles_stay_when_all_machines_are_slow() {
     for (fault, max_counts) in [(Fault::SendDelayMs(20), [0; 3]), (Fault::StolenShare(0.3), [1, 10, 10])] {
-        let mut run = start_cluster(0);
+        let mut run = start_cluster(0, MACHINE_COUNT);
         let cluster = &mut run.simulation.cluster;
         cluster.map.clone().machines.keys().for_each(|&machine_id| inject_fault(cluster, machine_id, fault));
         run.measure_traffic(10 * SECOND);
