@@ -215,6 +215,8 @@ pub enum Message {
     },
     /// Replica to machine log: a request waits for the next slices.
     RequestPromptDelivery,
+    /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
+    Durability(crate::certification::Durability),
 }
 
 impl Message {

@@ -92,8 +92,6 @@ define_settings! {
     // Sequencer.
     /// A follower that has not heard the leader for this long may campaign.
     election_timeout_ms: u64 = 320 => election_timeout(from_millis);
-    /// How long the leader delays committed verdicts for their shards, to save the proxy a second round.
-    verdict_hold_timeout_ms: u64 = 25 => verdict_hold_timeout(from_millis);
     /// A shard whose majority takes longer than this to sync a committed revision refuses new writes.
     fence_timeout_ms: u64 = 2_000 => fence_timeout(from_millis);
     /// Above this log rate, the leader sends each entry only once, to a chain of followers.
@@ -157,7 +155,6 @@ impl Settings {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
             single_chain_bytes_per_s: 13 << 20,
-            verdict_hold_timeout_ms: 60,
             min_in_flight_requests: 64,
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,

@@ -28,6 +28,7 @@ const REMOVED_SETTINGS: &[&str] = &[
     "route_return_delay_ms",
     "tick_step_transactions_per_s",
     "permanent_ids_per_shard",
+    "verdict_hold_timeout_ms",
 ];
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -91,13 +92,12 @@ impl ClusterConfig {
 
 /// Any other timeout or bound of 0 would stop the cluster or make it forget at once, not remove a limit.
 fn is_zero_allowed(setting_name: &str) -> bool {
-    const OPTIONAL_SETTINGS: [&str; 6] = [
+    const OPTIONAL_SETTINGS: &[&str] = &[
         "proxy_cache_bytes",
         "disk_reserve_bytes",
         "id_filter_bytes",
         "sequencer_reserved_bytes",
         "stale_filter_entries",
-        "verdict_hold_timeout_ms",
     ];
     setting_name.ends_with("_us")
         || OPTIONAL_SETTINGS.contains(&setting_name)

@@ -118,7 +118,6 @@ impl SimulationConfig {
             max_proxy_requests: [16, 1_000],
             cancel_all_chunk_size: [1, 2],
             election_timeout_ms: [250],
-            verdict_hold_timeout_ms: [0, 200],
             fence_timeout_ms: [300],
             single_chain_bytes_per_s: [0, 2_000],
             window_entries: [32, 64],

@@ -75,6 +75,8 @@ pub struct Proxy {
     /// Of the newest verdicts. Their durability says nothing about a transaction that an earlier generation lost.
     generation: LogGeneration,
     commit_revision: Revision,
+    /// The leader returns every validation from before this revision.
+    term_start_revision: Revision,
     /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
     earlier_commit_revisions: [Revision; 2],
     lag_pacer: Pacer,
@@ -99,6 +101,7 @@ impl Proxy {
             grant: None,
             generation: LogGeneration::default(),
             commit_revision: Revision(0),
+            term_start_revision: Revision(0),
             earlier_commit_revisions: Default::default(),
             lag_pacer: Pacer::default(),
             durability_pacer: Pacer::default(),
@@ -173,12 +176,13 @@ impl Proxy {
         self.start_attempt(context, request, needs_read_revision);
     }
 
-    fn start_attempt(&mut self, context: &mut Context, request: Request, needs_read_revision: bool) {
+    fn start_attempt(&mut self, context: &mut Context, mut request: Request, needs_read_revision: bool) {
         if context.now >= request.deadline {
             self.refuse_request(context, request, Refusal::Unavailable);
         } else if needs_read_revision {
             self.submitter.open_batch(context).readers.push(request);
         } else {
+            request.min_revision = request.min_revision.max(self.term_start_revision);
             self.unvalidated.push(request);
         }
     }
@@ -236,9 +240,7 @@ impl Proxy {
     /// The replicas may still lack the entries that `leader` inherited, and it would return the whole backlog.
     fn handle_term_start(&mut self, context: &mut Context, leader: NodeId, term: u64, revision: Revision) {
         self.submitter.observe_leader(context, leader, term, leader);
-        for request in self.submitter.abandoned.iter_mut().flat_map(|batch| &mut batch.writers) {
-            request.min_revision = request.min_revision.max(revision);
-        }
+        self.term_start_revision = self.term_start_revision.max(revision);
     }
 
     fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
@@ -374,6 +376,11 @@ impl RoleMachine for Proxy {
                 }
             }
             Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::Durability(durability)
+                if LogGeneration::from_map_version(durability.map_version) == self.generation =>
+            {
+                self.responder.update_durability(context, durability)
+            }
             Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
             Message::TermStarted { term, revision } => {
                 self.handle_term_start(context, from, term, revision);

@@ -1,9 +1,9 @@
 //! Machine logs sync an entry while Raft commits it, and report for their replicas.
 
-use folkring_book::WriteResult;
+use folkring_book::{Operation, WriteResult};
 use folkring_protocol::machine_log::find_machine_log;
 use folkring_protocol::{Message, Role};
-use folkring_sim::{BudgetRun, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_sim::{BudgetRun, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 
@@ -88,6 +88,30 @@ fn no_single_follower_delays_a_write() {
             assert!(latency < 15 * MILLISECOND, "latency is {latency} us without follower {follower}");
             fixture.cluster.set_paused(follower, false);
         }
+    });
+}
+
+#[test]
+fn result_waits_at_most_one_tick_for_a_shard_that_it_does_not_touch() {
+    run_configured_scenario(configure_two_groups, |fixture| {
+        fixture.run_for(SECOND);
+        for replica in fixture.get_replicas() {
+            let machine_log = find_machine_log(&fixture.cluster.map, replica).unwrap();
+            fixture.cluster.set_disk_stalled(machine_log, true);
+            fixture.cluster.set_disk_stalled(replica, true);
+        }
+        let gateway = fixture.gateways[0];
+        let [stalled, unrelated] = [0, 3].map(|offer_index| {
+            let operation = Operation::Post(Workload::create_terms(fixture.offers[offer_index].member_id, 1));
+            let request = fixture.workload.create_request(operation);
+            fixture.submit_write(&request, Some(gateway))
+        });
+        fixture.run_for(15 * MILLISECOND);
+        assert_eq!(
+            [stalled, unrelated].map(|index| fixture.clients.get_result(index).is_some()),
+            [false, true]
+        );
+        fixture.assert_branch_reached("sequencer_verdict_hold_timeouts");
     });
 }
 

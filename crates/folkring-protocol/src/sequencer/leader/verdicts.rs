@@ -1,4 +1,7 @@
-//! Holds verdicts until their entry commits, and then briefly until their shards are durable.
+//! Holds verdicts until their entry commits, and then for at most one tick until their shards are durable.
+//!
+//! The wait saves a message to the proxy, and another to each gateway. It is short because the batch's rejections and
+//! reads do not depend on those shards. After it, the proxy holds the commits, and the durability follows separately.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -54,6 +57,8 @@ impl PendingVerdicts {
 pub(super) struct VerdictQueue {
     uncommitted: VecDeque<PendingVerdicts>,
     committed: Vec<PendingVerdicts>,
+    /// Batches whose verdicts have left before their shards were durable.
+    released: Vec<PendingVerdicts>,
 }
 
 impl VerdictQueue {
@@ -94,13 +99,24 @@ impl VerdictQueue {
             tracker.record_commit(&pending.shard_revisions);
             self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
         }
+        self.released.retain(|pending| {
+            let is_durable = tracker.is_durable(&pending.shard_revisions);
+            if is_durable {
+                entry_latency = Some(context.now.duration_since(pending.proposed_at));
+                context.send_message(pending.name.proxy, Message::Durability(tracker.durability().clone()));
+            }
+            // After this time the proxy's own polls suffice.
+            !is_durable && context.now < pending.queued_at + context.settings.stream_timeout()
+        });
         self.committed.retain_mut(|pending| {
             // During a handover the proxy does the waiting, because it would have to repeat a batch without verdicts.
             if consensus.can_propose() && !tracker.is_durable(&pending.shard_revisions) {
-                if !context.is_due(pending.queued_at + context.settings.verdict_hold_timeout()) {
+                if !context.is_due(pending.queued_at + context.get_tick_length()) {
                     return true;
                 }
                 context.count_event("sequencer_verdict_hold_timeouts");
+                let shard_revisions = std::mem::take(&mut pending.shard_revisions);
+                self.released.push(PendingVerdicts { shard_revisions, verdicts: Bytes::new(), ..*pending });
             }
             pending.finish_stage(context, Stage::Durability);
             entry_latency = Some(context.now.duration_since(pending.proposed_at));

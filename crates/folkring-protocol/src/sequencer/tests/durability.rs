@@ -29,7 +29,7 @@ fn run_without_first_shard(group: &mut Group, post_count: usize) {
 
 #[test]
 fn verdicts_wait_for_a_majority_of_the_touched_shard() {
-    let mut group = Group::start(3, Settings { verdict_hold_timeout_ms: 10_000, ..build_settings() });
+    let mut group = Group::start(3, Settings { batch_interval_us: 10_000_000, ..build_settings() });
     let replicas = group.map.shards[0].replicas;
     assert_eq!(group.post_offer(0, 0), None);
     group.report_durable(0, &[replicas[0], replicas[0]]);
@@ -45,6 +45,17 @@ fn verdicts_wait_for_a_majority_of_the_touched_shard() {
     group.send_message(0, Message::Durable(vec![emptied]));
     let read = group.build_certify(0, Vec::new());
     assert_eq!(group.call_certify(0, read).unwrap().durability.shard_revisions[0], Revision(0));
+}
+
+#[test]
+fn durability_follows_verdicts_that_did_not_wait_for_it() {
+    let mut group = Group::start(3, build_settings());
+    assert_eq!(group.post_offer(0, 0).unwrap().durability.shard_revisions[0], Revision(0));
+    group.report_durable(0, &group.map.clone().shards[0].replicas);
+    group.run_for(1);
+    assert!(
+        matches!(&group.replies[..], [Message::Durability(durability)] if durability.shard_revisions[0] == Revision(1))
+    );
 }
 
 #[test]
@@ -82,7 +93,7 @@ fn validation_that_is_ahead_of_the_log_or_on_a_fork_is_repeated() {
 
 #[test]
 fn fenced_shard_refuses_writes_and_a_duplicate_of_a_refused_batch_never_commits() {
-    let mut group = Group::start(3, build_settings());
+    let mut group = Group::start(3, Settings { batch_interval_us: 25_000, ..build_settings() });
     assert_eq!(get_refusal(group.post_offer(0, 0)), None);
     run_without_first_shard(&mut group, 100);
     let refused = group.build_post(0, 0);
