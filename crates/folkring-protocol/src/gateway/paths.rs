@@ -32,6 +32,8 @@ pub(super) struct Paths {
     /// When each target last returned a response that required the leader, or waited for an election.
     progress_times: FxHashMap<NodeId, Instant>,
     search: Option<Search>,
+    /// The target that the selector has just left.
+    pub(super) abandoned_target: Option<NodeId>,
 }
 
 pub(super) fn get_origin(context: &Context) -> Origin {
@@ -129,7 +131,7 @@ impl Paths {
         let previous_index = selector.get_current_index(targets);
         let probed = selector.poll(context, targets, "gateway_slow_path_switches");
         if selector.get_current_index(targets) != previous_index {
-            self.failover_count = 0;
+            (self.failover_count, self.abandoned_target) = (0, Some(targets[previous_index]));
         }
         send_probes(context, probed.into_iter().flatten(), selector.tag());
         let Some(Search { pacer, rounds: [replies, previous_round] }) = &mut self.search else { return };

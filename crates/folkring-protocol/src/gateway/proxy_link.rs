@@ -1,6 +1,6 @@
 //! The gateway's tasks in flight: paced batches to one proxy, and resends of those that get no response.
 //!
-//! Tasks are resent when [`Paths`] leaves a silent or closed path, but not when it leaves a slow one.
+//! Tasks are resent when [`Paths`] leaves a silent or closed path, or a slow one that has a backlog.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -182,6 +182,13 @@ impl ProxyLink {
 
     pub(super) fn probe_paths(&mut self, context: &mut Context) {
         self.paths.poll(context, self.sent.is_empty());
+        let is_overdue = |task: &SentTask| context.now >= task.sent_at + context.settings.proxy_timeout();
+        if let Some(target) = self.paths.abandoned_target.take()
+            && self.sent.values().any(|task| task.target == target && is_overdue(task))
+        {
+            self.resend_tasks_of(context, target, true);
+            context.request_poll(context.now);
+        }
     }
 
     fn resend_tasks_of(&mut self, context: &mut Context, target: NodeId, may_have_run: bool) {
