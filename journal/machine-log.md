@@ -27,6 +27,18 @@ In the simulator with 3 proxies and 2 groups, the leader has 2,128 messages/s at
 now travel with the next append. The price is that feeds, caches and replicas see a commit up to one tick later. The fourth follower's
 response would be one more, and is sent once per 25 ms.
 
+## The first real run
+
+On 100 one-core servers, the first version had a p50/p99 of 20.1/39.7 ms, after 27.1/50.4 for the previous build. These are single runs,
+and the builds may differ in more than the machine log. The `durability` stage fell from 7.2 to 3.8 ms at the median, where the skeleton
+has about 1.2. Feed lag rose from 24/48 to 28/58 ms, which the deferred commit notices would explain. The leader had 23 packets per entry,
+pure TCP acknowledgements included. Two changes followed, and neither has been measured alone:
+
+- A report was about 45 bytes per replica, and Linux acknowledges at once when more than one segment is unacknowledged. Between full reports,
+  which go every 100 ms, a machine now sends one position and a hash of the rest, about 22 bytes.
+- Replicas could receive an entry while the next one was being synced, and then competed with its report for the core. They now wait for
+  that sync, for up to half a tick.
+
 ## Decisions
 
 These were compared by reasoning. Only the chosen ones were built.
@@ -37,6 +49,7 @@ These were compared by reasoning. Only the chosen ones were built.
 | Does a restarted replica read the machine log's disk? | No. It cannot serve without a leader, and the sequencers keep its log from its own `resume_index`. No uncommitted entry can then reach it. | A second catch-up path |
 | What happens to a dead replica's slices? | At most one second of them stays, and is copied to the end of the log when that is truncated | Dropping them: they were acknowledged, and the replica would later claim an intact disk |
 | How does a map change the slots? | The machine log stores no map, so its chain breaks there, and replicas sync a map at once | Tracking every replica's slots and imports in the machine log |
+| How long do verdicts wait for their shards? | One tick. The durability then follows in its own message. | 60 ms, which delayed the batch's rejections and reads. No wait at all, which doubles the proxies' messages. |
 | Where does the sync run? | On the disk thread. On one core, both threads preempt the replicas. | In the event loop. It saves two wakeups, but validations pass through this process and would wait for each sync. |
 
 ## Terms

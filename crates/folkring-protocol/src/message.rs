@@ -215,6 +215,8 @@ pub enum Message {
     },
     /// Replica to machine log: a request waits for the next slices.
     RequestPromptDelivery,
+    /// Machine log to sequencer: the short form of `Durable`.
+    Synced(crate::stream::ShortReport),
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
 }

@@ -45,6 +45,7 @@ pub struct HostedNode {
     /// When each unanswered validation part was sent to a target, by round and replica.
     validation_times: BTreeMap<(BatchName, NodeId), u64>,
     /// The last report of each replica on a target.
+    report_expander: folkring_protocol::stream::ReportExpander,
     durable_revisions: BTreeMap<NodeId, Revision>,
 }
 
@@ -105,6 +106,7 @@ impl HostedNode {
             requests: build_generator(Role::Gateway)
                 .map(|generator| (generator, layout.list_request_targets(node_id))),
             validation_times: BTreeMap::new(),
+            report_expander: Default::default(),
             durable_revisions: BTreeMap::new(),
             driver,
         })
@@ -172,21 +174,24 @@ impl HostedNode {
             {
                 return;
             }
-            self.measure_target_message(target, &message);
+            self.measure_target_message(target, from, &message);
         }
         self.deliver_message(from, message);
     }
 
-    fn measure_target_message(&mut self, target: MachineId, message: &Message) {
+    fn measure_target_message(&mut self, target: MachineId, from: NodeId, message: &Message) {
         let (now_us, mut measurements) = (self.node.context.now.0, self.driver.measurements.lock());
         match message {
-            Message::FromPublisher(PublisherMessage::Batches { batches, .. }) => {
+            Message::FromPublisher(
+                PublisherMessage::Batches { batches, .. } | PublisherMessage::Tail { batches, .. },
+            ) => {
                 for CommittedBatch { previous, position, transactions, .. } in batches {
                     measurements.record_progress(target, previous.revision, position.revision, now_us);
                     measurements.record_publication(position.revision, transactions.len(), now_us);
                 }
             }
-            Message::Durable(reports) => {
+            Message::Durable(_) | Message::Synced(_) => {
+                let reports = self.report_expander.list_reports(&self.driver.layout.map, from, message);
                 for report in
                     reports.iter().filter(|report| self.driver.layout.find_target(report.replica).is_some())
                 {
@@ -221,7 +226,9 @@ impl HostedNode {
                 self.candidates.iter_mut().for_each(|source| source.observe_verdicts(batch.name))
             }
             _ if self.has_full_log => {}
-            Message::FromPublisher(PublisherMessage::Batches { batches, .. })
+            Message::FromPublisher(
+                PublisherMessage::Batches { batches, .. } | PublisherMessage::Tail { batches, .. },
+            )
             | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => {
                 for batch in batches {
                     batch.transactions = Default::default();
@@ -315,7 +322,9 @@ impl HostedNode {
 
     fn send_message(&mut self, to: NodeId, message: Message) {
         let context = &self.node.context;
-        if let Message::FromPublisher(PublisherMessage::Batches { batches, .. }) = &message
+        if let Message::FromPublisher(
+            PublisherMessage::Batches { batches, .. } | PublisherMessage::Tail { batches, .. },
+        ) = &message
             && context.get_own_spec().is_some_and(|spec| spec.role == Role::Sequencer)
         {
             self.driver.has_leader.store(true, Ordering::Relaxed);

@@ -53,8 +53,10 @@ pub struct MachineLog {
     store: SliceStore,
     replicas: LocalReplicas,
     route: ReportRoute,
-    /// The last committed entry had several transactions.
+    /// The last committed entry had several transactions, and the replicas have not received it.
     is_busy: bool,
+    /// Since when its delivery has waited only for a write.
+    held_since: Instant,
     prompt_until: Instant,
     next_delivery_at: Instant,
 }
@@ -67,6 +69,7 @@ impl MachineLog {
             replicas: LocalReplicas::default(),
             route: ReportRoute::default(),
             is_busy: false,
+            held_since: Instant::NEVER,
             prompt_until: Instant::default(),
             next_delivery_at: Instant::default(),
         })
@@ -103,17 +106,20 @@ impl MachineLog {
         }
     }
 
-    /// Under load, replicas run less often, and preferably not while a report waits for the disk.
+    /// Under load, replicas run less often, and after the report rather than while it waits for the disk.
     fn is_delivery_due(&mut self, context: &mut Context) -> bool {
-        if !self.is_busy || context.now < self.prompt_until {
+        if !self.is_busy {
             return true;
         }
-        let tick_length = context.get_tick_length();
-        let delay = if self.store.is_writing() { tick_length } else { Duration::ZERO };
-        let is_due = context.is_due(self.next_delivery_at + delay);
+        if context.now >= self.prompt_until && !context.is_due(self.next_delivery_at) {
+            return false;
+        }
+        self.held_since = self.held_since.min(context.now);
+        let is_due =
+            !self.store.is_writing() || context.is_due(self.held_since + context.get_gather_timeout());
         if is_due {
-            self.is_busy = false;
-            self.next_delivery_at = context.now + MIN_DELIVERY_INTERVAL.max(tick_length * 2);
+            (self.is_busy, self.held_since) = (false, Instant::NEVER);
+            self.next_delivery_at = context.now + MIN_DELIVERY_INTERVAL.max(context.get_tick_length() * 2);
         }
         is_due
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::store::SliceStore;
 use crate::batch::Position;
 use crate::map::LogSource;
-use crate::stream::{DurableReport, ReportRepeater};
-use crate::{Context, Instant, Message, NodeId};
+use crate::stream::{DurableReport, ReportRepeater, ShortReport};
+use crate::{Context, Instant, Message, NodeId, Role};
 
 /// A replica is not covered if it has been silent, or has not saved a slice, for this many `shard_tick`s.
 const MAX_LAG_TICK_COUNT: u32 = 10;
@@ -24,14 +24,17 @@ struct LocalReplica {
 #[derive(Default)]
 pub(super) struct LocalReplicas {
     replicas: BTreeMap<NodeId, LocalReplica>,
-    has_changed: bool,
+    has_new_report: bool,
+    /// The recipient and the condition hash of the last `Durable`, and until when short reports refer to it.
+    last_full_report: (NodeId, u32),
+    short_until: Instant,
     repeater: ReportRepeater,
 }
 
 impl LocalReplicas {
     pub fn record_report(&mut self, context: &Context, report: DurableReport) {
         let previous = self.replicas.get(&report.replica);
-        self.has_changed |= previous.is_none_or(|previous| !previous.report.has_same_condition(&report));
+        self.has_new_report = true;
         let reported = previous.map(|previous| previous.reported).unwrap_or_default();
         self.replicas
             .insert(report.replica, LocalReplica { report, heard_at: context.now, reported, covered: None });
@@ -61,25 +64,42 @@ impl LocalReplicas {
     pub fn send_reports(&mut self, context: &mut Context, store: &SliceStore, recipient: NodeId) {
         let timeout = context.settings.shard_tick() * MAX_LAG_TICK_COUNT;
         self.replicas.retain(|_, replica| context.now < replica.heard_at + timeout);
+        let mut has_advanced = false;
         for replica in self.replicas.values_mut() {
             let position = replica.find_durable_position(store);
-            self.has_changed |= std::mem::replace(&mut replica.reported, position) != position;
+            has_advanced |= std::mem::replace(&mut replica.reported, position) != position;
         }
+        let incarnation = context.incarnation;
+        let build_reports = || {
+            Vec::from_iter(self.replicas.values().map(|LocalReplica { report, reported, .. }| {
+                DurableReport {
+                    // A new process of either node may have an older disk.
+                    incarnation: report.incarnation.wrapping_add(incarnation),
+                    ..report.with_position(*reported)
+                }
+            }))
+        };
+        let has_new_condition = std::mem::take(&mut self.has_new_report)
+            && ShortReport::hash_conditions(&build_reports()) != self.last_full_report.1;
         if self.replicas.is_empty()
-            || !self.repeater.try_send(context, recipient, std::mem::take(&mut self.has_changed))
+            || !self.repeater.try_send(context, recipient, has_advanced || has_new_condition)
         {
             return;
         }
-        let reports = self.replicas.values().map(|LocalReplica { report, reported, .. }| DurableReport {
-            // A new process of either node may have an older disk.
-            incarnation: report.incarnation.wrapping_add(context.incarnation),
-            durable_index: reported.index,
-            durable_revision: reported.revision,
-            durable_hash: reported.hash,
-            ..*report
-        });
-        let message = Message::Durable(reports.collect());
-        context.send_message(recipient, message);
+        let reports = build_reports();
+        let (condition_hash, position) = (ShortReport::hash_conditions(&reports), reports[0].get_position());
+        let is_short = has_advanced
+            && context.now < self.short_until
+            && self.last_full_report == (recipient, condition_hash)
+            && reports.iter().all(|report| report.get_position() == position)
+            && context.map().nodes.get(&recipient).is_some_and(|spec| spec.role == Role::Sequencer);
+        if is_short {
+            return context
+                .send_message(recipient, Message::Synced(ShortReport { condition_hash, position }));
+        }
+        self.last_full_report = (recipient, condition_hash);
+        self.short_until = context.now + context.settings.shard_tick();
+        context.send_message(recipient, Message::Durable(reports));
     }
 }
 

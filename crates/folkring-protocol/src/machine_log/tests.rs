@@ -7,7 +7,7 @@ use folkring_storage::{FileSystem, MemoryFileSystem};
 use super::*;
 use crate::batch::Position;
 use crate::gateway::tests::build_context;
-use crate::stream::{CommittedTerms, DurableReport, PublisherMessage, SubscriberMessage};
+use crate::stream::{CommittedTerms, DurableReport, PublisherMessage, ReportExpander, SubscriberMessage};
 use crate::{Action, Settings};
 
 /// `previous_branch` and `branch` distinguish the hashes of conflicting logs.
@@ -30,6 +30,7 @@ struct Fixture {
     replicas: [NodeId; 2],
     subscription_id: u64,
     reports: Vec<DurableReport>,
+    expander: ReportExpander,
 }
 
 impl Fixture {
@@ -45,8 +46,16 @@ impl Fixture {
         let file_system: Arc<dyn FileSystem> = disk.clone();
         let config = NodeConfig { node_id, map, settings, file_system, seed: 0, is_first_start: false };
         let node = MachineLog::open(&mut context, &config).unwrap();
-        let mut fixture =
-            Self { node, context, disk, leader, replicas, subscription_id: 0, reports: Vec::new() };
+        let mut fixture = Self {
+            node,
+            context,
+            disk,
+            leader,
+            replicas,
+            subscription_id: 0,
+            reports: Vec::new(),
+            expander: Default::default(),
+        };
         fixture.send_message(leader, Message::Leader { term: 1, leader });
         fixture
     }
@@ -72,7 +81,12 @@ impl Fixture {
                     Action::RunDiskJob { job, .. } => {
                         self.node.handle_disk_completion(&mut self.context, job())
                     }
-                    Action::Send { message: Message::Durable(reports), .. } => self.reports = reports,
+                    Action::Send {
+                        message: message @ (Message::Durable(_) | Message::Synced(_)), ..
+                    } => {
+                        self.reports =
+                            self.expander.list_reports(self.context.map(), self.context.node_id, &message)
+                    }
                     Action::Send {
                         message: Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, .. }),
                         ..
@@ -137,6 +151,18 @@ fn replica_with_an_older_disk_or_without_its_data_is_not_covered() {
     fixture.report_disk(0, 1, Some(1));
     fixture.report_disk(1, 1, None);
     assert_eq!(fixture.list_reported_indexes(), [1, 1]);
+}
+
+#[test]
+fn short_report_does_not_count_after_a_lost_change_of_the_replicas() {
+    let mut fixture = Fixture::new();
+    let outdated_expander = std::mem::take(&mut fixture.expander);
+    fixture.node.handle_link_down(&mut fixture.context, fixture.replicas[0]);
+    fixture.publish_batches(vec![build_batch(2, 0, 0)], Vec::new());
+    assert_eq!(fixture.list_reported_indexes(), [2]);
+    fixture.expander = outdated_expander;
+    fixture.publish_batches(vec![build_batch(3, 0, 0)], Vec::new());
+    assert!(fixture.reports.is_empty());
 }
 
 #[test]

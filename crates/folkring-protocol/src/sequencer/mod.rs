@@ -40,7 +40,7 @@ use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::shard::inspection::LogExcerpt;
 use crate::status::RoleStatus;
-use crate::stream::{FetchReply, FetchRequest, SubscriberMessage};
+use crate::stream::{FetchReply, FetchRequest, ReportExpander, SubscriberMessage};
 use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, RoleMachine};
 
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
@@ -68,6 +68,7 @@ pub struct Sequencer {
     deferred_messages: Vec<(NodeId, Message)>,
     handover: Handover,
     publication: Publication,
+    report_expander: ReportExpander,
     map_sender: MapSender,
     reachability: LeaderReachability,
     log_recovery: Option<LogRecovery>,
@@ -86,6 +87,7 @@ impl Sequencer {
             deferred_messages: Vec::new(),
             handover: Handover::default(),
             publication: Publication::default(),
+            report_expander: ReportExpander::default(),
             map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
             log_recovery: None,
@@ -265,8 +267,11 @@ impl RoleMachine for Sequencer {
                     recovery.handle_reply(context, from, attempt_id, reply);
                 }
             }
+            Message::Durable(_) | Message::Synced(_) => {
+                let reports = self.report_expander.list_reports(context.map(), from, &message);
+                self.handle_leader_message(context, from, Message::Durable(reports))
+            }
             Message::Certify { .. }
-            | Message::Durable(_)
             | Message::Health { .. }
             | Message::Admin { .. }
             | Message::FromSubscriber(_) => self.handle_leader_message(context, from, message),

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::leader::LeaderTracker;
 pub use self::publisher::Publisher;
-pub use self::report::{DurableReport, ReportRepeater};
+pub use self::report::{DurableReport, ReportExpander, ReportRepeater, ShortReport};
 pub(crate) use self::report_aggregator::ReportAggregator;
 pub use self::subscriber::{GapPolicy, StreamEvent, Subscriber};
 pub use self::tail::{CommittedTerms, Tail};

@@ -1,10 +1,14 @@
 //! The reports from which the leader learns that a write is durable on a shard.
 
+use std::collections::BTreeMap;
+
 use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Position;
-use crate::{Context, Instant, NodeId};
+use crate::codec::append_value;
+use crate::machine_log::is_machine_log_of;
+use crate::{ClusterMap, Context, Instant, Message, NodeId};
 
 /// A report is repeated after one `shard_tick` in case it was lost, and then after this many.
 const IDLE_REPORT_TICK_COUNT: u32 = 5;
@@ -28,7 +32,7 @@ pub struct DurableReport {
     /// The map version at `resume_index`. `None` while the replica could not continue from there, because it is
     /// rebuilding, is quarantined or lacks a slot that it owns.
     pub map_version: Option<u64>,
-    /// When the replica sent the report, which under load is at most two `shard_tick`s ago.
+    /// When the replica sent the report, which under load is at most three `shard_tick`s ago.
     pub applied_revision: Revision,
 }
 
@@ -37,12 +41,8 @@ impl DurableReport {
         Position { index: self.durable_index, revision: self.durable_revision, hash: self.durable_hash }
     }
 
-    /// Whether the two differ at most in their progress through the log.
-    pub fn has_same_condition(&self, other: &Self) -> bool {
-        let get_condition = |report: &Self| {
-            (report.incarnation, report.installed_map_version, report.is_disk_full, report.map_version)
-        };
-        get_condition(self) == get_condition(other)
+    pub fn with_position(&self, Position { index, revision, hash }: Position) -> Self {
+        Self { durable_index: index, durable_revision: revision, durable_hash: hash, ..*self }
     }
 
     /// Unless the position `is_on_log`, makes the report that of an empty disk. It must not simply be dropped, because
@@ -51,6 +51,55 @@ impl DurableReport {
         let Self { replica, incarnation, resume_index, is_disk_full, .. } = *self;
         if !is_on_log(self.get_position()) {
             *self = Self { replica, incarnation, resume_index, is_disk_full, ..Self::default() };
+        }
+    }
+}
+
+/// States that every replica of the sender's last `Durable` has reached one position. The leader receives this from each
+/// machine for each entry, and TCP would answer most of the longer form with a packet of its own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShortReport {
+    /// Identifies that `Durable`, which may have been lost.
+    #[serde(with = "postcard::fixint::le")]
+    pub condition_hash: u32,
+    pub position: Position,
+}
+
+impl ShortReport {
+    /// Covers everything but the replicas' progress through the log.
+    pub fn hash_conditions(reports: &[DurableReport]) -> u32 {
+        let mut bytes = Vec::with_capacity(32 * reports.len());
+        for DurableReport {
+            replica, incarnation, installed_map_version, is_disk_full, map_version, ..
+        } in reports
+        {
+            append_value(
+                &mut bytes,
+                &(replica, incarnation, installed_map_version, is_disk_full, map_version),
+            );
+        }
+        xxhash_rust::xxh3::xxh3_64(&bytes) as u32
+    }
+}
+
+/// Holds each machine log's last `Durable` about its own replicas.
+#[derive(Default)]
+pub struct ReportExpander(BTreeMap<NodeId, (u32, Vec<DurableReport>)>);
+
+impl ReportExpander {
+    /// The reports of a `Durable` or `Synced`. There is none if the `Durable` to which it refers is unknown.
+    pub fn list_reports(&mut self, map: &ClusterMap, from: NodeId, message: &Message) -> Vec<DurableReport> {
+        match (message, self.0.get(&from)) {
+            (Message::Durable(reports), _) => {
+                if reports.iter().all(|report| is_machine_log_of(map, from, report.replica)) {
+                    self.0.insert(from, (ShortReport::hash_conditions(reports), reports.clone()));
+                }
+                reports.clone()
+            }
+            (Message::Synced(short), Some((hash, reports))) if short.condition_hash == *hash => {
+                reports.iter().map(|report| report.with_position(short.position)).collect()
+            }
+            _ => Vec::new(),
         }
     }
 }

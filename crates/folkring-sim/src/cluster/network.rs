@@ -59,6 +59,7 @@ type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
 #[derive(Default)]
 pub struct Network {
     pub(crate) time_source: crate::time_source::TimeSource,
+    pub(super) report_expander: folkring_protocol::stream::ReportExpander,
     pub loss_probability: f64,
     pub duplication_probability: f64,
     /// The probability that a message is delayed by up to 4 s, so that later ones overtake it.

@@ -72,7 +72,7 @@ fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
         slow.iter().for_each(|&node_id| fixture.cluster.set_disk_stalled(node_id, true));
         let snapshots = wiped.map(|node_id| fixture.cluster.hosts[&node_id].disk.take_snapshot());
         fixture.intercept_messages(MessageFate::DeliverAndHold, |envelope| {
-            matches!(envelope.message, Message::Durable(_))
+            matches!(envelope.message, Message::Durable(_) | Message::Synced(_))
         });
         let request_index = fixture.submit_proposal(None);
         fixture.run_for(100 * MILLISECOND);
