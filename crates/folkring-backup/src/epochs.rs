@@ -1,6 +1,10 @@
 //! Gives each restore of an archive an epoch of its own; see [`folkring_book::epoch`].
 //!
-//! A restore reserves its epoch number by creating `restores/NUMBER.json`, which fails if that object exists.
+//! A restore reserves its epoch number by creating `restores/NUMBER.json`, which fails if that object exists. A restored
+//! cluster has another archive, whose restores do not see those records. So the numbers are divided into generations:
+//! the restores of an original cluster take 1 to 32, the restores of those clusters 33 to 60, and so on.
+
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use folkring_book::Revision;
@@ -9,6 +13,27 @@ use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch};
 use crate::{Archive, Catalog};
 
 const RECORD_PREFIX: &str = "restores";
+
+/// Each generation has the remaining numbers divided by this, which permits a chain of 31 restores.
+const GENERATION_DIVISOR: u32 = 8;
+/// The inverse of the golden ratio, whose multiples have evenly distributed fractions.
+const START_STEP: f64 = 0.618;
+
+/// The automatic numbers for restores of a cluster in epoch `parent_number`, in the order of their use. The clusters of
+/// one generation start as far apart as possible in the next one.
+fn list_automatic_numbers(parent_number: u32) -> Vec<u32> {
+    let get_next =
+        |Range::<u32> { end, .. }| end..end + (MAX_EPOCH_NUMBER + 1 - end).div_ceil(GENERATION_DIVISOR);
+    let mut generation: Range<u32> = 0..1;
+    while generation.end <= parent_number {
+        generation = get_next(generation);
+    }
+    let start_fraction = (f64::from(parent_number - generation.start) * START_STEP).fract();
+    let mut numbers = Vec::from_iter(get_next(generation));
+    let start_index = (start_fraction * numbers.len() as f64) as usize;
+    numbers.rotate_left(start_index);
+    numbers
+}
 
 pub struct EpochReservation {
     pub epoch: u32,
@@ -26,19 +51,16 @@ impl EpochReservation {
         requested_number: Option<u32>,
     ) -> Result<Self> {
         let newest_revision = catalog.get_newest_revision();
-        let mut numbers = Vec::from_iter(newest_revision.epoch() + 1..=MAX_EPOCH_NUMBER);
-        let Some(&first_number) = numbers.first() else {
-            bail!("revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}");
-        };
+        let first_number = newest_revision.epoch() + 1;
+        let mut numbers = list_automatic_numbers(newest_revision.epoch());
+        ensure!(!numbers.is_empty(), "revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}");
         if let Some(number) = requested_number {
             ensure!(
-                numbers.contains(&number),
+                (first_number..=MAX_EPOCH_NUMBER).contains(&number),
                 "--epoch {number} is outside the range {first_number} to {MAX_EPOCH_NUMBER}"
             );
             numbers = vec![number];
         }
-        // The upper half remains for the restores and recoveries of the new cluster.
-        numbers.truncate(numbers.len().div_ceil(2));
         let recorded_names = archive.list_names(RECORD_PREFIX).await?;
         let record = serde_json::json!({ "revision": revision }).to_string();
         for &number in numbers.iter().filter(|number| !recorded_names.contains(&format!("{number}.json"))) {
@@ -59,7 +81,7 @@ impl EpochReservation {
                 "an earlier restore has used --epoch {number}, as {RECORD_PREFIX}/{number}.json records"
             ),
             None => bail!(
-                "earlier restores have used all {} epochs from {first_number}; delete the objects in {RECORD_PREFIX}/ of \
+                "earlier restores have used all {} automatic epochs; delete the objects in {RECORD_PREFIX}/ of \
                  restores whose clusters never served a client",
                 numbers.len()
             ),
@@ -87,19 +109,39 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn concurrent_restores_get_different_numbers_and_leave_half_of_them() {
+    async fn concurrent_restores_get_different_numbers_of_one_generation() {
         let directory = tempfile::tempdir().unwrap();
         let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
         let mut numbers =
-            futures::future::try_join_all((0..128).map(|_| reserve_number(&archive, None))).await.unwrap();
+            futures::future::try_join_all((0..32).map(|_| reserve_number(&archive, None))).await.unwrap();
         numbers.sort_unstable();
-        assert_eq!(numbers, Vec::from_iter(1..=128));
+        assert_eq!(numbers, Vec::from_iter(1..=32));
         for (requested_number, expected) in
-            [(None, "used all 128"), (Some(3), "has used"), (Some(256), "outside the range")]
+            [(None, "used all 32"), (Some(3), "has used"), (Some(256), "outside the range")]
         {
             assert!(reserve_number(&archive, requested_number).await.unwrap_err().contains(expected));
         }
         assert_eq!(reserve_number(&archive, Some(129)).await, Ok(129));
+    }
+
+    #[test]
+    fn restores_of_a_cluster_and_of_its_ancestors_have_no_common_number() {
+        for select_number in [<[u32]>::first, <[u32]>::last] {
+            let (mut numbers, mut all_numbers, mut chain_length) = (list_automatic_numbers(0), Vec::new(), 0);
+            while let Some(&number) = select_number(&numbers) {
+                all_numbers.extend(std::mem::replace(&mut numbers, list_automatic_numbers(number)));
+                assert!(numbers.iter().all(|&child_number| child_number > number));
+                chain_length += 1;
+            }
+            all_numbers.sort_unstable();
+            assert_eq!((all_numbers, chain_length), (Vec::from_iter(1..=MAX_EPOCH_NUMBER), 31));
+        }
+    }
+
+    #[test]
+    fn first_ten_restores_of_two_restores_have_no_common_number() {
+        let [first, second] = [1, 2].map(list_automatic_numbers);
+        assert!(first[..10].iter().all(|number| !second[..10].contains(number)));
     }
 
     #[tokio::test]
