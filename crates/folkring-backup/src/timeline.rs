@@ -2,16 +2,23 @@
 //!
 //! A transaction's time is its `committed_at`. A snapshot's time is the log time at which its first part was copied,
 //! which is no earlier than that of any transaction in it. Both increase with the revision, except where the log time
-//! was set back after the sequencers' clocks had been ahead.
+//! was set back. The log does not say whether the clocks were wrong before or after that, so a time that occurs on both
+//! sides is refused.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::shard::restore::find_export_time;
+use folkring_protocol::shard::restore::find_export_times;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
 use crate::{Archive, Catalog, Manifest};
+
+/// A revision and its time.
+type Point = (Revision, UnixMillis);
 
 pub struct Timeline<'a> {
     pub archive: &'a Archive,
@@ -32,40 +39,34 @@ impl Timeline<'_> {
                 .log_time);
         }
         let snapshot = self.catalog.snapshots.iter().find(|snapshot| snapshot.revision == revision);
-        self.read_snapshot_time(
-            *snapshot.with_context(|| format!("revision {revision} is not in the archive"))?,
-        )
-        .await
+        let snapshot = *snapshot.with_context(|| format!("revision {revision} is not in the archive"))?;
+        Ok(self.read_snapshot_times(snapshot).await?.0)
     }
 
     /// Returns the last revision that committed at or before `time`. Fails if the archive cannot prove which that is.
     pub async fn find_revision(&self, time: UnixMillis) -> Result<Revision> {
-        let mut ranges = self.catalog.log_ranges.clone();
-        ranges.dedup_by(|range, previous| range.last_revision <= previous.last_revision);
-        let log_point = find_last_match(&ranges, async |range| {
-            let batches = self.read_batches(range).await?;
-            Ok(batches
-                .iter()
-                .rfind(|batch| batch.log_time <= time)
-                .map(|batch| (batch.position.revision, batch.log_time)))
-        })
-        .await?;
-        let is_continued = |revision| ranges.iter().any(|range| range.continues_revision(revision));
-        let snapshots = &self.catalog.snapshots;
-        let first_index = match log_point {
-            Some((revision, _)) if is_continued(revision) => snapshots.len(),
-            Some((revision, _)) => snapshots.partition_point(|snapshot| snapshot.revision < revision),
-            None => 0,
-        };
-        let snapshot_point = find_last_match(&snapshots[first_index..], async |snapshot| {
-            let snapshot_time = self.read_snapshot_time(snapshot).await?;
-            Ok((snapshot_time <= time).then_some((snapshot.revision, snapshot_time)))
-        })
-        .await?;
-        let point = (snapshot_point.or(log_point))
+        let mut points = Vec::new();
+        for period in self.list_ascending_periods().await? {
+            points.push((self.find_point(&period, time).await?, period));
+        }
+        let last_index = (points.iter().rposition(|(point, _)| point.is_some()))
             .context("--time is before the archive's oldest revision; `folkring backup --list` shows the archived times")?;
-        let (revision, revision_time) = self.skip_clock_errors(point, time).await?;
-        if revision_time < time && !is_continued(revision) {
+        let (revision, revision_time) = points[last_index].0.expect("rposition has found this point");
+        let is_exceeded = |(point, period): &(Option<Point>, Range<Revision>)| {
+            point.is_none_or(|(revision, _)| revision < period.end)
+        };
+        if let Some((_, period)) = points[..last_index].iter().find(|point| is_exceeded(point)) {
+            let earlier_options: String = (points[..last_index].iter().filter(|point| is_exceeded(point)))
+                .filter_map(|(point, _)| Some(format!("--revision {} or ", point.as_ref()?.0)))
+                .collect();
+            bail!(
+                "--time is ambiguous, because the cluster's time was set back after revision {}, and a transaction that \
+                 committed later can have an earlier time; pass {earlier_options}--revision {revision}, the last only if \
+                 the clocks were right after the time was set back",
+                period.end
+            );
+        }
+        if revision_time < time && !self.is_continued(revision) {
             bail!(
                 "the archive lacks the log of the last {:.3} s before --time; --revision {} restores the last archived state \
                  before that time",
@@ -76,56 +77,90 @@ impl Timeline<'_> {
         Ok(revision)
     }
 
-    /// The transactions after `point` may only appear later than `time` because the clocks were ahead. If so, the log
-    /// time was set back before it had advanced by the distance from `point` to `time`, so that much log is read. The
-    /// correction can lie in a gap of the log, or after its end, where only a snapshot reveals it.
-    async fn skip_clock_errors(
-        &self,
-        mut point: (Revision, UnixMillis),
-        time: UnixMillis,
-    ) -> Result<(Revision, UnixMillis)> {
-        let mut end_time = None;
-        for &range in &self.catalog.log_ranges {
-            let after_revision = point.0;
-            if range.last_revision <= after_revision {
+    fn is_continued(&self, revision: Revision) -> bool {
+        self.catalog.log_ranges.iter().any(|range| range.continues_revision(revision))
+    }
+
+    /// Divides the archive where the log time decreased. A period has the transactions after its `start` up to its `end`.
+    /// The newest intact snapshot lists the decreases before it, so only the log after it is read.
+    async fn list_ascending_periods(&self) -> Result<Vec<Range<Revision>>> {
+        let Catalog { snapshots, log_ranges, .. } = self.catalog;
+        let (mut boundaries, mut min_revision) = (BTreeSet::new(), Revision(0));
+        for &snapshot in snapshots.iter().rev() {
+            if let Ok((_, revisions)) = self.read_snapshot_times(snapshot).await {
+                boundaries.extend(revisions.into_iter().map(Revision));
+                min_revision = snapshot.revision;
+                break;
+            }
+        }
+        let mut log_time = 0;
+        for &range in log_ranges {
+            if range.last_revision < min_revision {
                 continue;
             }
-            for batch in self
-                .read_batches(range)
-                .await?
-                .iter()
-                .filter(|batch| batch.position.revision > after_revision)
-            {
-                if batch.log_time <= time {
-                    (point, end_time) = ((batch.position.revision, batch.log_time), None);
-                } else if batch.log_time >= *end_time.get_or_insert(batch.log_time + (time - point.1)) {
-                    return Ok(point);
+            for batch in self.read_batches(range).await? {
+                // Objects can overlap.
+                if batch.position.revision >= min_revision {
+                    min_revision = batch.position.revision;
+                    if batch.log_time < std::mem::replace(&mut log_time, batch.log_time) {
+                        boundaries.insert(batch.previous.revision);
+                    }
                 }
             }
+            min_revision = min_revision.max(range.last_revision.next());
         }
-        let Some(end_time) = end_time else { return Ok(point) };
-        let snapshots = &self.catalog.snapshots;
-        for &snapshot in &snapshots[snapshots.partition_point(|snapshot| snapshot.revision <= point.0)..] {
-            match self.read_snapshot_time(snapshot).await {
-                Ok(snapshot_time) if snapshot_time <= time => point = (snapshot.revision, snapshot_time),
-                Ok(snapshot_time) if snapshot_time >= end_time => break,
-                // A restore skips a damaged snapshot too.
-                _ => {}
-            }
-        }
-        Ok(point)
+        let first_revisions = snapshots.iter().map(|snapshot| snapshot.revision);
+        let first_revision = first_revisions
+            .chain(log_ranges.iter().map(|range| range.after_revision))
+            .min()
+            .unwrap_or_default();
+        boundaries.extend([first_revision, Revision(u64::MAX)]);
+        let starts = boundaries.range(first_revision..);
+        Ok(starts.clone().zip(starts.skip(1)).map(|(&start, &end)| start..end).collect())
+    }
+
+    /// The last archived revision of `period` whose time is at most `time`.
+    async fn find_point(&self, period: &Range<Revision>, time: UnixMillis) -> Result<Option<Point>> {
+        let overlaps =
+            |after_revision, last_revision| after_revision < period.end && last_revision > period.start;
+        let mut ranges = self.catalog.log_ranges.clone();
+        ranges.dedup_by(|range, previous| range.last_revision <= previous.last_revision);
+        ranges.retain(|range| overlaps(range.after_revision, range.last_revision));
+        let log_point = find_last_match(&ranges, async |range| {
+            let batches = self.read_batches(range).await?;
+            Ok(batches
+                .iter()
+                .rfind(|batch| {
+                    overlaps(batch.previous.revision, batch.position.revision) && batch.log_time <= time
+                })
+                .map(|batch| (batch.position.revision, batch.log_time)))
+        })
+        .await?;
+        let first_revision = match log_point {
+            Some((revision, _)) if self.is_continued(revision) => return Ok(log_point),
+            Some((revision, _)) => revision,
+            None => period.start,
+        };
+        let mut snapshots = self.catalog.snapshots.clone();
+        snapshots.retain(|snapshot| (first_revision..period.end).contains(&snapshot.revision));
+        let snapshot_point = find_last_match(&snapshots, async |snapshot| {
+            let (snapshot_time, _) = self.read_snapshot_times(snapshot).await?;
+            Ok((snapshot_time <= time).then_some((snapshot.revision, snapshot_time)))
+        })
+        .await?;
+        Ok(snapshot_point.or(log_point))
     }
 
     async fn read_batches(&self, range: LogRange) -> Result<Vec<CommittedBatch>> {
         self.archive.read_object(&range.format_name(LOG_PREFIX)).await
     }
 
-    async fn read_snapshot_time(&self, snapshot: SnapshotId) -> Result<UnixMillis> {
+    async fn read_snapshot_times(&self, snapshot: SnapshotId) -> Result<(UnixMillis, BTreeSet<u64>)> {
         let manifest: Manifest = self.archive.read_json(&snapshot.format_manifest_name()).await?;
         for name in &manifest.parts {
             let chunks: Vec<(Slot, Bytes)> = self.archive.read_object(name).await?;
-            if let Some(time) = chunks.iter().find_map(|(_, chunk)| find_export_time(chunk)) {
-                return Ok(time);
+            if let Some(times) = chunks.iter().find_map(|(_, chunk)| find_export_times(chunk)) {
+                return Ok(times);
             }
         }
         bail!("the snapshot of revision {} has no complete slot", snapshot.revision)
@@ -169,28 +204,46 @@ mod tests {
         archive
     }
 
-    #[tokio::test]
-    async fn finds_a_time_after_a_clock_error_that_ends_in_a_gap() {
+    async fn find_revision(entries: &[(u64, UnixMillis)], time: UnixMillis) -> Result<u64, String> {
         let directory = tempfile::tempdir().unwrap();
-        let entries = [(1, 10), (2, 9_020), (3, 9_021), (4, 9_022), (8, 60), (9, 70)];
-        let archive = write_log(&directory, &entries).await;
-        let catalog = Catalog::read(&archive).await.unwrap();
-        let timeline = Timeline { archive: &archive, catalog: &catalog };
-        assert_eq!(timeline.find_revision(65).await.unwrap(), Revision(8));
+        let archive = write_log(&directory, entries).await;
+        let mut catalog = Catalog::read(&archive).await.unwrap();
+        // This snapshot has no objects, which only a search before the log would read.
+        if time >= entries[0].1 {
+            catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
+        }
+        let result = Timeline { archive: &archive, catalog: &catalog }.find_revision(time).await;
+        result.map(|revision| revision.0).map_err(|error| error.to_string())
+    }
+
+    async fn assert_refusal(entries: &[(u64, UnixMillis)], time: UnixMillis, expected_text: &str) {
+        let message = find_revision(entries, time).await.unwrap_err();
+        assert!(message.contains(expected_text), "time {time}: {message}");
     }
 
     #[tokio::test]
-    async fn finds_the_last_revision_of_a_time_across_a_clock_error_but_not_across_a_gap() {
-        let directory = tempfile::tempdir().unwrap();
+    async fn time_that_recurs_while_the_clocks_are_behind_includes_no_later_transaction() {
+        let entries = [(1, 100), (2, 200), (3, 300), (4, 900), (5, 10), (6, 20), (7, 30), (8, 950), (9, 960)];
+        assert_refusal(&entries, 250, "pass --revision 2 or --revision 7,").await;
+        assert_refusal(&entries, 50, "set back after revision 4").await;
+        assert_eq!(find_revision(&entries, 955).await, Ok(8));
+    }
+
+    #[tokio::test]
+    async fn clock_error_that_ends_in_a_gap_hides_no_revision() {
+        let entries = [(1, 10), (2, 9_020), (3, 9_021), (4, 9_022), (8, 60), (9, 70)];
+        assert_refusal(&entries, 65, "pass --revision 1 or --revision 8,").await;
+    }
+
+    #[tokio::test]
+    async fn finds_the_last_revision_of_a_time_unless_it_recurs_or_lies_in_a_gap() {
         // The clocks were 45 ms ahead for revisions 3 to 5, and revision 9 is lost.
         let entries = [(1, 10), (2, 20), (3, 75), (4, 85), (5, 95), (6, 60), (7, 70), (8, 100), (10, 120)];
-        let archive = write_log(&directory, &entries).await;
-        let mut catalog = Catalog::read(&archive).await.unwrap();
-        catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
-        let timeline = Timeline { archive: &archive, catalog: &catalog };
-        for (time, expected) in [(10, 1), (19, 1), (25, 2), (60, 6), (72, 7), (100, 8)] {
-            assert_eq!(timeline.find_revision(time).await.unwrap(), Revision(expected), "time {time}");
+        for (time, expected) in [(10, 1), (19, 1), (25, 2), (95, 7), (100, 8)] {
+            assert_eq!(find_revision(&entries, time).await, Ok(expected), "time {time}");
         }
-        assert!(timeline.find_revision(110).await.unwrap_err().to_string().contains("--revision 8 "));
+        assert_refusal(&entries, 60, "pass --revision 2 or --revision 6,").await;
+        assert_refusal(&entries, 72, "pass --revision 2 or --revision 7,").await;
+        assert_refusal(&entries, 110, "--revision 8 ").await;
     }
 }

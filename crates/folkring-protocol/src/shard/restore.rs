@@ -70,11 +70,13 @@ impl StateDigest {
     }
 }
 
-/// The log time at which a replica exported `chunk`. Only the last chunks of a slot state it.
-pub fn find_export_time(chunk: &[u8]) -> Option<UnixMillis> {
+/// The log time at which a replica exported `chunk`, and the revisions after which the log time may have decreased. Only
+/// the last chunks of a slot state them.
+pub fn find_export_times(chunk: &[u8]) -> Option<(UnixMillis, BTreeSet<u64>)> {
     decode_values::<SlotRecord>(chunk).find_map(|record| match record {
-        SlotRecord::Horizons { log_time, .. } | SlotRecord::Format2Horizons { log_time, .. } => {
-            Some(log_time)
+        SlotRecord::Horizons { log_time, horizons, .. }
+        | SlotRecord::Format2Horizons { log_time, horizons } => {
+            Some((log_time, horizons.list_time_boundaries()))
         }
         _ => None,
     })
