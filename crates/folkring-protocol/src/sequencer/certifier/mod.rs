@@ -43,6 +43,11 @@ pub struct Output<'a> {
 pub struct Certifier {
     /// Includes a rewind that has not committed yet.
     pub time_rewinds: crate::map::TimeRewinds,
+    /// The times that the log time has reached and the clocks have not, if the leader can set it back. An offer with
+    /// such an expiry would be due at once, so its post or edit is validated again until the leader has done that.
+    pub disputed_times: std::ops::Range<UnixMillis>,
+    /// Whether a write waits for that.
+    pub is_rewind_required: std::cell::Cell<bool>,
     revision: Revision,
     offers: Window<OfferState>,
     /// Keyed by the slot and the fingerprint. A collision only causes another validation.
@@ -64,6 +69,8 @@ impl Certifier {
             offer_buffer: Vec::new(),
             terms_buffer: Vec::new(),
             time_rewinds: Default::default(),
+            disputed_times: 0..0,
+            is_rewind_required: false.into(),
             slot_loads: vec![0; SLOT_COUNT],
         }
     }
@@ -239,6 +246,13 @@ impl Certifier {
                 // A leg that names a version newer than its validation had its price checked against other terms.
                 Ok(_) if leg_index.is_some() && offer.newer_terms_version.is_some() => {
                     return Err(Failure::Revalidate(offer.previous_version));
+                }
+                Ok(Some(next))
+                    if next.expires_at.is_some_and(|time| self.disputed_times.contains(&time))
+                        && matches!(candidate.operation, StateOperation::Post | StateOperation::Edit(_)) =>
+                {
+                    self.is_rewind_required.set(true);
+                    return Err(Failure::Revalidate(self.revision));
                 }
                 Ok(Some(next)) => (candidate.state, offer.is_changed) = (next, true),
                 Ok(None) => {}

@@ -2,7 +2,8 @@
 //!
 //! The log time jumps when a majority of sequencers start with clocks that are ahead. The id and fill horizons delete
 //! data, so they advance only by the leader's running time until the new time has been steady for a long period. When
-//! the clocks are corrected, the id horizon is lowered at once, and the log time is rewound after [`REWIND_DELAY`].
+//! the clocks are corrected, the id horizon is lowered at once, and the log time is rewound after [`REWIND_DELAY`],
+//! or as soon as a new offer would otherwise expire early.
 
 use std::time::Duration;
 
@@ -109,10 +110,12 @@ impl Leader {
             horizon => horizon.saturating_add(context.settings.fill_retention_ms),
         };
         if !(min_time..self.log_time.saturating_sub(CLOCK_TOLERANCE_MS)).contains(&clock_time) {
-            self.clocks_behind_since = None;
+            self.reset_rewind_state();
             return None;
         }
-        if context.now < *self.clocks_behind_since.get_or_insert(context.now) + REWIND_DELAY {
+        self.certifier.disputed_times = clock_time + 1..self.log_time + 1;
+        let rewind_at = *self.clocks_behind_since.get_or_insert(context.now) + REWIND_DELAY;
+        if context.now < rewind_at && !self.certifier.is_rewind_required.get() {
             return None;
         }
         // The transactions that are already certified keep their time.
@@ -128,7 +131,13 @@ impl Leader {
         let rewind = TimeRewind { revision: self.certifier.revision(), log_time: self.log_time };
         map.extension.time_rewinds.add_rewind(rewind);
         self.certifier.time_rewinds = map.extension.time_rewinds.clone();
-        (self.log_time, self.clocks_behind_since) = (clock_time, None);
+        self.log_time = clock_time;
+        self.reset_rewind_state();
         Some(map)
+    }
+
+    fn reset_rewind_state(&mut self) {
+        (self.clocks_behind_since, self.certifier.disputed_times) = (None, 0..0);
+        self.certifier.is_rewind_required.set(false);
     }
 }
