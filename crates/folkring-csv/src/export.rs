@@ -30,13 +30,13 @@ const FILL_COLUMN_NAMES: [&str; 10] = [
 pub struct OfferExport {
     offers: Spool<Offer>,
     offer_count: u64,
-    /// Whether `lot_size`, `minimum_fill`, `expires_at` and `offer_id` are needed.
-    optional_columns: [bool; 4],
+    /// Whether `lot_size`, `minimum_fill`, `expires_at`, `offer_id` and `filled_quantity` are needed.
+    optional_columns: [bool; 5],
 }
 
 impl Default for OfferExport {
     fn default() -> Self {
-        Self { offers: Spool::new(), offer_count: 0, optional_columns: [false; 4] }
+        Self { offers: Spool::new(), offer_count: 0, optional_columns: [false; 5] }
     }
 }
 
@@ -46,6 +46,7 @@ impl OfferExport {
         self.optional_columns[0] |= offer.lot_size > 0;
         self.optional_columns[1] |= offer.minimum_fill > 0;
         self.optional_columns[2] |= offer.expires_at.is_some();
+        self.optional_columns[4] |= offer.filled_quantity > 0;
         self.offer_count += 1;
         Ok(self.offers.push(&normalize_reference(&offer.client_reference), &offer)?)
     }
@@ -102,6 +103,7 @@ impl OfferExport {
             self.optional_columns[1].then(|| offer.minimum_fill.to_string()),
             self.optional_columns[2].then(|| offer.expires_at.map(format_time).unwrap_or_default()),
             self.optional_columns[3].then(|| offer.offer_id.to_string()),
+            self.optional_columns[4].then(|| offer.filled_quantity.to_string()),
         ];
         cells.into_iter().flatten().collect()
     }

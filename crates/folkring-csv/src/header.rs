@@ -20,10 +20,12 @@ pub(crate) enum Column {
     MinimumFill,
     ExpiresAt,
     OfferId,
+    FilledQuantity,
 }
 
-/// Indexed by [`Column`]. `offer_id` only distinguishes offers that share an `offer_ref`.
-pub(crate) const COLUMN_NAMES: [&str; 11] = [
+/// Indexed by [`Column`]. `offer_id` only distinguishes offers that share an `offer_ref`, and `filled_quantity` only
+/// marks a `quantity` as a remainder.
+pub(crate) const COLUMN_NAMES: [&str; 12] = [
     "offer_ref",
     "member_id",
     "give_good",
@@ -35,6 +37,7 @@ pub(crate) const COLUMN_NAMES: [&str; 11] = [
     "minimum_fill",
     "expires_at",
     "offer_id",
+    "filled_quantity",
 ];
 pub(crate) const REQUIRED_COLUMN_COUNT: usize = 7;
 

@@ -1,16 +1,16 @@
-//! Compares a valid file with the open offers, and then posts its new offers and edits its changed ones.
+//! Compares a valid file with the cluster's offers, and then posts its new offers and edits its changed ones.
 
 use std::collections::VecDeque;
 
 use folkring_api::encode_write;
-use folkring_book::{Edit, Offer, OfferTerms, Operation, RequestId, Revision, StateEdit};
+use folkring_book::{Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, StateEdit};
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
 
-use crate::matching::{Match, match_offers};
+use crate::matching::{Match, match_offers, resolve_terms};
 use crate::request_ids::assign_request_ids;
 use crate::spool::Spool;
 use crate::{Error, ImportPlan, OfferFile, Result};
@@ -22,7 +22,7 @@ const CHANGES_PER_ERROR: usize = 10;
 /// An import that has been checked against the cluster and has not written anything.
 pub struct Import {
     file: OfferFile,
-    open_offers: Spool<Offer>,
+    known_offers: Spool<Offer>,
     plan: ImportPlan,
 }
 
@@ -57,19 +57,28 @@ struct WriteQueue<'a> {
 impl Import {
     /// Fails if a row differs from its open offer, unless `allows_edits` and an edit can make them equal.
     pub async fn prepare(mut file: OfferFile, client: &Client, allows_edits: bool) -> Result<Self> {
-        let mut open_offers = file.keys.download_offers(client).await?;
-        let mut plan = ImportPlan { ignored_columns: file.ignored_columns.clone(), ..ImportPlan::default() };
-        if open_offers.is_empty() {
-            (plan.offer_count, plan.absent_count) = (file.offer_count, file.offer_count);
-            return Ok(Self { file, open_offers, plan });
+        let mut known_offers = file.keys.download_offers(client).await?;
+        // Nothing has closed in a new cluster, which receives the largest files.
+        if client.get_revision().await? > 0 {
+            let member_ids = list_unmatched_members(&mut file, &mut known_offers)?;
+            file.keys.download_closed_offers(client, member_ids, &mut known_offers).await?;
         }
-        for index in 0..file.batch_count() {
-            let (rows, offers) =
-                (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
-            rows.iter()
-                .zip(match_offers(&rows, &offers))
-                .try_for_each(|(row, found)| plan.add_match(row, found))?;
+        let mut plan = ImportPlan {
+            offer_count: file.offer_count,
+            absent_count: file.offer_count,
+            ..ImportPlan::default()
+        };
+        if !known_offers.is_empty() {
+            plan = ImportPlan::default();
+            for index in 0..file.batch_count() {
+                let (rows, offers) =
+                    (file.read_batch(index)?, known_offers.read_share(index, file.batch_count())?);
+                rows.iter()
+                    .zip(match_offers(&rows, &offers))
+                    .try_for_each(|(row, found)| plan.add_match(row, found))?;
+            }
         }
+        plan.ignored_columns = file.ignored_columns.clone();
         if plan.changed_count > 0 && !allows_edits {
             return Err(Error::InvalidFile(format!(
                 "{} of its offers are already open with other terms; pass --update to edit them, or use a new offer_ref for \
@@ -78,7 +87,7 @@ impl Import {
                 plan.format_changes(CHANGES_PER_ERROR)
             )));
         }
-        Ok(Self { file, open_offers, plan })
+        Ok(Self { file, known_offers, plan })
     }
 
     pub fn plan(&self) -> &ImportPlan {
@@ -93,7 +102,7 @@ impl Import {
     ) -> Result<ImportReport> {
         let start_revision = client.get_revision().await?;
         let report = ImportReport {
-            offer_count: self.plan.unchanged_count,
+            offer_count: self.plan.unchanged_count + self.plan.closed_count,
             ignored_columns: self.plan.ignored_columns,
             ..ImportReport::default()
         };
@@ -104,15 +113,19 @@ impl Import {
                 break;
             }
             let (rows, offers) =
-                (self.file.read_batch(index)?, self.open_offers.read_share(index, batch_count)?);
+                (self.file.read_batch(index)?, self.known_offers.read_share(index, batch_count)?);
             let matches = match_offers(&rows, &offers);
-            let (row_numbers, batch): (Vec<_>, _) =
-                rows.into_iter().map(|row| (row.number, row.terms)).unzip();
+            let (row_numbers, batch): (Vec<_>, _) = (rows.into_iter().zip(&matches))
+                .map(|(row, row_match)| match row_match {
+                    Match::Different(offer) => (row.number, resolve_terms(&row, offer)),
+                    _ => (row.number, row.terms),
+                })
+                .unzip();
             for (((request_id, terms), row_match), row_number) in
                 assign_request_ids(batch).zip(matches).zip(row_numbers)
             {
                 match row_match {
-                    Match::Equal => {}
+                    Match::Equal | Match::Closed => {}
                     Match::Absent => queue.submit_post(&request_id, terms).await,
                     Match::Different(offer) => {
                         queue
@@ -133,6 +146,20 @@ impl Import {
         queue.collect_results(0).await?;
         Ok(queue.report)
     }
+}
+
+/// The member of each row that no open offer matches.
+fn list_unmatched_members(file: &mut OfferFile, open_offers: &mut Spool<Offer>) -> Result<Spool<MemberId>> {
+    let mut member_ids = Spool::new();
+    for index in 0..file.batch_count() {
+        let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
+        for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers)) {
+            if row_match == Match::Absent {
+                member_ids.push(&row.terms.member_id.to_string(), &row.terms.member_id)?;
+            }
+        }
+    }
+    Ok(member_ids)
 }
 
 impl WriteQueue<'_> {

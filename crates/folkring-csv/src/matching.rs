@@ -1,11 +1,11 @@
-//! Pairs the offers of a file with the open offers that they describe.
+//! Pairs the offers of a file with the offers that they describe.
 //!
 //! A member and an `offer_ref` usually name one offer on each side. The cluster does not require that, and an export
 //! can have several that only `offer_id` distinguishes. Those are paired by their terms and ids, and never by a guess.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use folkring_book::{MemberId, Offer, OfferTerms};
+use folkring_book::{MemberId, Offer, OfferStatus, OfferTerms};
 
 use crate::cell::normalize_reference;
 use crate::reader::Row;
@@ -15,6 +15,8 @@ use crate::request_ids::hash_terms;
 pub(crate) enum Match<'a> {
     /// No open offer. The post's request id decides whether an earlier import had one.
     Absent,
+    /// A closed offer has the row's terms, whoever posted it.
+    Closed,
     Equal,
     Different(&'a Offer),
     /// The row may describe this open offer or another.
@@ -42,16 +44,28 @@ fn get_key(row: &Row) -> (MemberId, &str) {
     (row.terms.member_id, &row.terms.client_reference)
 }
 
+/// The terms with which `row` would replace those of `offer`. An export states remainders, whereas an offer has its
+/// lifetime total, so the fills are added again if `offer` is the one that was exported.
+pub(crate) fn resolve_terms(row: &Row, offer: &Offer) -> OfferTerms {
+    let is_exported = offer.quantity == row.terms.quantity + row.filled_quantity
+        && offer.filled_quantity >= row.filled_quantity;
+    OfferTerms {
+        quantity: if is_exported { offer.quantity } else { row.terms.quantity },
+        ..row.terms.clone()
+    }
+}
+
 /// Returns one match for each of `rows`, whose alternatives have been merged.
-pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Match<'a>> {
+pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'a>> {
     let mut matches = vec![Match::Absent; rows.len()];
-    if open_offers.is_empty() {
+    if offers.is_empty() {
         return matches;
     }
     let hashes: Vec<_> = rows.iter().map(|row| hash_terms(&row.terms)).collect();
+    let (mut unpaired_offers, closed_offers): (Vec<_>, Vec<_>) = (offers.iter())
+        .map(|offer| (offer, hash_terms(&extract_terms(offer))))
+        .partition(|(offer, _)| offer.status == OfferStatus::Open);
     let mut unpaired_indexes: Vec<_> = (0..rows.len()).collect();
-    let mut unpaired_offers: Vec<_> =
-        open_offers.iter().map(|offer| (offer, hash_terms(&extract_terms(offer)))).collect();
     // Terms precede ids, because an export of another cluster can have this cluster's ids by coincidence.
     for (compares_terms, compares_ids) in [(true, true), (true, false), (false, true)] {
         if compares_ids && unpaired_indexes.iter().all(|&index| rows[index].offer_id == 0) {
@@ -80,7 +94,7 @@ pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Ma
             .insert((offer.member_id, offer.give_good, normalize_reference(&offer.client_reference)), offer);
         groups.entry((offer.member_id, offer.client_reference.as_str())).or_default().0.push(offer);
     }
-    let mut absent_terms = HashSet::new();
+    let mut absent_rows: HashMap<_, Vec<_>> = HashMap::new();
     for index in unpaired_indexes {
         let row @ Row { terms, .. } = &rows[index];
         if let Some((_, indexes)) = groups.get_mut(&get_key(row)) {
@@ -94,7 +108,7 @@ pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Ma
         {
             matches[index] = Match::Respelled(offer);
         } else {
-            absent_terms.insert((terms.member_id, hashes[index]));
+            absent_rows.entry((terms.member_id, hashes[index])).or_default().push(index);
         }
     }
     for (offers, indexes) in groups.into_values() {
@@ -102,11 +116,31 @@ pub(crate) fn match_offers<'a>(rows: &[Row], open_offers: &'a [Offer]) -> Vec<Ma
             if offers.len() == 1 && indexes.len() == 1 { Match::Different } else { Match::Ambiguous };
         indexes.into_iter().for_each(|index| matches[index] = build_match(offers[0]));
     }
-    // Of identical rows, any may be the one that an interrupted import posted. Their request ids tell which.
+    let mut closed_counts: HashMap<_, usize> = HashMap::new();
+    for (offer, hash) in closed_offers {
+        *closed_counts.entry((offer.member_id, hash)).or_default() += 1;
+    }
+    absent_rows.retain(|&(member_id, hash), indexes| {
+        let Row { terms, filled_quantity, .. } = &rows[indexes[0]];
+        let total_hash = (*filled_quantity > 0)
+            .then(|| hash_terms(&OfferTerms { quantity: terms.quantity + filled_quantity, ..terms.clone() }));
+        let counts =
+            total_hash.into_iter().chain([hash]).filter_map(|hash| closed_counts.get(&(member_id, hash)));
+        let is_closed = counts.sum::<usize>() >= indexes.len();
+        indexes.iter().filter(|_| is_closed).for_each(|&index| matches[index] = Match::Closed);
+        !is_closed
+    });
     for (index, row) in rows.iter().enumerate() {
-        if matches[index] == Match::Equal && absent_terms.contains(&(row.terms.member_id, hashes[index])) {
-            matches[index] = Match::Absent;
-        }
+        matches[index] = match matches[index] {
+            // Of identical rows, any may be the one that an interrupted import posted. Their request ids tell which.
+            Match::Equal if absent_rows.contains_key(&(row.terms.member_id, hashes[index])) => Match::Absent,
+            Match::Different(offer)
+                if hash_terms(&resolve_terms(row, offer)) == hash_terms(&extract_terms(offer)) =>
+            {
+                Match::Equal
+            }
+            row_match => row_match,
+        };
     }
     matches
 }
@@ -126,6 +160,7 @@ mod tests {
             let build_row = |&row: &(u64, u64)| Row {
                 number: 0,
                 offer_id: row.0,
+                filled_quantity: 0,
                 terms: extract_terms(&build_offer(row)),
             };
             match_offers(&Vec::from_iter(rows.iter().map(build_row)), &offers[..open_count])

@@ -135,6 +135,7 @@ fn add_alternative(first: &mut Row, row: Row) -> Result<()> {
         return Err(Column::OfferRef
             .build_error(row.number, format!("{reference:?} has more than {MAX_WANT_COUNT} alternatives")));
     }
+    first.filled_quantity = first.filled_quantity.max(row.filled_quantity);
     first.terms.wants.extend(row.terms.wants);
     Ok(())
 }

@@ -1,10 +1,10 @@
-//! Downloads the open offers that rows of a file may name, into the same partitions as those rows.
+//! Downloads the offers that rows of a file may name, into the same partitions as those rows.
 
 use std::collections::HashSet;
 
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::columns::decode_offers;
-use folkring_book::{MemberId, Offer, SLOT_COUNT};
+use folkring_book::{MemberId, Offer, OfferStatus, SLOT_COUNT};
 use folkring_client::{Client, v1};
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +20,8 @@ const MAX_LISTED_MEMBER_COUNT: usize = 256;
 /// Each range is a snapshot of its own, so the download can outlast a revision. A member's offers are in one slot.
 const SLOTS_PER_RANGE: u32 = 32;
 const CONCURRENT_READ_COUNT: usize = 4;
+/// Closed offers can only be listed by member, and most of those listings are short.
+const CONCURRENT_LISTING_COUNT: usize = 64;
 const FILTER_BIT_COUNT: usize = 1 << 26;
 
 /// A summary of a file's pairs of member and normalized `offer_ref`, of a fixed size.
@@ -34,6 +36,10 @@ pub(crate) struct OfferKeys {
 fn locate_bit(member_id: MemberId, reference: &str) -> (usize, u8) {
     let bit_index = xxh3_64_with_seed(reference.as_bytes(), member_id.0) as usize % FILTER_BIT_COUNT;
     (bit_index / 8, 1 << (bit_index % 8))
+}
+
+fn append_offers(offers: &mut Spool<Offer>, batch: &[Offer]) -> std::io::Result<()> {
+    batch.iter().try_for_each(|offer| offers.push(&normalize_reference(&offer.client_reference), offer))
 }
 
 impl OfferKeys {
@@ -58,7 +64,8 @@ impl OfferKeys {
     /// Returns at least every open offer with one of the keys.
     pub async fn download_offers(&self, client: &Client) -> Result<Spool<Offer>> {
         let mut batches = if self.member_ids.len() <= MAX_LISTED_MEMBER_COUNT {
-            let reads = stream::iter(&self.member_ids).map(|&member_id| self.read_member(client, member_id));
+            let reads =
+                stream::iter(&self.member_ids).map(|&member_id| self.read_member(client, member_id, true));
             reads.buffer_unordered(CONCURRENT_READ_COUNT).left_stream()
         } else {
             let first_slots = (0..SLOT_COUNT as u32).step_by(SLOTS_PER_RANGE as usize);
@@ -67,16 +74,38 @@ impl OfferKeys {
         };
         let mut offers = Spool::new();
         while let Some(batch) = batches.try_next().await? {
-            batch
-                .iter()
-                .try_for_each(|offer| offers.push(&normalize_reference(&offer.client_reference), offer))?;
+            append_offers(&mut offers, &batch)?;
         }
         Ok(offers)
     }
 
-    async fn read_member(&self, client: &Client, member_id: MemberId) -> folkring_client::Result<Vec<Offer>> {
+    /// Adds to `offers` at least every closed offer of `member_ids` with one of the keys.
+    pub async fn download_closed_offers(
+        &self,
+        client: &Client,
+        mut member_ids: Spool<MemberId>,
+        offers: &mut Spool<Offer>,
+    ) -> Result<()> {
+        for index in 0..member_ids.partition_count() {
+            let unique_ids: HashSet<_> = member_ids.read_partition(index)?.into_iter().collect();
+            let reads = stream::iter(unique_ids).map(|member_id| self.read_member(client, member_id, false));
+            let mut batches = reads.buffer_unordered(CONCURRENT_LISTING_COUNT);
+            while let Some(batch) = batches.try_next().await? {
+                append_offers(offers, &batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_member(
+        &self,
+        client: &Client,
+        member_id: MemberId,
+        is_open: bool,
+    ) -> folkring_client::Result<Vec<Offer>> {
         let mut request = v1::ListMemberOffersRequest {
             member_id: member_id.0,
+            status: if is_open { "open" } else { "all" }.to_owned(),
             page_size: MAX_PAGE_SIZE as u32,
             ..Default::default()
         };
@@ -84,7 +113,10 @@ impl OfferKeys {
         loop {
             let page = client.list_member_offers(request.clone()).await?;
             for offer in page.offers {
-                offers.extend(self.select_offer(offer.try_into()?));
+                offers.extend(
+                    self.select_offer(offer.try_into()?)
+                        .filter(|offer| (offer.status == OfferStatus::Open) == is_open),
+                );
             }
             if page.next_page_token.is_empty() {
                 return Ok(offers);

@@ -6,7 +6,7 @@ use folkring_book::{Offer, OfferTerms};
 use serde::Serialize;
 
 use crate::header::{COLUMN_NAMES, Column};
-use crate::matching::{Match, extract_terms};
+use crate::matching::{Match, extract_terms, resolve_terms};
 use crate::offer_file::{build_spelling_error, format_cell, list_shared_cells};
 use crate::reader::Row;
 
@@ -17,7 +17,9 @@ pub struct ImportPlan {
     pub offer_count: u64,
     /// Offers that are open with the file's terms.
     pub unchanged_count: u64,
-    /// Offers that are not open. Each is posted, unless an earlier import posted it and it has closed.
+    /// Offers that have closed with the file's terms.
+    pub closed_count: u64,
+    /// Each of these is posted, unless its request id shows that an earlier import posted it.
     pub absent_count: u64,
     /// Offers that are open with other terms.
     pub changed_count: u64,
@@ -49,6 +51,7 @@ impl ImportPlan {
         let OfferTerms { member_id, give_good, client_reference: reference, .. } = &row.terms;
         match row_match {
             Match::Absent => self.absent_count += 1,
+            Match::Closed => self.closed_count += 1,
             Match::Equal => self.unchanged_count += 1,
             Match::Different(offer) if offer.give_good == *give_good => {
                 check_total_quantity(row, offer)?;
@@ -85,9 +88,10 @@ impl ImportPlan {
         if index == MAX_LISTED_CHANGE_COUNT {
             return;
         }
-        let differences = (format_fields(&extract_terms(offer)).into_iter().zip(format_fields(&row.terms)))
-            .filter(|(old, new)| old != new)
-            .map(|((field, old_value), (_, new_value))| Difference { field, old_value, new_value });
+        let differences =
+            (format_fields(&extract_terms(offer)).into_iter().zip(format_fields(&resolve_terms(row, offer))))
+                .filter(|(old, new)| old != new)
+                .map(|((field, old_value), (_, new_value))| Difference { field, old_value, new_value });
         let change = RowChange {
             row_number: row.number,
             offer_ref: row.terms.client_reference.to_string(),
@@ -109,14 +113,17 @@ impl ImportPlan {
 }
 
 /// An export states remainders, and an edit sets the lifetime total. Editing an offer to its exported quantity would
-/// subtract its fills twice, and close it if at least half is filled.
+/// subtract its fills twice, and close it if at least half is filled. Nor can the row's `filled_quantity` be added, because
+/// the offer may be a copy whose fills are others. So a remainder never changes the total of a partly filled offer.
 fn check_total_quantity(row: &Row, offer: &Offer) -> crate::Result<()> {
-    if offer.filled_quantity == 0 || row.terms.quantity != offer.remaining_quantity() {
+    // An export of release 0.1.0 has no `filled_quantity`.
+    let is_remainder = row.filled_quantity > 0 || row.terms.quantity == offer.remaining_quantity();
+    if !is_remainder || offer.filled_quantity == 0 || resolve_terms(row, offer).quantity == offer.quantity {
         return Ok(());
     }
     let cause = format!(
-        "{} is the remainder of open offer {}, as an export states it, but an edit sets the total, which includes \
-         filled_quantity {}; write {} to keep that remainder, or lower the total with `folkring offer edit`",
+        "{} is a remainder of open offer {}, as an export states it, but an edit sets the total, which includes \
+         filled_quantity {}; write {} and no filled_quantity to keep the total, or change it with `folkring offer edit`",
         row.terms.quantity, offer.offer_id, offer.filled_quantity, offer.quantity
     );
     Err(Column::Quantity.build_error(row.number, cause))

@@ -24,6 +24,8 @@ pub(crate) struct Row {
     pub number: u64,
     /// 0 if the file has no such column.
     pub offer_id: u64,
+    /// The fills that an export has subtracted from `terms.quantity`.
+    pub filled_quantity: u64,
     pub terms: OfferTerms,
 }
 
@@ -113,7 +115,13 @@ impl RowParser<'_> {
             minimum_fill: self.parse_number(Column::MinimumFill, 0..=MAX_QUANTITY)?,
             expires_at: expiry.map(|text| self.parse_expiry(text)).transpose()?,
         };
-        Ok(Row { number: self.number, offer_id: self.parse_number(Column::OfferId, 0..=u64::MAX)?, terms })
+        let filled_quantity = self.parse_number(Column::FilledQuantity, 0..=MAX_QUANTITY)?;
+        Ok(Row {
+            number: self.number,
+            offer_id: self.parse_number(Column::OfferId, 0..=u64::MAX)?,
+            filled_quantity,
+            terms,
+        })
     }
 
     fn get_cell(&self, column: Column) -> Result<&str> {

@@ -66,10 +66,10 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
 }
 
 fn format_plan(plan: &ImportPlan) -> String {
-    let ImportPlan { offer_count, unchanged_count, absent_count, changed_count, .. } = plan;
+    let ImportPlan { offer_count, unchanged_count, closed_count, absent_count, changed_count, .. } = plan;
     format!(
-        "Dry run of {offer_count} offers: {unchanged_count} are open and unchanged, {absent_count} would be posted unless \
-         they were imported before and have closed, and --update would edit {changed_count}.{}\n{}",
+        "Dry run of {offer_count} offers: {unchanged_count} are open and unchanged, {closed_count} have closed, \
+         {absent_count} would be posted unless they were imported before, and --update would edit {changed_count}.{}\n{}",
         format_ignored_columns(&plan.ignored_columns),
         plan.format_changes(usize::MAX)
     )

@@ -83,11 +83,41 @@ fn exported_remainder_does_not_replace_the_total_of_its_offer() {
     let (api, path) = (Api::for_gateway(&cluster, 0), directory.path().join("offers.csv"));
     import_rows(&cluster, "a,1,2,100,3,1,1\n", "").unwrap();
     api.change_offer(&list_open_offers(&api)[0], "fill", json!({ "quantity": 60 })).expect_success();
-    let expected = list_open_offers(&api);
     run_command(cluster.directory(), &format!("export {}", path.display())).unwrap();
-    let result = run_command(cluster.directory(), &format!("import {} --update", path.display()));
-    assert_eq!(list_open_offers(&api), expected);
-    let message = result.unwrap_err();
+    let exported = std::fs::read_to_string(&path).unwrap();
+    let import_text = |text: &str| {
+        std::fs::write(&path, text).unwrap();
+        run_command(cluster.directory(), &format!("import {} --update", path.display()))
+    };
+    // The exported remainder is current at first, and then outdated.
+    for _ in 0..2 {
+        let expected = list_open_offers(&api);
+        assert_eq!(import_text(&exported).unwrap()["updated_count"], 0);
+        assert!(import_text(&exported.replace(",40,", ",35,")).unwrap_err().contains("write 100"));
+        assert_eq!(list_open_offers(&api), expected);
+        api.change_offer(&expected[0], "fill", json!({ "quantity": 10 })).expect_success();
+    }
+    assert_eq!(import_text(&exported.replace(",3,1,1,", ",3,1,7,")).unwrap()["updated_count"], 1);
+    assert_eq!(parse_u64(&list_open_offers(&api)[0]["quantity"]), 100);
+
+    // An export of release 0.1.0 has no column filled_quantity.
+    let message = import_rows(&cluster, "a,1,2,20,3,1,1\n", "--update").unwrap_err();
     assert!(message.contains("row 2, column quantity") && message.contains("write 100"), "{message}");
     assert_eq!(import_rows(&cluster, "a,1,2,100,3,1,2\n", "--update").unwrap()["updated_count"], 1);
+}
+
+#[test]
+fn closed_offer_is_not_posted_again_whoever_posted_it() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    let api = Api::for_gateway(&cluster, 0);
+    let format_row = |member_id| format!("r{member_id},{member_id},2,100,3,1,1\n");
+    std::fs::write(&token_file, cluster.create_token(Role::Trader, "member", Some(1)).unwrap()).unwrap();
+    import_rows(&cluster, &format_row(1), &format!("--token-file {}", token_file.path().display())).unwrap();
+    api.change_offer(&list_open_offers(&api)[0], "fill", json!({ "quantity": 100 })).expect_success();
+    for member_count in [1, 300] {
+        let rows: String = (1..=member_count).map(format_row).collect();
+        assert_eq!(import_rows(&cluster, &rows, "--dry-run").unwrap()["closed_count"], 1);
+        assert_eq!(import_rows(&cluster, &rows, "").unwrap()["added_count"], member_count - 1);
+        assert!(list_open_offers(&api).is_empty());
+    }
 }
