@@ -5,7 +5,7 @@ use std::sync::Arc;
 use folkring_book::{Revision, Slot};
 use folkring_protocol::batch::{Control, Position};
 use folkring_protocol::query::{ScanItems, ScanTable};
-use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_time};
+use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_times};
 use folkring_protocol::validation::{Answer, Check};
 use folkring_protocol::{ClusterMap, ShardId};
 use folkring_storage::FileSystem;
@@ -201,7 +201,7 @@ fn backup_of_format_2_whose_id_horizon_is_a_year_ahead_accepts_only_ids_from_the
     let future_time = cluster.generator.log_time + 365 * 86_400_000;
     // The record's variant index, log time, id and fill horizons, receipt revision and count of restores.
     let chunk = folkring_protocol::codec::encode_value(&[2, future_time, future_time, 0, 0, 0]);
-    assert_eq!(find_export_time(&chunk), Some(future_time));
+    assert_eq!(find_export_times(&chunk).unwrap().0, future_time);
     for replica in cluster.map.shards[0].replicas {
         let disks = vec![cluster.disks[&replica].clone() as Arc<dyn FileSystem>];
         let mut restore = ClusterRestore::new(cluster.map.clone(), &cluster.settings, disks).unwrap();
