@@ -32,6 +32,7 @@ impl Simulation {
     pub fn run_next_event(&mut self, deadline: Microseconds) -> bool {
         let (cluster_time, client_time) = (self.cluster.get_next_time(), self.clients.get_next_time());
         self.cluster.now = cluster_time.min(client_time).min(deadline);
+        self.workload.id_time_ms = self.workload.id_time_ms.and(Some(self.cluster.get_true_time()));
         if cluster_time == self.cluster.now {
             self.cluster.run_next_event();
         } else if client_time == self.cluster.now {

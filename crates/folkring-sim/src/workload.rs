@@ -22,11 +22,13 @@ const MEMBER_COUNT: u64 = 16;
 pub struct Workload {
     random: Random,
     request_count: u64,
+    /// With a value, which the simulation keeps at the true time, every new id is a UUIDv7.
+    pub id_time_ms: Option<UnixMillis>,
 }
 
 impl Workload {
     pub fn new(seed: u64) -> Self {
-        Self { random: Random::seed_from_u64(seed), request_count: 0 }
+        Self { random: Random::seed_from_u64(seed), request_count: 0, id_time_ms: None }
     }
 
     /// Returns terms that accept every good at par, so that any offers of distinct members form a loop.
@@ -46,15 +48,22 @@ impl Workload {
         Proposal { legs: legs.collect(), ..Proposal::default() }
     }
 
-    /// Returns a request with a new id that never expires.
+    /// Returns a request with a new id, which never expires unless `id_time_ms` is set.
     pub fn create_request(&mut self, operation: Operation) -> WriteRequest {
         self.request_count += 1;
         let subject = format!("subject-{}", self.request_count % 3).into();
         WriteRequest {
             subject,
-            request_id: format!("request-{}", self.request_count).as_str().into(),
+            request_id: match self.id_time_ms {
+                Some(time_ms) => self.generate_timed_id(time_ms),
+                None => format!("request-{}", self.request_count).as_str().into(),
+            },
             operation,
         }
+    }
+
+    fn generate_timed_id(&mut self, time_ms: UnixMillis) -> RequestId {
+        uuid::Builder::from_unix_timestamp_millis(time_ms, &self.random.random()).into_uuid().into()
     }
 
     pub fn submit_random_request(&mut self, cluster: &mut Cluster, clients: &mut Clients) {
@@ -89,8 +98,7 @@ impl Workload {
             let skew_ms =
                 if self.random.random_bool(0.1) { self.random.random_range(-20_000..20_000) } else { 0 };
             let time_ms = cluster.get_true_time().saturating_add_signed(skew_ms);
-            let uuid = uuid::Builder::from_unix_timestamp_millis(time_ms, &self.random.random()).into_uuid();
-            request.request_id = RequestId::from(uuid);
+            request.request_id = self.generate_timed_id(time_ms);
         }
         request
     }

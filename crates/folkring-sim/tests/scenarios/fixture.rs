@@ -29,10 +29,15 @@ pub fn run_configured_scenario(
     configure: impl Fn(&mut SimulationConfig),
     mut scenario: impl FnMut(&mut Fixture),
 ) {
-    for seed in 0..3 {
+    for seed in 0..4 {
         let mut config = SimulationConfig::new(seed, 3, 3);
         configure(&mut config);
         let mut fixture = Fixture::new(config);
+        // A shard checks every text id, so only this run validates from the proxies' caches alone.
+        if seed == 3 {
+            fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+            fixture.proposal = fixture.simulation.workload.create_request(fixture.proposal.operation);
+        }
         scenario(&mut fixture);
         fixture.recover_and_verify();
     }

@@ -128,6 +128,7 @@ fn duplicate_and_lookup_are_unknown_until_a_majority_is_durable() {
 #[test]
 fn refusal_does_not_resolve_an_earlier_unknown_attempt() {
     run_scenario(|fixture| {
+        fixture.proposal.request_id = "id-that-needs-a-shard".into();
         fixture.clients.retry_policy.attempt_timeout_us = 20 * SECOND;
         fixture.clients.retry_policy.request_timeout_us = 10 * SECOND;
         fixture.intercept_messages(MessageFate::Hold, carries_candidates);
@@ -148,6 +149,7 @@ fn refusal_does_not_resolve_an_earlier_unknown_attempt() {
 #[test]
 fn duplicate_of_a_refused_submission_has_no_effect_on_a_restarted_proxy() {
     run_scenario(|fixture| {
+        fixture.proposal.request_id = "id-that-needs-a-shard".into();
         fixture.cluster.network.set_filter(|envelope| match envelope.message {
             Message::Submit { .. } => MessageFate::DeliverAndHold,
             Message::Validate { .. } => MessageFate::Drop,
