@@ -187,8 +187,6 @@ pub enum Message {
         term: u64,
         state: Bytes,
     },
-    /// Relay to gateway: the relay's connection to its proxy was closed or refused.
-    PathDown,
     /// Only opens the connection, or keeps it in use.
     Keepalive,
     /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` lacks a revocation.

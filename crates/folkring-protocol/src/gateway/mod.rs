@@ -35,7 +35,7 @@ pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
 use crate::codec::decode_values;
 use crate::query::ShardQuery;
-use crate::status::RoleStatus;
+use crate::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
 pub use crate::task::PreparedWrite;
 use crate::task::{Response, Task, TimedResponse};
@@ -44,6 +44,7 @@ use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, StageTimes};
 /// Per-request counts, which each poll copies to the node's counters.
 #[derive(Default)]
 struct Statistics {
+    submitted_count: u64,
     filtered_count: u64,
     /// Stale proposals that the filter let through.
     unfiltered_count: u64,
@@ -54,6 +55,8 @@ struct Statistics {
 }
 
 pub struct Gateway {
+    /// The open feed streams, which the front end counts.
+    pub feed_count: u64,
     subscriber: Subscriber,
     /// Until this time, the revocations in the cluster map are recent enough to serve requests.
     revocations_valid_until: Instant,
@@ -69,9 +72,17 @@ pub struct Gateway {
     statistics: Statistics,
 }
 
+/// Solvers' snapshots are seconds old, so the filter must cover the same time at any rate. With the default setting, the
+/// largest factor gives 256 MiB.
+fn compute_filter_size(context: &Context) -> usize {
+    let scale = context.map().layout().plan.load.get_request_scale();
+    context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
+}
+
 impl Gateway {
     pub fn new(context: &Context) -> Self {
         Self {
+            feed_count: 0,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
@@ -93,6 +104,7 @@ impl Gateway {
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        self.statistics.submitted_count += 1;
         if context.now >= self.revocations_valid_until {
             return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
         }
@@ -230,12 +242,15 @@ impl Gateway {
                 StreamEvent::Batch(batch) => {
                     self.proxy_link.send_pacer.observe_entry(context, &batch);
                     self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
+                    if self.filter.entry_count() != compute_filter_size(context) {
+                        self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
+                    }
                     let summary = self.filter.apply_batch(&batch);
                     self.outputs.push(GatewayOutput::Batch(batch, summary));
                 }
                 StreamEvent::Started(position) => {
                     self.reads.commit_revision = self.reads.commit_revision.max(position.revision);
-                    self.filter = StaleFilter::new(context.settings.stale_filter_entries, position.revision);
+                    self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
                     self.outputs.push(GatewayOutput::FeedStarted(position.revision));
                 }
                 StreamEvent::Truncated => self.subscriber.restart_at(None, None),
@@ -287,7 +302,6 @@ impl RoleMachine for Gateway {
             {
                 self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
             }
-            Message::PathDown => self.proxy_link.handle_link_down(context, from),
             Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {
                 self.pages.handle_query(context, from, tag, PageKey { revision, scan });
             }
@@ -337,6 +351,8 @@ impl RoleMachine for Gateway {
     }
 
     fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge(REQUESTS_GAUGE, self.statistics.submitted_count);
+        context.set_gauge(FEEDS_GAUGE, self.feed_count);
         context.set_gauge("gateway_stale_filtered", self.statistics.filtered_count);
         context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
         context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);

@@ -35,6 +35,7 @@ const PAGE_ENTRY_COUNT: usize = 256;
 const GROUP_CHANGE_COUNT: usize = 256;
 
 pub struct StaleFilter {
+    entry_count: usize,
     /// Direct-mapped by offer id.
     pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
     /// Fingerprints of loop ids: the current generation and the previous one.
@@ -51,6 +52,7 @@ impl StaleFilter {
     /// The filter must see every batch after `start`. An `entry_count` of 0 disables it.
     pub fn new(entry_count: usize, start: Revision) -> Self {
         Self {
+            entry_count,
             pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
             loop_ids: Default::default(),
             generation_starts: [start; 2],
@@ -58,6 +60,10 @@ impl StaleFilter {
             pending_changes: Vec::new(),
             pending_loop_ids: Vec::new(),
         }
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.entry_count
     }
 
     /// Returns the page index and the index within the page.

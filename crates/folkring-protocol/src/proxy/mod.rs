@@ -365,7 +365,6 @@ impl RoleMachine for Proxy {
                 self.follower.handle_page_replies(round, replies)
             }
             Message::Validated { round, replies } => {
-                self.validator.selector.record_reply(context, from);
                 let is_complete =
                     self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
                 for request in std::mem::take(&mut self.validator.validated) {

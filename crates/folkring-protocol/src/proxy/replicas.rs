@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use folkring_book::Revision;
 
-use crate::map::{REPLICA_COUNT, RelayTier};
-use crate::relay::{PartsByHop, group_parts, send_parts};
+use crate::map::REPLICA_COUNT;
+use crate::relay::{group_parts, send_parts};
 use crate::validation::{BatchName, ValidationPart, ValidationReply};
-use crate::{Context, Instant, NodeId, Pacer, Role, ShardId};
+use crate::{Context, Instant, NodeId, Pacer, ShardId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Suspicion {
@@ -24,8 +24,6 @@ pub(super) enum Suspicion {
 #[derive(Default)]
 pub(super) struct ReplicaSelector {
     suspects: BTreeMap<NodeId, Suspicion>,
-    /// When each first hop last delivered a reply.
-    reply_times: BTreeMap<NodeId, Instant>,
     probe_pacer: Pacer,
     last_probe: Option<(BatchName, Instant)>,
     mean_latency: Duration,
@@ -40,39 +38,6 @@ impl ReplicaSelector {
         replicas[1..].rotate_left(context.node_id.0 as usize % 2);
         replicas.sort_by_key(|replica| self.suspects.get(replica));
         replicas
-    }
-
-    /// Moves each part for another zone to the `StorageGroup` relay above the same shard in this zone, if that is
-    /// responsive and the round uses it anyway. A failed storage machine then adds no message to the proxy or to
-    /// any relay. A hedge must not do this, because that relay may be the slow node.
-    pub(super) fn route_through_own_zone(&self, context: &Context, parts_by_hop: &mut PartsByHop) {
-        let (map, zone) = (context.map(), context.map().get_zone(context.node_id));
-        let is_foreign = |&hop: &NodeId, _: &mut _| {
-            map.nodes.get(&hop).is_some_and(|spec| spec.role == Role::Relay(RelayTier::StorageGroup))
-                && map.get_zone(hop) != zone
-        };
-        let is_responsive = |hop: &NodeId| {
-            self.reply_times.get(hop).is_some_and(|&time| context.now < time + context.get_min_hedge_delay())
-        };
-        for (foreign_hop, parts) in parts_by_hop.extract_if(.., is_foreign).collect::<Vec<_>>() {
-            for part in parts {
-                let Role::Shard(shard_id) = map.nodes[&part.replica].role else {
-                    unreachable!("replica {} is not a shard node", part.replica)
-                };
-                let mut hops = map
-                    .get_replicas(shard_id)
-                    .iter()
-                    .map(|&replica| map.get_validation_hop(context.node_id, replica));
-                let own_hop = hops.find(|hop| {
-                    map.get_zone(*hop) == zone && is_responsive(hop) && parts_by_hop.contains_key(hop)
-                });
-                parts_by_hop.entry(own_hop.unwrap_or(foreign_hop)).or_default().push(part);
-            }
-        }
-    }
-
-    pub(super) fn record_reply(&mut self, context: &Context, hop: NodeId) {
-        self.reply_times.insert(hop, context.now);
     }
 
     pub(super) fn is_shard_unresponsive(&self, context: &Context, shard_id: ShardId) -> bool {

@@ -206,7 +206,6 @@ impl Validator {
 impl Round {
     fn send_due_parts(&mut self, context: &mut Context, name: BatchName, selector: &ReplicaSelector) {
         let mut due_parts = Vec::new();
-        let is_first_attempt = self.parts.iter().all(|part| part.attempt_count == 0);
         for part in &mut self.parts {
             if !context.is_due(part.next_attempt_at) {
                 continue;
@@ -225,11 +224,7 @@ impl Round {
             part.attempt_count += 1;
             context.request_poll(part.next_attempt_at);
         }
-        let mut parts_by_hop = group_parts(context, due_parts);
-        if is_first_attempt {
-            selector.route_through_own_zone(context, &mut parts_by_hop);
-        }
-        send_parts(context, name, parts_by_hop);
+        send_parts(context, name, group_parts(context, due_parts));
     }
 
     fn record_answers(&mut self, part: &Part, reply: &ValidationReply, validated: &mut Vec<Request>) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use folkring_book::Revision;
 
 use self::scatter::ValidationScatter;
-pub(crate) use self::scatter::{PartsByHop, group_parts, send_parts};
+pub(crate) use self::scatter::{group_parts, send_parts};
 use crate::batch::{CommittedBatch, Control};
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber};

@@ -135,7 +135,7 @@ impl Drop for GaugeGuard {
 
 /// Caches the series of each kind of result, which spares every write the hashing of its labels.
 pub struct WriteRecorder {
-    metrics: Arc<Metrics>,
+    pub metrics: Arc<Metrics>,
     series: FxHashMap<(OperationKind, Outcome, Reason), (Counter, Histogram)>,
 }
 

@@ -40,6 +40,10 @@ impl DemandMeter {
             total.open_offer_count += load.open_offer_count;
             total.feed_count += load.feed_count;
         }
+        // The first period has no request rate.
+        if previous_counts.is_empty() {
+            return None;
+        }
         self.periods.push_front(Load {
             requests_per_s: (total.request_count as f64 / duration.as_secs_f64()) as u64,
             open_offer_count: total.open_offer_count / REPLICA_COUNT as u64,

@@ -130,6 +130,7 @@ impl FrontEnd {
 
     /// Call it after each poll of the core. A failed send means that the client has disconnected.
     pub fn drain_output(&mut self, core: &mut Gateway, context: &mut Context) {
+        core.feed_count = self.recorder.metrics.feed_stream_count.get() as u64;
         let is_ready = core.is_ready(context);
         self.view.send_if_modified(|view| {
             let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());
