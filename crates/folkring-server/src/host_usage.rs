@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use rustix::process::getppid;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +23,29 @@ pub struct CpuTimes {
 impl CpuTimes {
     /// Returns `None` without a `/proc` file system.
     pub fn read() -> Option<Self> {
-        let text = std::fs::read_to_string("/proc/stat").ok()?;
-        let times: Vec<f64> = text.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+        Self::parse_line(&std::fs::read_to_string("/proc/stat").ok()?)
+    }
+
+    /// Like [`Self::read`], for the cores that a node's supervisor may use. Other cores of the host are no headroom.
+    pub(crate) fn read_for_allowed_cores() -> Option<Self> {
+        let Ok(cores) = sched_getaffinity(getppid()) else { return Self::read() };
+        let is_allowed = |core| core < CpuSet::MAX_CPU && cores.is_set(core);
+        // A container can have a file with numbers of its own.
+        Self::sum_cores(&std::fs::read_to_string("/proc/stat").ok()?, is_allowed).or_else(Self::read)
+    }
+
+    fn sum_cores(text: &str, is_selected: impl Fn(usize) -> bool) -> Option<Self> {
+        let parse_core = |line: &str| line.strip_prefix("cpu")?.split(' ').next()?.parse().ok();
+        let lines = text.lines().filter(|line| parse_core(line).is_some_and(&is_selected));
+        lines.filter_map(Self::parse_line).reduce(|sum, times| Self {
+            total: sum.total + times.total,
+            idle: sum.idle + times.idle,
+            stolen: sum.stolen + times.stolen,
+        })
+    }
+
+    fn parse_line(line: &str) -> Option<Self> {
+        let times: Vec<f64> = line.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
         let [_, _, _, idle, waiting, _, _, stolen] = times[..] else { return None };
         Some(Self { total: times.iter().sum(), idle: idle + waiting, stolen })
     }
@@ -173,6 +196,13 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn sums_only_the_selected_cores() {
+        let text = "cpu  9 0 0 21 0 0 0 1\ncpu0 0 0 0 10 0 0 0 0\ncpu1 4 0 0 6 0 0 0 0\ncpu2 5 0 0 5 0 0 0 1\nintr 1";
+        let times = CpuTimes::sum_cores(text, |core| core > 0).unwrap();
+        assert_eq!((times.total, times.idle, times.stolen), (21.0, 11.0, 1.0));
+    }
 
     /// Each phase is a duration in seconds, with the idle and stolen ticks of each second.
     fn measure_contention(phases: &[(u32, f64, f64)]) -> u64 {

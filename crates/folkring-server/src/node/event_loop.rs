@@ -216,7 +216,7 @@ impl EventLoop {
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);
         context.set_gauge("link_sent_bytes", traffic.sent_bytes);
-        if let Some(times) = CpuTimes::read() {
+        if let Some(times) = CpuTimes::read_for_allowed_cores() {
             context.load_percent = self.load.add_sample(Instant::now(), times);
             if !context.map().is_local {
                 context.packet_loss_percent = self.loss.measure_loss().unwrap_or(0.0);
