@@ -115,8 +115,8 @@ impl Connection {
         })
     }
 
-    fn open_feed(&self, after_revision: Option<u64>) -> PyResult<ChangeFeed> {
-        let feed = self.0.get()?.follow_feed(after_revision).with_client_references();
+    fn open_feed(&self, after_revision: Option<u64>, goods: Vec<u32>) -> PyResult<ChangeFeed> {
+        let feed = self.0.get()?.follow_feed(after_revision).with_client_references().with_goods(goods);
         Ok(ChangeFeed(ProcessBound::new(Arc::new(feed.into()))))
     }
 
@@ -128,8 +128,8 @@ impl Connection {
         Ok(Call::new(async move { Ok(Finder(ProcessBound::new(LoopFinder::open(&client, thread_count).await?.into()))) }))
     }
 
-    fn open_replica(&self) -> PyResult<Call> {
+    fn open_replica(&self, goods: Vec<u32>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(Replica(ProcessBound::new(LiveBook::open(&client).await?.into()))) }))
+        Ok(Call::new(async move { Ok(Replica(ProcessBound::new(LiveBook::open_for_goods(&client, goods).await?.into()))) }))
     }
 }

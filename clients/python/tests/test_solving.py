@@ -47,3 +47,21 @@ def test_async_finder_returns_at_most_max_count_loops(client: Client) -> None:
 
     [first], [second] = asyncio.run(find_twice())
     assert len({*first, *second}) == 6
+
+
+def test_goods_limit_the_book_the_snapshot_and_the_feed(client: Client) -> None:
+    def post_offers() -> int:
+        posts = [
+            Post(member_id=good, give_good=good, quantity=1, wants=[Want(9, 1, 1)]) for good in (1, 2, 3)
+        ]
+        return max(client.write(post).revision for post in posts)
+
+    revision = post_offers()
+    assert [offer.give_good for offer in client.get_snapshot(goods=[2]).offers] == [2]
+    book = client.open_book(goods={1, 3})
+    book.wait_for_revision(post_offers())
+    assert sorted(offer.give_good for offer in book.list_offers()) == [1, 1, 3, 3]
+    changes = (change for event in client.follow_changes(revision, goods=[3]) for change in event.offers)
+    assert next(changes).give_good == 3
+    with pytest.raises(ValueError, match="goods is empty"):
+        client.open_book(goods=[])

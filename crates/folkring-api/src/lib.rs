@@ -30,6 +30,8 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
 /// The most entries in one page, and the most ids in one `GetOffersRequest`.
 pub const MAX_PAGE_SIZE: usize = 10_000;
+/// The most `goods` in the filter of a feed or snapshot.
+pub const MAX_FILTER_GOOD_COUNT: usize = 4096;
 /// The metadata key under which a failed gRPC call names its `Reason`.
 pub const REASON_METADATA_KEY: &str = "folkring-reason";
 

@@ -27,12 +27,17 @@ impl Client {
     /// Returns the updates for a replica that the caller owns; [`LiveBook`] applies them by itself.
     /// An error reports an outage longer than the request timeout. Updates continue if it is transient.
     pub fn follow_book(&self) -> mpsc::Receiver<Result<BookUpdate>> {
+        self.follow_book_for_goods(Vec::new())
+    }
+
+    /// Like [`Self::follow_book`], for the offers that give one of `goods`. An empty list selects all offers.
+    pub fn follow_book_for_goods(&self, goods: Vec<u32>) -> mpsc::Receiver<Result<BookUpdate>> {
         let (sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
         let client = self.clone();
         tokio::spawn(async move {
             loop {
                 let error = tokio::select! {
-                    Err(error) = forward_updates(&client, &sender) => error,
+                    Err(error) = forward_updates(&client, &goods, &sender) => error,
                     () = sender.closed() => return,
                 };
                 if error.reason != Reason::RevisionExpired
@@ -58,9 +63,13 @@ impl Client {
     }
 }
 
-async fn forward_updates(client: &Client, sender: &mpsc::Sender<Result<BookUpdate>>) -> Result<()> {
-    let mut feed = client.follow_feed(None);
-    let (book, buffered_frames) = bootstrap_replica(client, &mut feed).await?;
+async fn forward_updates(
+    client: &Client,
+    goods: &[u32],
+    sender: &mpsc::Sender<Result<BookUpdate>>,
+) -> Result<()> {
+    let mut feed = client.follow_feed(None).with_goods(goods.to_vec());
+    let (book, buffered_frames) = bootstrap_replica(client, goods, &mut feed).await?;
     let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
     let mut buffered_frames = buffered_frames.into_iter();
     loop {
@@ -80,11 +89,17 @@ async fn forward_updates(client: &Client, sender: &mpsc::Sender<Result<BookUpdat
     }
 }
 
-async fn bootstrap_replica(client: &Client, feed: &mut Feed) -> Result<(BookReplica, Vec<v1::FeedFrame>)> {
+async fn bootstrap_replica(
+    client: &Client,
+    goods: &[u32],
+    feed: &mut Feed,
+) -> Result<(BookReplica, Vec<v1::FeedFrame>)> {
     let minimum_revision = Some(feed.next_frame().await?.last_revision);
-    let mut download = Box::pin(
-        client.download_replica(v1::StreamSnapshotRequest { minimum_revision, ..Default::default() }),
-    );
+    let mut download = Box::pin(client.download_replica(v1::StreamSnapshotRequest {
+        minimum_revision,
+        goods: goods.to_vec(),
+        ..Default::default()
+    }));
     let (mut frames, mut byte_count) = (Vec::new(), 0);
     loop {
         tokio::select! {
@@ -109,9 +124,14 @@ pub struct LiveBook {
 impl LiveBook {
     /// Returns when the replica contains every write acknowledged before the call.
     pub async fn open(client: &Client) -> Result<Self> {
+        Self::open_for_goods(client, Vec::new()).await
+    }
+
+    /// Like [`Self::open`], for the offers that give one of `goods`. An empty list selects all offers.
+    pub async fn open_for_goods(client: &Client, goods: Vec<u32>) -> Result<Self> {
         let replica = Arc::new(RwLock::new(BookReplica::default()));
         let (status_sender, status) = watch::channel(None);
-        let (mut updates, shared_replica) = (client.follow_book(), replica.clone());
+        let (mut updates, shared_replica) = (client.follow_book_for_goods(goods), replica.clone());
         let mut task = JoinSet::new();
         task.spawn(async move {
             while let Some(update) = updates.recv().await {

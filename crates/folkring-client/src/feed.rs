@@ -32,14 +32,8 @@ struct Subscription {
 }
 
 impl Subscription {
-    fn open(
-        pool: &GatewayPool,
-        gateway: Arc<Gateway>,
-        after_revision: Option<u64>,
-        include_client_references: bool,
-    ) -> Self {
+    fn open(pool: &GatewayPool, gateway: Arc<Gateway>, request: v1::StreamFeedRequest) -> Self {
         let stub = pool.connector.create_stub(&gateway.endpoint);
-        let request = v1::StreamFeedRequest { after_revision, include_client_references };
         let call = async move {
             Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
         };
@@ -88,6 +82,7 @@ pub struct Feed {
     pool: Arc<GatewayPool>,
     cursor: FeedCursor,
     include_client_references: bool,
+    goods: Vec<u32>,
     delay_monitor: FeedDelayMonitor,
     silence_monitor: SilenceMonitor,
     /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
@@ -107,6 +102,7 @@ impl Client {
             delay_monitor: FeedDelayMonitor::default(),
             silence_monitor: SilenceMonitor::default(),
             include_client_references: false,
+            goods: Vec::new(),
             waited_us: 0,
             assigned_index: None,
             subscription: None,
@@ -119,6 +115,20 @@ impl Feed {
     /// Makes posts and edits carry their `client_reference`, except for a solver. Call it before the first frame.
     pub fn with_client_references(self) -> Self {
         Self { include_client_references: true, ..self }
+    }
+
+    /// Omits the posts and edits of offers that give none of `goods`, unless that is empty. Other changes of such
+    /// offers still arrive. Call it before the first frame.
+    pub fn with_goods(self, goods: Vec<u32>) -> Self {
+        Self { goods, ..self }
+    }
+
+    fn build_request(&self) -> v1::StreamFeedRequest {
+        v1::StreamFeedRequest {
+            after_revision: self.position(),
+            include_client_references: self.include_client_references,
+            goods: self.goods.clone(),
+        }
     }
 
     /// The last revision delivered.
@@ -153,8 +163,7 @@ impl Feed {
             Some(_) => return,
             None => self.pool.select_gateway(),
         };
-        self.subscription =
-            Some(Subscription::open(&self.pool, gateway, self.position(), self.include_client_references));
+        self.subscription = Some(Subscription::open(&self.pool, gateway, self.build_request()));
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
@@ -218,12 +227,7 @@ impl Feed {
         let used =
             Vec::from_iter(self.subscription.iter().chain(&self.competitor).map(|used| used.gateway.index));
         if let Some(gateway) = self.pool.select_replacement(&used) {
-            self.competitor = Some(Subscription::open(
-                &self.pool,
-                gateway,
-                self.position(),
-                self.include_client_references,
-            ));
+            self.competitor = Some(Subscription::open(&self.pool, gateway, self.build_request()));
         }
     }
 }

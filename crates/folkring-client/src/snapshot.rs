@@ -45,7 +45,7 @@ impl Client {
         loop {
             let gateway = self.pool.select_gateway();
             let attempt = async {
-                let mut chunks = self.open_snapshot(&gateway, request).await?;
+                let mut chunks = self.open_snapshot(&gateway, request.clone()).await?;
                 let mut state = create_state();
                 while let Some(chunk) =
                     await_response(CHUNK_TIMEOUT, chunks.message()).await.map_err(Error::from_open_stream)?

@@ -6,7 +6,7 @@ from typing import Self, Unpack
 
 from ._awaiting import await_call
 from ._book import AsyncBook
-from ._calls import CallFactory, ConnectOptions, prepare_connection, wait_for_events
+from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connection, wait_for_events
 from ._finder import AsyncLoopFinder
 from ._models import (
     ChangeEvent,
@@ -46,9 +46,14 @@ class AsyncClient:
         return await self._calls.get_offers(offer_ids, revision).run_async()
 
     async def get_snapshot(
-        self, *, revision: int | None = None, page_size: int = 1000, page_token: str = ""
+        self,
+        *,
+        revision: int | None = None,
+        page_size: int = 1000,
+        page_token: str = "",
+        goods: Iterable[int] | None = None,
     ) -> OfferPage:
-        return await self._calls.get_snapshot(revision, page_size, page_token).run_async()
+        return await self._calls.get_snapshot(revision, page_size, page_token, goods).run_async()
 
     async def list_member_offers(
         self,
@@ -101,14 +106,16 @@ class AsyncClient:
             yield page
             after_revision = page.last_revision
 
-    async def follow_changes(self, after_revision: int | None = None) -> AsyncIterator[ChangeEvent]:
-        feed = self._calls.connection.open_feed(after_revision)
+    async def follow_changes(
+        self, after_revision: int | None = None, *, goods: Iterable[int] | None = None
+    ) -> AsyncIterator[ChangeEvent]:
+        feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
         while True:
             for event in await wait_for_events(feed).run_async():
                 yield event
 
-    async def open_book(self) -> AsyncBook:
-        replica = await await_call(self._calls.connection.open_replica())
+    async def open_book(self, *, goods: Iterable[int] | None = None) -> AsyncBook:
+        replica = await await_call(self._calls.connection.open_replica(encode_goods(goods)))
         return AsyncBook(replica)
 
     async def open_loop_finder(self, *, thread_count: int = 1) -> AsyncLoopFinder:

@@ -93,9 +93,11 @@ class CallFactory:
             "get_offers", {"offer_ids": list(offer_ids), "revision": revision}, OfferPage
         )
 
-    def get_snapshot(self, revision: int | None, page_size: int, page_token: str) -> JsonCall[OfferPage]:
+    def get_snapshot(
+        self, revision: int | None, page_size: int, page_token: str, goods: Iterable[int] | None
+    ) -> JsonCall[OfferPage]:
         request = {"revision": revision, "page_size": page_size, "page_token": page_token}
-        return self._prepare_read("get_snapshot", request, OfferPage)
+        return self._prepare_read("get_snapshot", request | {"goods": encode_goods(goods)}, OfferPage)
 
     def list_member_offers(
         self, member_id: int, status: StatusFilter, order: Order, page_size: int, page_token: str
@@ -133,6 +135,15 @@ class CallFactory:
 
     def wait_for_fills(self, after_revision: int) -> JsonCall[FillStreamPage]:
         return self._prepare_read("wait_for_fills", after_revision, FillStreamPage)
+
+
+def encode_goods(goods: Iterable[int] | None) -> list[int]:
+    """The API reads an empty list as no filter, which a caller with an empty selection does not expect."""
+    if goods is None:
+        return []
+    if not (encoded := list(goods)):
+        raise ValueError("goods is empty; pass None to select every offer")
+    return encoded
 
 
 def wait_for_events(feed: ChangeFeed) -> JsonCall[list[ChangeEvent]]:

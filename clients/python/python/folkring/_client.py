@@ -5,7 +5,7 @@ from datetime import datetime
 from typing import Self, Unpack
 
 from ._book import Book
-from ._calls import CallFactory, ConnectOptions, prepare_connection, wait_for_events
+from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connection, wait_for_events
 from ._finder import LoopFinder
 from ._models import (
     ChangeEvent,
@@ -47,10 +47,15 @@ class Client:
         return self._calls.get_offers(offer_ids, revision).run_blocking()
 
     def get_snapshot(
-        self, *, revision: int | None = None, page_size: int = 1000, page_token: str = ""
+        self,
+        *,
+        revision: int | None = None,
+        page_size: int = 1000,
+        page_token: str = "",
+        goods: Iterable[int] | None = None,
     ) -> OfferPage:
         """Read one page of the open offers. All pages have the first page's revision."""
-        return self._calls.get_snapshot(revision, page_size, page_token).run_blocking()
+        return self._calls.get_snapshot(revision, page_size, page_token, goods).run_blocking()
 
     def list_member_offers(
         self,
@@ -107,15 +112,23 @@ class Client:
             yield page
             after_revision = page.last_revision
 
-    def follow_changes(self, after_revision: int | None = None) -> Iterator[ChangeEvent]:
-        """Yield each change after `after_revision` once. The default is the revision at the first `next`."""
-        feed = self._calls.connection.open_feed(after_revision)
+    def follow_changes(
+        self, after_revision: int | None = None, *, goods: Iterable[int] | None = None
+    ) -> Iterator[ChangeEvent]:
+        """Yield each change after `after_revision` once. The default is the revision at the first `next`.
+
+        With `goods`, the posts and edits of offers that give other goods are omitted.
+        """
+        feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
         while True:
             yield from wait_for_events(feed).run_blocking()
 
-    def open_book(self) -> Book:
-        """Download the open offers and keep them current for as long as the result is referenced."""
-        replica = self._calls.connection.open_replica().run_blocking()
+    def open_book(self, *, goods: Iterable[int] | None = None) -> Book:
+        """Download the open offers and keep them current for as long as the result is referenced.
+
+        With `goods`, the book has only the offers that give one of them.
+        """
+        replica = self._calls.connection.open_replica(encode_goods(goods)).run_blocking()
         return Book(replica)
 
     def open_loop_finder(self, *, thread_count: int = 1) -> LoopFinder:

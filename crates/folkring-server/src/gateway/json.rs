@@ -141,20 +141,20 @@ pub fn check_required_ids(operation: &Operation, body: &[u8]) -> ApiResult<()> {
     omitted_field.map_or(Ok(()), |field| Err(ApiError::invalid_argument(format!("{field} is required"))))
 }
 
-/// `offer_ids` is the only repeated parameter. Each of its occurrences takes a comma-separated list.
+/// `offer_ids` and `goods` are the repeated parameters. Each of their occurrences takes a comma-separated list.
 pub fn decode_query<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
-    let (mut fields, mut offer_ids) = (serde_json::Map::new(), Vec::new());
+    let mut fields = serde_json::Map::new();
     for (name, text) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
-        if name == "offer_ids" {
-            offer_ids.extend(text.split_terminator(',').map(Value::from));
+        if matches!(&*name, "offer_ids" | "goods") {
+            let list = fields.entry(name).or_insert(Value::Array(Vec::new()));
+            list.as_array_mut()
+                .expect("the field is a list")
+                .extend(text.split_terminator(',').map(Value::from));
         } else if fields.insert(name.to_string(), parse_parameter(&name, &text)).is_some() {
             return Err(ApiError::invalid_argument(format!(
                 "parameter {name} is repeated with value {text:?}"
             )));
         }
-    }
-    if !offer_ids.is_empty() {
-        fields.insert("offer_ids".to_owned(), offer_ids.into());
     }
     decode_document(&Value::Object(fields))
 }

@@ -18,6 +18,7 @@ mod core_link;
 mod error;
 mod feed;
 mod fleets;
+mod goods_filter;
 mod grpc;
 mod grpc_framing;
 mod http;

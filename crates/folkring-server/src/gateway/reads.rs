@@ -12,6 +12,7 @@ use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable
 use super::Service;
 use super::auth::Caller;
 use super::error::{ApiError, ApiResult};
+use super::goods_filter::GoodsFilter;
 use super::page_token::PageToken;
 
 const DEFAULT_PAGE_SIZE: u32 = 1000;
@@ -120,8 +121,12 @@ impl Service {
     ) -> ApiResult<v1::OfferPage> {
         caller.check_book_access()?;
         let revision = request.revision.map(Revision);
-        let page =
+        let filter = GoodsFilter::parse(&request.goods)?;
+        let mut page =
             self.read_page(ScanTable::Offers, revision, request.page_size, &request.page_token).await?;
+        if let (Some(filter), ScanItems::Offers(offers)) = (filter, &mut page.items) {
+            offers.retain(|offer| filter.includes_offer(offer));
+        }
         self.encode_offer_page(caller, page).await
     }
 

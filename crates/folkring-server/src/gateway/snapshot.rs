@@ -25,7 +25,9 @@ use tokio::time::{Instant, timeout};
 
 use super::Service;
 use super::auth::Caller;
+use super::background::measure_step;
 use super::error::{ApiError, ApiResult};
+use super::goods_filter::GoodsFilter;
 use super::grpc_framing::encode_header;
 use super::metrics::GaugeGuard;
 use super::visibility::Visibility;
@@ -111,7 +113,7 @@ impl Service {
         request: v1::StreamSnapshotRequest,
     ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
         caller.check_book_access()?;
-        let slots = parse_slots(&request)?;
+        let (slots, filter) = (parse_slots(&request)?, GoodsFilter::parse(&request.goods)?);
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
@@ -131,7 +133,16 @@ impl Service {
                 for (index, chunk) in chunks.into_iter().enumerate() {
                     let slot_position = header.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
                     let deadline = start_time + MAX_PACED_DURATION * slot_position / slots.len() as u32;
-                    self.background.pace_stream(chunk.columns.len(), Duration::ZERO, deadline).await;
+                    let byte_count = chunk.columns.len();
+                    let (chunk, encoding_time) = match &filter {
+                        Some(filter) => measure_step(|| filter.filter_chunk(&chunk)),
+                        None => (chunk, Duration::ZERO),
+                    };
+                    self.background.pace_stream(byte_count, encoding_time, deadline).await;
+                    // One empty chunk per range reports the progress.
+                    if chunk.offer_count == 0 && index > 0 {
+                        continue;
+                    }
                     header.offer_count = chunk.offer_count;
                     self.metrics.snapshot_offer_count.inc_by(chunk.offer_count.into());
                     let columns = visibility.select_columns(chunk);

@@ -13,6 +13,9 @@ pub struct Arguments {
     /// Start after this revision instead of the current one
     #[arg(long, value_name = "REVISION")]
     after_revision: Option<u64>,
+    /// Omit the posts and edits of offers that give other goods than these
+    #[arg(long, value_name = "GOOD,...", value_delimiter = ',')]
+    goods: Vec<u32>,
     /// Stop after this many transactions
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -21,7 +24,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     run_with_client(globals, async |client| {
         check_revision(&client, arguments.after_revision).await?;
-        let mut feed = client.follow_feed(arguments.after_revision);
+        let mut feed = client.follow_feed(arguments.after_revision).with_goods(arguments.goods);
         let mut transaction_count = 0;
         loop {
             let changes: Vec<v1::OfferChange> =

@@ -35,7 +35,7 @@ async fn submit_batch(api: &Api, batch: v1::WriteBatch) -> Result<Vec<v1::Tagged
 
 async fn download_snapshot(mut stub: Stub, request: v1::StreamSnapshotRequest) -> Vec<Offer> {
     let chunks: Vec<_> =
-        stub.stream_snapshot(request).await.unwrap().into_inner().try_collect().await.unwrap();
+        stub.stream_snapshot(request.clone()).await.unwrap().into_inner().try_collect().await.unwrap();
     assert!(chunks.iter().all(|chunk| chunk.revision == chunks[0].revision));
     assert_eq!(
         chunks.last().unwrap().completed_slot_count,
@@ -192,18 +192,23 @@ async fn streams_same_offers_in_feed_and_concurrent_snapshots() {
         include_client_references: true,
         ..Default::default()
     };
-    let partial_request = v1::StreamSnapshotRequest { first_slot: 5, end_slot: Some(5 + 8 * 197), ..request };
+    let partial_request =
+        v1::StreamSnapshotRequest { first_slot: 5, end_slot: Some(5 + 8 * 197), ..request.clone() };
     let expected = offers.iter().filter(|offer| (5..5 + 8 * 197).contains(&offer.offer_id.slot().0));
     assert!(download_snapshot(admin.create_stub(), partial_request).await.iter().eq(expected));
-    let invalid_request = v1::StreamSnapshotRequest { end_slot: Some(4097), ..request };
+    let invalid_request = v1::StreamSnapshotRequest { end_slot: Some(4097), ..request.clone() };
     let status = admin.create_stub().stream_snapshot(invalid_request).await.unwrap_err();
     assert_eq!(get_status_reason(&status), Some(Reason::InvalidArgument));
 
-    let _unread_download = admin.create_stub().stream_snapshot(request).await.unwrap();
+    let _unread_download = admin.create_stub().stream_snapshot(request.clone()).await.unwrap();
     let callers = [(&admin, &offers), (&solver, &public_offers), (&admin, &offers)];
     futures::future::join_all(callers.map(async |(api, expected)| {
-        assert!(download_snapshot(api.create_stub(), request).await == *expected);
-        let request = v1::StreamFeedRequest { after_revision: Some(0), include_client_references: true };
+        assert!(download_snapshot(api.create_stub(), request.clone()).await == *expected);
+        let request = v1::StreamFeedRequest {
+            after_revision: Some(0),
+            include_client_references: true,
+            goods: Vec::new(),
+        };
         let mut frames = api.create_stub().stream_feed(request).await.unwrap().into_inner();
         let (mut position, mut changes) = (0, Vec::new());
         while position < last_revision {

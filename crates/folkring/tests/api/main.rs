@@ -4,6 +4,7 @@ mod access;
 mod console;
 mod feed;
 mod gateways;
+mod goods_filter;
 mod grpc;
 mod listings;
 mod operations;

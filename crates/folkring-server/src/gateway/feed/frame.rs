@@ -11,6 +11,7 @@ use folkring_protocol::batch::{CommittedBatch, Transaction};
 use prost::Message;
 
 use crate::gateway::error::ApiError;
+use crate::gateway::goods_filter::GoodsFilter;
 use crate::gateway::grpc_framing::{HEADER_BYTES, encode_message};
 use crate::gateway::visibility::{Encodings, Visibility};
 
@@ -67,7 +68,7 @@ impl Frame {
     pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
         match format {
             FeedFormat::Grpc => self.get_message(visibility),
-            FeedFormat::ServerSentEvents => self.encode_events(visibility),
+            FeedFormat::ServerSentEvents => self.encode_events(visibility, true),
         }
     }
 
@@ -89,6 +90,20 @@ impl Frame {
 
     /// Returns the part after `revision`, for a subscriber that starts inside this frame.
     pub fn split_after(&self, revision: Revision) -> Self {
+        self.select_changes(revision, |change| get_version(change) > revision)
+    }
+
+    /// Like [`Self::encode`], but without the changes that `filter` excludes, and without events that this empties.
+    pub fn encode_filtered(&self, format: FeedFormat, visibility: Visibility, filter: &GoodsFilter) -> Bytes {
+        let frame = self.select_changes(self.after_revision, |change| filter.includes_change(change));
+        match format {
+            FeedFormat::Grpc => frame.get_message(visibility),
+            FeedFormat::ServerSentEvents => frame.encode_events(visibility, false),
+        }
+    }
+
+    /// Returns a frame that starts after `revision`.
+    fn select_changes(&self, revision: Revision, is_selected: impl Fn(&OfferChange) -> bool) -> Self {
         let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
         let mut builder = FrameBuilder {
             last_revision: self.last_revision,
@@ -97,20 +112,22 @@ impl Frame {
         };
         changes
             .iter()
-            .filter(|change| get_version(change) > revision)
+            .filter(|change| is_selected(change))
             .for_each(|change| builder.encoder.push_change(change));
         builder.take_frame()
     }
 
-    /// Encodes one event per transaction, or a progress event if the frame has none.
-    fn encode_events(&self, visibility: Visibility) -> Bytes {
+    /// Encodes one event per transaction, or a progress event if the frame has none. The last event is always included.
+    fn encode_events(&self, visibility: Visibility, includes_empty_events: bool) -> Bytes {
         let (_, changes) = self.decode_changes(visibility);
         let mut text = Vec::with_capacity(64 + 256 * changes.len());
         let mut changes = changes.iter().peekable();
         for revision in self.after_revision.next().min(self.last_revision).0..=self.last_revision.0 {
             let offers = std::iter::from_fn(|| changes.next_if(|change| get_version(change).0 == revision));
             let event = ChangeEvent { revision: Revision(revision), offers: offers.collect() };
-            write_event(&mut text, format_args!("id: {revision}"), &event);
+            if includes_empty_events || !event.offers.is_empty() || revision == self.last_revision.0 {
+                write_event(&mut text, format_args!("id: {revision}"), &event);
+            }
         }
         text.into_boxed_slice().into()
     }

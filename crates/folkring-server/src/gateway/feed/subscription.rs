@@ -24,6 +24,7 @@ use crate::gateway::Service;
 use crate::gateway::auth::Caller;
 use crate::gateway::background::measure_step;
 use crate::gateway::error::{ApiError, ApiResult};
+use crate::gateway::goods_filter::GoodsFilter;
 use crate::gateway::metrics::GaugeGuard;
 use crate::gateway::reads::read_core;
 use crate::gateway::visibility::Visibility;
@@ -56,6 +57,7 @@ impl Service {
         format: FeedFormat,
     ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
         caller.check_book_access()?;
+        let filter = GoodsFilter::parse(&request.goods)?;
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.feed_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
@@ -70,9 +72,10 @@ impl Service {
             }
             loop {
                 let frame = subscription.read_frame().await?;
-                let encode_frame = || match format {
-                    FeedFormat::ServerSentEvents => self.feed.event_cache.lock().get_or_encode(&frame, visibility),
-                    FeedFormat::Grpc => frame.encode(format, visibility),
+                let encode_frame = || match (&filter, format) {
+                    (Some(filter), _) => frame.encode_filtered(format, visibility, filter),
+                    (None, FeedFormat::Grpc) => frame.encode(format, visibility),
+                    (None, _) => self.feed.event_cache.lock().get_or_encode(&frame, visibility),
                 };
                 let bytes = subscription.pace_frame(encode_frame).await;
                 self.authenticator.check_validity(&caller)?;
