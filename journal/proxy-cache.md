@@ -28,7 +28,7 @@ up to 40%. Offers are drawn uniformly, so every lookup misses the CPU's caches a
 An offer takes 35 bytes, its index entry and the free space included. **Two goals were missed.** Following the log should have cost
 under 0.2 us per change. At 0.4 us, the roughly 650,000 changes/s of scale 10 take a quarter of each proxy's core. And the proxy's
 own work per request did not fall: a lookup costs about what encoding a check and decoding its answer did. The saving is in packets,
-hops and the shards' CPU. Boxing a request and moving it were each under 1% of the profile, so they stayed.
+hops and the shards' CPU. No single allocation or move of a request had more than 1% of the profile, so boxing stayed.
 
 ## The offer table
 

@@ -27,6 +27,7 @@ pub enum DiskLane {
 pub type DiskCompletion = Box<dyn Any + Send>;
 pub type DiskJob = Box<dyn FnOnce() -> DiskCompletion + Send>;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every action is a message")]
 pub enum Action {
     /// The message may be lost, delayed or duplicated.
     Send {
