@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::controller::QUEUE_DELAY;
+use super::controller::{MAX_BASE_LATENCY, QUEUE_DELAY};
 use super::{Demand, Grant};
 use crate::{Context, Instant, Settings};
 
@@ -21,6 +21,8 @@ pub(crate) struct CreditAccount {
     held_count: u64,
     /// When the first write after the leader's last result was admitted.
     silent_since: Option<Instant>,
+    /// The last result came through a queue, which the leader may not see in the mean. Leases then stop ending too.
+    is_path_congested: bool,
     completions: Demand,
 }
 
@@ -30,6 +32,7 @@ impl CreditAccount {
             grant: Grant {
                 credit_count: 4 * settings.min_in_flight_requests as u64,
                 lease_us: QUEUE_DELAY.as_micros() as u64,
+                base_latency_us: 0,
             },
             ..Self::default()
         }
@@ -62,6 +65,7 @@ impl CreditAccount {
             *count -= weight;
             self.held_count -= weight;
         }
+        self.is_path_congested = now > admitted_at + MAX_BASE_LATENCY;
         self.completions.completed_weight += weight;
         self.completions.latency_sum_us += weight * (now.0 - admitted_at.0);
     }
@@ -72,11 +76,12 @@ impl CreditAccount {
 
     /// With `is_waiting`, also requests a poll for the end of the next lease.
     pub fn end_leases(&mut self, context: &mut Context, is_waiting: bool) {
-        let is_silent = self.silent_since.is_some_and(|since| context.now > since + MAX_SILENCE);
+        let is_suspended = self.is_path_congested
+            || self.silent_since.is_some_and(|since| context.now > since + MAX_SILENCE);
         while let Some(&(start, count)) = self.leases.front() {
             let end = Instant((start + 1) * LEASE_RESOLUTION_US + self.grant.lease_us);
-            if count > 0 && (is_silent || context.now < end) {
-                if is_waiting && !is_silent {
+            if count > 0 && (is_suspended || context.now < end) {
+                if is_waiting && !is_suspended {
                     context.request_poll(end);
                 }
                 return;
@@ -87,7 +92,11 @@ impl CreditAccount {
     }
 
     pub fn take_demand(&mut self, queued_weight: usize) -> Demand {
-        Demand { weight: self.held_count + queued_weight as u64, ..std::mem::take(&mut self.completions) }
+        Demand {
+            weight: self.held_count + queued_weight as u64,
+            base_latency_us: self.grant.base_latency_us,
+            ..std::mem::take(&mut self.completions)
+        }
     }
 }
 
@@ -101,13 +110,13 @@ mod tests {
     fn credits_return_by_lease_until_the_leader_has_been_silent_for_a_second() {
         let context = &mut build_context(Role::Gateway, Settings::default());
         let mut account = CreditAccount::new(&context.settings);
-        account.grant = Grant { credit_count: 10, lease_us: 100_000 };
+        account.grant = Grant { credit_count: 10, lease_us: 100_000, base_latency_us: 0 };
         let mut admitted_counts = [0; 3];
         for now_ms in 0..3_000 {
             context.now = Instant(now_ms * 1_000);
             if now_ms == 2_000 {
                 // Its lease has ended, so it returns no credit.
-                account.record_result(Instant(0), context.now, 1);
+                account.record_result(Instant(0), Instant(1), 1);
                 assert!(!account.has_credit());
                 account.record_leader_result();
             }

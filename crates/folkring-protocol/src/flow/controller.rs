@@ -17,12 +17,19 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 const HISTORY_DURATION: Duration = Duration::from_secs(2);
 /// A new leader grants nothing for this long, so its predecessor's grants remain while the backlog of the election clears.
 const WARMUP_DURATION: Duration = Duration::from_secs(1);
-/// The queue that a saturated cluster keeps, unless half of the base latency is more. Cancels wait in it too.
+/// The queue that a saturated cluster keeps, and in which cancels wait too. Results cluster more
+/// on a long path, so there it is up to the maximum.
 pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// A higher latency is a queue, not a round trip.
-const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
+pub(super) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// From this load of the busiest role on, a latency above the target is taken to be a queue too.
 const SATURATED_LOAD_PERCENT: u8 = 70;
+/// So is one that has risen within these bounds in each of this many samples. A longer round trip raises it in a few
+/// large steps.
+const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
+const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
+const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
 const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
@@ -38,6 +45,8 @@ struct Sample {
     start: Instant,
     completed_weight: u64,
     latency: Duration,
+    /// The mean over one latency. After a pause, a single sample would hold only the fastest results.
+    mean_latency: Duration,
 }
 
 /// What the samples say about the cluster.
@@ -50,14 +59,29 @@ struct Estimate {
     base_latency: Duration,
 }
 
+impl Estimate {
+    fn compute_target_latency(&self) -> Duration {
+        self.base_latency + self.base_latency.saturating_sub(QUEUE_DELAY).clamp(QUEUE_DELAY, MAX_QUEUE_DELAY)
+    }
+}
+
 pub(crate) struct CreditController {
     divider: CreditDivider,
-    started_at: Instant,
+    warmup_end: Instant,
     samples: VecDeque<Sample>,
     sample_start: Instant,
     estimate: Estimate,
     /// Since when the demand has exceeded the credits, and when it last did.
     limited_times: Option<(Instant, Instant)>,
+    /// The latency is above the target because of a queue. Leases then guarantee no rate.
+    is_congested: bool,
+    /// Since when the latency has also been far above the target. The queues are then drained, and a latency that
+    /// remains is the new base latency.
+    excess_since: Option<Instant>,
+    /// The previous leader's base latency, and until when it counts.
+    inherited_latency: (Option<Duration>, Instant),
+    /// The mean throughput before the credits began to limit the load.
+    ordinary_weight_per_s: f64,
     grant: Option<Grant>,
 }
 
@@ -65,11 +89,15 @@ impl CreditController {
     pub fn new(now: Instant) -> Self {
         Self {
             divider: CreditDivider::default(),
-            started_at: now,
+            warmup_end: now + WARMUP_DURATION,
             samples: VecDeque::new(),
             sample_start: now,
             estimate: Estimate::default(),
             limited_times: None,
+            is_congested: false,
+            excess_since: None,
+            inherited_latency: (None, now + HISTORY_DURATION),
+            ordinary_weight_per_s: 0.0,
             grant: None,
         }
     }
@@ -77,6 +105,11 @@ impl CreditController {
     /// The grant for each proxy.
     pub fn grant(&self) -> Option<Grant> {
         self.grant
+    }
+
+    /// Whether the cluster is slow because the load has risen beyond its capacity, rather than because of a fault.
+    pub fn is_overloaded(&self) -> bool {
+        self.limited_times.is_some() && self.estimate.peak_weight_per_s > 1.2 * self.ordinary_weight_per_s
     }
 
     /// `load_percent` is that of the busiest role.
@@ -89,13 +122,17 @@ impl CreditController {
         replica_lag: Duration,
     ) {
         self.divider.record_demand(context.now, proxy, demand);
+        if self.samples.is_empty() && demand.base_latency_us > 0 {
+            self.inherited_latency.0 = Some(Duration::from_micros(demand.base_latency_us));
+        }
         if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
             self.add_sample(context.now);
+            self.detect_congestion(context.now, load_percent);
         }
-        let total = self.compute_total_grant(context, load_percent, replica_lag);
+        let total = self.compute_total_grant(context, replica_lag);
+        context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
         context.set_gauge("sequencer_credits", total.credit_count);
-        self.grant =
-            (context.now >= self.started_at + WARMUP_DURATION).then(|| self.divider.divide_grant(total));
+        self.grant = (context.now >= self.warmup_end).then(|| self.divider.divide_grant(total));
     }
 
     fn add_sample(&mut self, now: Instant) {
@@ -106,52 +143,97 @@ impl CreditController {
             start: std::mem::replace(&mut self.sample_start, now),
             completed_weight,
             latency,
+            mean_latency: latency,
         });
-        let base_latency =
-            self.samples.iter().map(|sample| sample.latency).fold(MAX_BASE_LATENCY, Duration::min);
-        let mean_weight_per_s = self.measure_throughput(HISTORY_DURATION);
+        let (_, mean_latency) = self.measure_results(latency);
+        self.samples.back_mut().expect("a sample was added").mean_latency = mean_latency;
+        let inherited_latency = self.inherited_latency.0.filter(|_| now < self.inherited_latency.1);
+        let base_latency = self
+            .samples
+            .iter()
+            .map(|sample| sample.mean_latency)
+            .chain(inherited_latency)
+            .fold(MAX_BASE_LATENCY, Duration::min);
+        let (mean_weight_per_s, _) = self.measure_results(HISTORY_DURATION);
         self.estimate = Estimate {
             mean_weight_per_s,
             // Results arrive in bursts, so a time below one latency would overstate the throughput.
-            peak_weight_per_s: self.measure_throughput(latency.max(2 * SAMPLE_PERIOD)).max(mean_weight_per_s),
+            peak_weight_per_s: self.measure_results(latency.max(2 * SAMPLE_PERIOD)).0.max(mean_weight_per_s),
             latency,
             base_latency,
         };
     }
 
-    /// Returns the weight per second of the newest samples that cover `min_duration`.
-    fn measure_throughput(&self, min_duration: Duration) -> f64 {
-        let (mut weight, mut duration) = (0, Duration::ZERO);
-        for sample in self.samples.iter().rev() {
-            if duration < min_duration {
-                (weight, duration) =
-                    (weight + sample.completed_weight, self.sample_start.duration_since(sample.start));
-            }
+    fn detect_congestion(&mut self, now: Instant, load_percent: u8) {
+        let latency = self.estimate.latency;
+        let pairs = self.samples.iter().rev().zip(self.samples.iter().rev().skip(1));
+        let rise_count = pairs
+            .take_while(|(later, earlier)| {
+                (MIN_LATENCY_RISE..MAX_LATENCY_RISE).contains(&later.latency.saturating_sub(earlier.latency))
+            })
+            .count();
+        self.is_congested = latency > self.estimate.compute_target_latency()
+            && (self.is_congested
+                || rise_count >= RISING_SAMPLE_COUNT
+                || load_percent >= SATURATED_LOAD_PERCENT
+                || latency > MAX_BASE_LATENCY);
+        if self.is_congested && rise_count >= RISING_SAMPLE_COUNT {
+            self.warmup_end = now;
         }
-        weight as f64 / duration.as_secs_f64()
+        let is_excessive = self.is_congested && latency > self.estimate.compute_target_latency() * 3 / 2;
+        self.excess_since = is_excessive.then(|| self.excess_since.unwrap_or(now));
+        let is_steady = self
+            .samples
+            .iter()
+            .rev()
+            .nth(RISING_SAMPLE_COUNT / 2)
+            .is_some_and(|earlier| latency.abs_diff(earlier.latency) < MIN_LATENCY_RISE);
+        let has_spare_capacity = self.limited_times.is_none() && load_percent < SATURATED_LOAD_PERCENT;
+        let is_path_longer =
+            is_steady && has_spare_capacity && latency > self.estimate.compute_target_latency();
+        // A grant takes up to one latency to reach the gateways, and its effect another one to be reported.
+        if is_path_longer
+            || self.excess_since.is_some_and(|since| now > since + 2 * (latency + SAMPLE_PERIOD))
+        {
+            self.samples.iter_mut().for_each(|sample| sample.mean_latency = latency);
+            self.inherited_latency.0 = None;
+        }
     }
 
-    fn compute_total_grant(&mut self, context: &Context, load_percent: u8, replica_lag: Duration) -> Grant {
-        let Estimate { mean_weight_per_s, peak_weight_per_s, latency, base_latency } = self.estimate;
-        let target_latency = base_latency + QUEUE_DELAY.max(base_latency / 2);
+    /// Returns the weight per second and the mean latency of the newest samples that cover `min_duration`.
+    fn measure_results(&self, min_duration: Duration) -> (f64, Duration) {
+        let (mut weight, mut latency_sum_s, mut duration) = (0.0, 0.0, Duration::ZERO);
+        for sample in self.samples.iter().rev() {
+            weight += sample.completed_weight as f64;
+            latency_sum_s += sample.completed_weight as f64 * sample.latency.as_secs_f64();
+            duration = self.sample_start.duration_since(sample.start);
+            if duration >= min_duration {
+                break;
+            }
+        }
+        (weight / duration.as_secs_f64(), Duration::from_secs_f64(latency_sum_s / weight))
+    }
+
+    fn compute_total_grant(&mut self, context: &Context, replica_lag: Duration) -> Grant {
+        let Estimate { mean_weight_per_s, peak_weight_per_s, base_latency, .. } = self.estimate;
+        let target_latency = self.estimate.compute_target_latency();
         let credit_count = (peak_weight_per_s * target_latency.as_secs_f64())
             .max(context.settings.min_in_flight_requests as f64);
         let limited_duration =
             self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
-        let max_latency =
-            if load_percent >= SATURATED_LOAD_PERCENT { target_latency } else { MAX_BASE_LATENCY };
+        if limited_duration.is_none() {
+            self.ordinary_weight_per_s = mean_weight_per_s;
+        }
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
-        let lease_s = if latency > max_latency {
-            MAX_LEASE_S
-        } else {
-            credit_count / (rate_factor * mean_weight_per_s)
-        };
+        let lease_s =
+            if self.is_congested { MAX_LEASE_S } else { credit_count / (rate_factor * mean_weight_per_s) };
 
-        let is_draining = limited_duration.is_some_and(|duration| {
-            duration >= DRAIN_INTERVAL
-                && duration.as_micros() % DRAIN_INTERVAL.as_micros()
-                    < (target_latency + 2 * SAMPLE_PERIOD).as_micros()
-        });
+        let is_draining = self.excess_since.is_some_and(|since| since < self.sample_start)
+            || limited_duration.is_some_and(|duration| {
+                duration >= DRAIN_INTERVAL
+                    && duration.as_micros() % DRAIN_INTERVAL.as_micros()
+                        < (target_latency + 2 * SAMPLE_PERIOD).as_micros()
+            });
         let lag_factor =
             (REPLICA_LAG_S.end - replica_lag.as_secs_f64()) / (REPLICA_LAG_S.end - REPLICA_LAG_S.start);
         let factor = lag_factor.clamp(0.0, 1.0)
@@ -163,6 +245,7 @@ impl CreditController {
         Grant {
             credit_count: (credit_count * factor) as u64,
             lease_us: (lease_s.min(MAX_LEASE_S) * 1e6) as u64,
+            base_latency_us: base_latency.as_micros() as u64,
         }
     }
 

@@ -40,6 +40,8 @@ pub struct Demand {
     completed_weight: u64,
     /// Their times from admission to result, each multiplied by its weight.
     latency_sum_us: u64,
+    /// From the last grant. A leader that is elected in an overload could not measure it.
+    base_latency_us: u64,
 }
 
 /// Replaces the recipient's previous grant.
@@ -47,6 +49,7 @@ pub struct Demand {
 pub struct Grant {
     credit_count: u64,
     lease_us: u64,
+    base_latency_us: u64,
 }
 
 /// Divides credits among the senders of one node, and sums their demands.
@@ -60,6 +63,7 @@ impl CreditDivider {
     pub fn record_demand(&mut self, now: Instant, sender: NodeId, demand: Demand) {
         self.weights.insert(sender, (demand.weight, now));
         self.completions.completed_weight += demand.completed_weight;
+        self.completions.base_latency_us = demand.base_latency_us;
         self.completions.latency_sum_us += demand.latency_sum_us;
     }
 
@@ -72,11 +76,18 @@ impl CreditDivider {
         self.weights.values().map(|(weight, _)| weight).sum()
     }
 
-    /// Returns the max-min fair limit, which is the same for every sender. Each may use all that the others leave, so a
-    /// burst or a new sender need not wait for its next grant.
+    /// Returns one limit for every sender. Scarce credits are divided max-min fairly. Otherwise the limit is the largest
+    /// sender's proportional share, so a smaller or new sender can grow to that size without waiting for a grant.
     pub fn divide_grant(&self, total: Grant) -> Grant {
         let mut weights = Vec::from_iter(self.weights.values().map(|&(weight, _)| weight));
         weights.sort_unstable();
+        let weight_sum = self.sum_weights();
+        if (1..=total.credit_count).contains(&weight_sum) {
+            return Grant {
+                credit_count: total.credit_count * weights[weights.len() - 1] / weight_sum,
+                ..total
+            };
+        }
         let (mut remaining_count, mut sender_count) = (total.credit_count, weights.len().max(1) as u64);
         for weight in weights {
             if sender_count > 1 && weight * sender_count <= remaining_count {
@@ -95,13 +106,14 @@ mod tests {
     fn senders_share_equally_what_the_smaller_ones_leave() {
         let cases: [(&[u64], u64); 5] = [
             (&[], 900),
-            (&[10, 20, 30], 870),
+            (&[10, 20, 30], 450),
             (&[100, 5_000, 9_000], 400),
             (&[400; 3], 300),
             (&[5; 1_000], 1),
         ];
         for (weights, expected_count) in cases {
-            let (mut divider, total) = (CreditDivider::default(), Grant { credit_count: 900, lease_us: 1 });
+            let (mut divider, total) =
+                (CreditDivider::default(), Grant { credit_count: 900, ..Grant::default() });
             for (index, &weight) in (0..).zip(weights) {
                 divider.record_demand(Instant(0), NodeId(index), Demand { weight, ..Demand::default() });
             }

@@ -65,6 +65,7 @@ pub(super) struct Delays {
     /// When this voter began to lead, or last began a handover.
     switched_at: Instant,
     unsuspected_period_count: u32,
+    is_overloaded: bool,
 }
 
 impl Delays {
@@ -88,6 +89,11 @@ impl Delays {
 }
 
 impl Consensus {
+    /// An overloaded leader does not hand over for its delay, because its successor would have the same queue.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.delays.is_overloaded = is_overloaded;
+    }
+
     /// Fills in the [`Timing`] of the messages that are about to leave. Call it at the end of each poll.
     pub fn stamp_messages(&mut self, context: &mut Context) {
         let Delays { ref mut links, quorum_delay, futile_handover_count, .. } = self.delays;
@@ -135,7 +141,7 @@ impl Consensus {
             (self.delays.switched_at, self.delays.unsuspected_period_count) = (now, 0);
         }
         self.compare_voters(context);
-        if self.can_propose() && is_busy {
+        if self.can_propose() && is_busy && !self.delays.is_overloaded {
             self.hand_over_if_slow(context);
         }
     }
