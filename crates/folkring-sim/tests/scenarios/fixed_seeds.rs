@@ -2,12 +2,14 @@
 
 use folkring_sim::{RunOptions, run_seed, run_seeds};
 
-const RECOVERY_BRANCHES: [&str; 20] = [
+const RECOVERY_BRANCHES: &[&str] = &[
     "controller_map_changes",
     "gateway_overdue_resends",
     "gateway_proxy_switches",
     "gateway_slow_path_switches",
     "gateway_stale_filtered",
+    "machine_log_rewrites",
+    "machine_log_suffixes_dropped",
     "proxy_abandoned_batches",
     "proxy_lagging_validations",
     "sequencer_corrupt_log_erased",
@@ -31,7 +33,7 @@ fn fixed_seeds_pass_and_reach_the_recovery_branches() {
     if let Some(failure) = summary.failures.first() {
         panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
     }
-    for name in RECOVERY_BRANCHES {
+    for &name in RECOVERY_BRANCHES {
         assert!(summary.counters.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }
 }

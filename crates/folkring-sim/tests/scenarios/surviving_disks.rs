@@ -303,14 +303,15 @@ fn acknowledged_write_that_only_machine_logs_have_is_kept() {
 fn entries_of_a_machine_log_that_missed_an_election_are_dropped() {
     run_scenario(|fixture| {
         let (sequencers, machine_logs) = (fixture.list_sequencers(), fixture.list_machine_logs());
-        let outdated = machine_logs[0];
+        let outdated = fixture.cluster.list_machine_nodes(fixture.get_machine(machine_logs[0]));
+        fixture.run_for(SECOND);
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
             matches!(envelope.message, Message::Sequencer(_))
                 || machine_logs[1..].contains(&envelope.to) && carries_log(&envelope.message)
         });
         fixture.run_workload(60, 3 * MILLISECOND);
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-            envelope.to == outdated && carries_log(&envelope.message) || carries_candidates(envelope)
+            outdated.contains(&envelope.to) && carries_log(&envelope.message) || carries_candidates(envelope)
         });
         fixture.change_leader();
         fixture.run_for(100 * MILLISECOND);
@@ -338,5 +339,30 @@ fn command_is_refused_while_the_only_intact_machine_log_is_silent() {
         fixture.cluster.clear_faults();
         recover_from_shards(fixture);
         assert!(matches!(fixture.execute_proposal(None), WriteResult::Rejected(_)));
+    });
+}
+
+#[test]
+fn command_is_refused_if_a_later_term_may_have_replaced_an_unconfirmed_write() {
+    run_scenario(|fixture| {
+        let (sequencers, replicas) = (fixture.list_sequencers(), fixture.get_replicas());
+        fixture.run_for(SECOND);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && replicas.contains(&envelope.to)
+        });
+        fixture.cancel_first_offer();
+        // The other shards continue beyond every machine log's disk.
+        fixture.stall_machine_logs();
+        fixture.run_for(SECOND);
+        let disks: Vec<_> =
+            sequencers.iter().map(|id| fixture.cluster.hosts[id].disk.take_snapshot()).collect();
+        lose_log(fixture, &sequencers);
+        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(reason.contains("no disk shows whether it was committed"), "{reason}");
+
+        fixture.cycle_power(sequencers.clone());
+        for (&node_id, disk) in sequencers.iter().zip(&disks) {
+            fixture.cluster.get_damaged_disk(node_id).restore_snapshot(disk);
+        }
     });
 }
