@@ -108,7 +108,7 @@ three random gateways, so it must move to balance them; of these rules it has on
 
 ## Leaving a slow relay or proxy
 
-Only silence caused a failover, so a node that was 120 ms late was never left.
+Only silence caused a failover, so a node that was 120 ms late was never left. `slow-machines.md` has the rule that replaced this one.
 
 | Option | Result |
 |---|---|
