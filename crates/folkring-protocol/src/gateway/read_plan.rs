@@ -74,7 +74,8 @@ impl ReadRequest {
             }
             Self::Receipts { after_revision, limit, includes_owner_fills } => {
                 // Proposal ids spread evenly, so each shard returns a little more than its share of the page.
-                let limit = limit.min(limit / map.shards.len() as u32 * 2 + 8);
+                let share = limit / map.shards.len() as u32;
+                let limit = limit.min(share + share.min(32) + 8);
                 let query = ShardQuery::Receipts {
                     slots: (0..SLOT_COUNT as u16).map(Slot).collect(),
                     after_revision,

@@ -5,7 +5,7 @@ mod fills;
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
-use folkring_book::{MemberId, Offer, OfferId, Revision};
+use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision};
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
@@ -20,6 +20,9 @@ const OFFERS_PER_STEP: usize = 1000;
 /// The first step of a lookup, and the least one. It holds at most [`WANTS_PER_STEP`] wants.
 const MIN_OFFERS_PER_STEP: usize = 32;
 const WANTS_PER_STEP: usize = 32 << 10;
+const MIN_RECEIPTS_PER_STEP: usize = 1024;
+/// A larger cluster clears more loops, and a follower must keep up with them.
+const RECEIPTS_PER_STEP_AND_SHARD: usize = 128;
 const MAX_LISTED_WANT_COUNT: usize = 1_000_000;
 
 /// Submits a read and binds the fields of the response variant that answers it.
@@ -187,15 +190,41 @@ impl Service {
     ) -> ApiResult<v1::ReceiptPage> {
         caller.check_history_access()?;
         let limit = resolve_page_size(request.page_size);
-        let request = ReadRequest::Receipts {
-            after_revision: Revision(request.after_revision),
-            limit,
-            includes_owner_fills: false,
-        };
-        read_core!(let ReadResponse::Receipts { receipts, last_revision, .. } = self, request);
+        let (receipts, _, last_revision) =
+            self.read_receipts(Revision(request.after_revision), limit, false).await?;
         let receipts =
             self.convert_records(None, receipts, |receipt| receipt.fills.len(), |receipt| (&receipt).into());
         Ok(v1::ReceiptPage { receipts: receipts.await?, last_revision: last_revision.0 })
+    }
+
+    /// Returns receipts, owners' fills and the revision up to which both are complete. Reads in steps, because all shards
+    /// reply at once and the event loop decodes and merges their replies.
+    async fn read_receipts(
+        &self,
+        mut after_revision: Revision,
+        limit: u32,
+        includes_owner_fills: bool,
+    ) -> ApiResult<(Vec<Receipt>, Vec<MemberFill>, Revision)> {
+        let shard_count = self.core.view.borrow().map.shards.len();
+        let step_length = MIN_RECEIPTS_PER_STEP.max(RECEIPTS_PER_STEP_AND_SHARD * shard_count);
+        let (mut all_receipts, mut all_fills, mut remaining_count) = (Vec::new(), Vec::new(), limit as usize);
+        loop {
+            let limit = remaining_count.min(step_length) as u32;
+            let request = ReadRequest::Receipts { after_revision, limit, includes_owner_fills };
+            read_core!(let ReadResponse::Receipts { receipts, owner_fills, last_revision } = self, request);
+            let is_short = receipts.len() + owner_fills.len() < step_length / 2;
+            // A page of fills has one entry for each leg.
+            let count_entries =
+                |receipt: &Receipt| if includes_owner_fills { receipt.fills.len() } else { 1 };
+            let entry_count = receipts.iter().map(count_entries).sum::<usize>() + owner_fills.len();
+            remaining_count = remaining_count.saturating_sub(entry_count);
+            all_receipts.extend(receipts);
+            all_fills.extend(owner_fills);
+            if is_short || remaining_count == 0 {
+                return Ok((all_receipts, all_fills, last_revision));
+            }
+            after_revision = last_revision;
+        }
     }
 
     /// Reads in steps, because the size of the result is unknown in advance: one offer can have 1,024 alternatives.

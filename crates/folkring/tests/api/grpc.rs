@@ -295,3 +295,41 @@ async fn only_a_batch_with_a_send_time_gets_tick_feedback() {
         assert_eq!((batch.results.len(), batch.tick_feedback.is_some()), (1, send_time_us.is_some()));
     }
 }
+
+#[tokio::test]
+async fn responses_that_take_many_steps_are_complete_in_both_protocols() {
+    const LOOP_COUNT: u32 = 1300;
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    let commit_batch = async |batch| {
+        let mut results = submit_batch(&api, batch).await.unwrap();
+        results.sort_by_key(|tagged| tagged.tag);
+        let results = Vec::from_iter(results.into_iter().map(|tagged| json!(tagged.result)));
+        results.iter().for_each(|result| assert_eq!(result["outcome"], "COMMITTED", "{result}"));
+        results
+    };
+    let posts = (0..3 * LOOP_COUNT).map(|index| {
+        let wants = json!([{ "good": (index + 2) % 3, "limit_give": 1, "limit_receive": 1 }]);
+        create_post_operation(json!({ "give_good": index % 3, "wants": wants }))
+    });
+    let offers =
+        Vec::from_iter(commit_batch(create_batch(posts)).await.iter().map(|result| result["offer"].clone()));
+    let offer_ids = Vec::from_iter(offers.iter().map(|offer| &offer["offer_id"]));
+    assert!(
+        api.post("/v1/offers/lookup", json!({ "offer_ids": offer_ids })).expect_success()["offers"]
+            == json!(offers)
+    );
+
+    let proposals = offers
+        .chunks(3)
+        .map(|ring| Some(Operation::Propose(from_value(create_proposal(ring, 100)).unwrap())));
+    let results = commit_batch(create_batch(proposals)).await;
+    let mut receipts = Vec::from_iter(results.iter().map(|result| &result["receipt"]));
+    receipts.sort_by_key(|receipt| parse_u64(&receipt["revision"]));
+    let page = api.get("/v1/receipts?page_size=10000").expect_success();
+    assert!(page["receipts"] == json!(receipts));
+    let request = v1::ListReceiptsRequest { after_revision: 0, page_size: 10_000 };
+    assert!(json!(api.create_stub().list_receipts(request).await.unwrap().into_inner()) == page);
+    let fills = api.get("/v1/fills/stream?page_size=10000").expect_success();
+    assert_eq!(fills["fills"].as_array().unwrap().len(), offers.len());
+}

@@ -76,8 +76,8 @@ impl Service {
         caller.check_history_access()?;
         let (after_revision, limit) =
             (Revision(request.after_revision), resolve_page_size(request.page_size));
-        let request = ReadRequest::Receipts { after_revision, limit, includes_owner_fills: true };
-        read_core!(let ReadResponse::Receipts { receipts, owner_fills: mut fills, mut last_revision } = self, request);
+        let (receipts, mut fills, mut last_revision) =
+            self.read_receipts(after_revision, limit, true).await?;
         fills.extend(receipts.iter().flat_map(list_loop_fills));
         fills.sort_by_key(|fill| fill.revision);
         if let Some(last_fill) = fills.get(limit as usize - 1) {
