@@ -17,7 +17,9 @@ pub const RECORD_ALIGNMENT: usize = 8;
 pub const WRITE_INCREMENT_BYTES: usize = 256 << 10;
 /// Background writers sync after this much, which bounds what a log sync flushes from the disk's cache.
 const SYNC_INCREMENT_BYTES: u64 = 2 << 20;
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// Version 3 only adds kinds of payloads, which a reader of version 2 would take for corruption.
+const MIN_FORMAT_VERSION: u32 = 2;
 const FLAG_BIT: u32 = 1 << 31;
 const MAXIMUM_READ_AHEAD_BYTES: usize = 128 << 10;
 
@@ -77,7 +79,7 @@ impl RecordFile {
         if !header.starts_with(&magic) || checksum != xxh3_64(&header[..16]) {
             return Err(StorageError::new_corrupt(name, 0, "the file header is invalid"));
         }
-        if version != FORMAT_VERSION {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(StorageError::UnsupportedVersion { file_name: name.to_owned(), version });
         }
         Ok(Self { name: name.to_owned(), file, salt })
