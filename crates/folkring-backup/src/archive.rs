@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::store::{Store, StoreError};
 
 const IDENTITY_NAME: &str = "archive.json";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// An archive keeps its version, so that release 0.1.0 can still restore the snapshots from before an upgrade.
+const MIN_FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -74,8 +76,8 @@ impl Archive {
         };
         let (location, version) = (&self.location, identity.format_version);
         ensure!(
-            version == FORMAT_VERSION,
-            "{location} has format_version {version}; this release reads {FORMAT_VERSION}"
+            (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
+            "{location} has format_version {version}; this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
         );
         Ok(Some(identity))
     }

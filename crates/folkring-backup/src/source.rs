@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use folkring_client::{Client, v1};
 use folkring_protocol::codec::encode_value;
-use folkring_protocol::shard::backup::{BackupRequest, BackupStart};
+use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupRequest, BackupStart};
 use serde::de::DeserializeOwned;
 
 pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
@@ -21,7 +21,7 @@ pub struct Source {
 }
 
 async fn call_gateway(client: &Client, request: BackupRequest) -> folkring_client::Result<v1::BackupData> {
-    let request = v1::ReadBackupRequest { request: encode_value(&request) };
+    let request = v1::ReadBackupRequest { request: encode_value(&(request, BACKUP_FORMAT_VERSION)) };
     client.call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await }).await
 }
 

@@ -4,7 +4,11 @@ use bytes::Bytes;
 use folkring_book::{Revision, Slot};
 use serde::{Deserialize, Serialize};
 
+pub use super::export::wrap_chunk_in_format_2;
 use crate::query::ScanCursor;
+
+/// Follows each [`BackupRequest`]. Release 0.1.0 sends none, and its gateways ignore it.
+pub const BACKUP_FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum BackupRequest {

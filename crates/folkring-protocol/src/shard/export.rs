@@ -28,7 +28,7 @@ use super::history::upgrade::convert_entry;
 use super::query::{QueryPlan, get_slot_start};
 use super::state::{Horizons, ShardState};
 use crate::DiskLane;
-use crate::codec::{append_value, decode_values};
+use crate::codec::{append_value, decode_value, decode_values};
 use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
 
@@ -67,6 +67,38 @@ pub enum SlotRecord<'a, Entry = OwnedEntry> {
     History(Entry),
     /// The history that the rest of the chunk omits. Each chunk states its own, because replicas can differ.
     Archived(ArchivedSlot),
+}
+
+/// Begins the value of a `Format2History` that contains a newer record. A value of format 2 begins with a varint. This is
+/// an invalid one, so the `restore` of release 0.1.0 fails instead of creating a cluster without history.
+const WRAPPER_PREFIX: [u8; 10] = [0xff; 10];
+
+/// The `backup` of release 0.1.0 decodes every record, and counts the results without an id time for its digest. This
+/// wraps the records that it does not know.
+pub fn wrap_chunk_in_format_2(chunk: &[u8]) -> bytes::Bytes {
+    let (mut wrapped, mut value) = (Vec::new(), WRAPPER_PREFIX.to_vec());
+    for mut record in decode_chunk(chunk) {
+        if !matches!(record, SlotRecord::OpenOffer(_)) {
+            let is_counted =
+                matches!(&record, SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()));
+            value.truncate(WRAPPER_PREFIX.len());
+            append_value(&mut value, &record);
+            let id_time = (!is_counted).then_some(0);
+            record =
+                SlotRecord::Format2History { table: Table::Results, key: (0, 0), id_time, value: &value };
+        }
+        append_value(&mut wrapped, &record);
+    }
+    wrapped.into()
+}
+
+pub fn decode_chunk(chunk: &[u8]) -> impl Iterator<Item = SlotRecord<'_>> {
+    decode_values(chunk).map(|record| match record {
+        SlotRecord::Format2History { value, .. } => {
+            value.strip_prefix(&WRAPPER_PREFIX).map_or(record, decode_value)
+        }
+        _ => record,
+    })
 }
 
 /// Returns the last cursor from which a scan includes the entry of `key`, and every later one of its table.
@@ -213,7 +245,7 @@ impl ShardState {
 
     /// A slot's chunks must arrive in order, once each, into an empty slot. The caller then sets its hashes in the ledger.
     pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), InvariantError> {
-        for record in decode_values::<SlotRecord>(chunk) {
+        for record in decode_chunk(chunk) {
             match record {
                 SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
                 SlotRecord::Format2Horizons { log_time, horizons } => {

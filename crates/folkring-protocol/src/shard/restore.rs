@@ -12,14 +12,13 @@ use thiserror::Error;
 use super::archive::catalog::Archive;
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::directory::Directory;
-use super::export::{SlotRecord, is_permanent_result};
+use super::export::{SlotRecord, decode_chunk, is_permanent_result};
 use super::history::keys::Table;
 use super::history::pass::recompute_hashes;
 use super::recovery::{flush_history, open_history};
 use super::replica::Generation;
 use super::state::ShardState;
 use crate::batch::{CommittedBatch, Position, TransactionReader, TransactionWriter};
-use crate::codec::decode_values;
 use crate::map::SlotSet;
 use crate::{ClusterMap, Settings, ShardId};
 
@@ -48,7 +47,7 @@ pub struct StateDigest {
 impl StateDigest {
     /// Adds one chunk of a `ScanTable::Backup` scan.
     pub fn add_chunk(&mut self, chunk: &[u8]) {
-        for record in decode_values::<SlotRecord>(chunk) {
+        for record in decode_chunk(chunk) {
             self.merge(match record {
                 SlotRecord::OpenOffer(offer) => {
                     Self { offer_count: 1, state_hash: OfferRecord::new(offer).compute_hash() }
@@ -73,7 +72,7 @@ impl StateDigest {
 /// The log time at which a replica exported `chunk`, and the revisions after which the log time may have decreased. Only
 /// the last chunks of a slot state them.
 pub fn find_export_times(chunk: &[u8]) -> Option<(UnixMillis, BTreeSet<u64>)> {
-    decode_values::<SlotRecord>(chunk).find_map(|record| match record {
+    decode_chunk(chunk).find_map(|record| match record {
         SlotRecord::Horizons { log_time, horizons, .. }
         | SlotRecord::Format2Horizons { log_time, horizons } => {
             Some((log_time, horizons.list_time_boundaries()))
