@@ -2,23 +2,24 @@
 //!
 //! ```text
 //! cluster.json    identity, settings and the public keys of tokens
-//! map             a cluster map from which a machine finds its peers; it may be outdated
+//! map-3           a cluster map from which a machine finds its peers; it may be outdated
+//! map             its gateways, for the client commands of release 0.1.0
 //! ca.pem          the trusted certificate authorities
 //! machine-N.pem   the certificate and key of machine N
 //! ```
 
-use std::fs;
+mod saved_map;
+
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use folkring_protocol::{ClusterMap, MachineId, Settings};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::files::{open_private_file, read_json, read_text, write_file, write_json};
+pub use self::saved_map::SavedMap;
+use crate::files::{read_json, read_text, write_json};
 use crate::tls::MachineCredentials;
-use crate::transport::frame::{FrameWriter, decode_frames};
 
 /// The `cluster.json` of an earlier release may name these. They are ignored.
 const REMOVED_SETTINGS: &[&str] = &[
@@ -45,7 +46,8 @@ pub struct ClusterConfig {
     /// default because it copies every write; turn it on for fault tests. See `journal/local-faults.md`.
     pub fault_injection: bool,
     /// The directory or `s3://BUCKET/PREFIX` to which shards move their history.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// It is stored among the `settings`, because the client commands of release 0.1.0 refuse any other unknown field.
+    #[serde(skip)]
     pub archive: Option<String>,
 }
 
@@ -115,11 +117,16 @@ impl Bundle {
     }
 
     pub fn read_config(&self) -> Result<ClusterConfig> {
-        read_json(&self.config_file())
+        let mut config: ClusterConfig = read_json(&self.config_file())?;
+        config.archive = serde_json::from_value(config.settings.remove("archive").unwrap_or_default())
+            .context("the setting archive in cluster.json is not a string")?;
+        Ok(config)
     }
 
     pub fn write_config(&self, config: &ClusterConfig) -> Result<()> {
-        write_json(&self.config_file(), config)
+        let mut config = config.clone();
+        config.settings.extend(config.archive.take().map(|location| ("archive".to_owned(), location.into())));
+        write_json(&self.config_file(), &config)
     }
 
     pub fn read_credentials(&self, machine_id: MachineId) -> Result<MachineCredentials> {
@@ -138,40 +145,5 @@ impl Bundle {
 
     fn config_file(&self) -> PathBuf {
         self.path.join("cluster.json")
-    }
-}
-
-/// The contents of the file `map` in a bundle or a data directory, stored as one checksummed frame.
-#[derive(Deserialize, Serialize)]
-pub struct SavedMap {
-    pub cluster_id: Uuid,
-    pub map: Arc<ClusterMap>,
-}
-
-impl SavedMap {
-    pub fn read(directory: &Path) -> Result<Self> {
-        let path = directory.join("map");
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut saved = None;
-        decode_frames(&bytes, |value| saved = Some(value))
-            .with_context(|| format!("invalid file {}", path.display()))?;
-        saved.with_context(|| format!("{} is truncated", path.display()))
-    }
-
-    /// Stores this map unless `directory` holds one that is as new. Returns whether it was stored.
-    pub fn write_if_newer(&self, directory: &Path) -> Result<bool> {
-        let is_newer = || Self::read(directory).ok().is_none_or(|old| old.map.version < self.map.version);
-        if !is_newer() {
-            return Ok(false);
-        }
-        let lock = open_private_file(&directory.join("map.lock"))?;
-        lock.lock()?;
-        if !is_newer() {
-            return Ok(false);
-        }
-        let mut writer = FrameWriter::default();
-        writer.push_message(self)?;
-        write_file(&directory.join("map"), writer.get_unwritten_bytes())?;
-        Ok(true)
     }
 }

@@ -21,9 +21,7 @@ use uuid::Uuid;
 
 use crate::addresses::list_endpoints;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
-use crate::files::{
-    create_private_directory, read_text, remove_file, sync_files, write_file, write_unsynced_file,
-};
+use crate::files::{create_private_directory, read_text, sync_files, write_file, write_unsynced_file};
 use crate::machine::Machine;
 use crate::operator::Operator;
 use crate::setting_limits::check_settings;
@@ -207,8 +205,8 @@ impl ClusterDirectory {
         config.cluster_id = Uuid::from_u128(rand::random());
         config.token_public_keys = vec![token_keys.public_key];
         // An interrupted attempt may have left a map with another `cluster_id`.
-        remove_file(&bundle.path.join("map"))?;
-        SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_if_newer(&bundle.path)?;
+        SavedMap::remove_files(&bundle.path)?;
+        SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_to_bundle(&bundle.path)?;
         // The cluster exists from this write on.
         bundle.write_config(&config)
     }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::{Bundle, SavedMap};
 use crate::files::{create_private_directory, read_json, write_file};
+use crate::transport::frame::WIRE_VERSION;
 
 /// Tells a supervisor to reread the map, and a node to reread the injected faults. A process that has
 /// not installed its handler yet ignores this signal, whereas SIGUSR1 would end it.
@@ -85,10 +86,17 @@ impl Machine {
 
     /// The state of each node process, or nothing if the supervisor is not running.
     pub fn read_processes(&self) -> BTreeMap<NodeId, ProcessState> {
-        match (self.find_supervisor(), read_json::<ProcessTable>(&self.processes_file())) {
-            (Some(pid), Ok(table)) if table.supervisor_pid == pid.as_raw_pid() as u32 => table.nodes,
-            _ => BTreeMap::new(),
-        }
+        self.read_process_table().map(|table| table.nodes).unwrap_or_default()
+    }
+
+    /// Whether the supervisor runs a release whose nodes cannot exchange messages with those of this one.
+    pub fn runs_other_wire_version(&self) -> bool {
+        self.read_process_table().is_some_and(|table| table.wire_version != Some(WIRE_VERSION))
+    }
+
+    fn read_process_table(&self) -> Option<ProcessTable> {
+        let pid = self.find_supervisor()?.as_raw_pid() as u32;
+        read_json::<ProcessTable>(&self.processes_file()).ok().filter(|table| table.supervisor_pid == pid)
     }
 
     /// Permits this machine's sequencer to start from an empty state once.
@@ -142,5 +150,7 @@ impl Machine {
 #[derive(Deserialize, Serialize)]
 pub(crate) struct ProcessTable {
     pub supervisor_pid: u32,
+    /// Release 0.1.0 does not state it.
+    pub wire_version: Option<u8>,
     pub nodes: BTreeMap<NodeId, ProcessState>,
 }

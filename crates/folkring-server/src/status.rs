@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::diagnosis::format_bytes;
 pub(crate) use self::observation::Observation;
 use self::observation::SequencerViews;
+use crate::deployment::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};
 use crate::directory::ClusterDirectory;
 use crate::machine::{Machine, ProcessState};
 use crate::operator::{Operator, find_leader};
@@ -168,11 +169,21 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
     let mut operator = Operator::open(directory)?;
     let (leader, mut views) = fetch_current_views(&mut operator)?;
     let map = operator.map();
+    let is_silent = views.is_empty();
     let observation = match leader.filter(|_| !map.is_local).and_then(|leader| views.remove_entry(&leader)) {
         Some((leader, view)) => Observation::from_leader(leader, view),
         None => Observation::probe_nodes(&operator, views, None)?,
     };
     let mut status = observation.build_status(operator.config(), map);
+    if !map.is_local {
+        status.problems.extend(is_silent.then(|| HOST_UPGRADE_STEPS.to_owned()));
+    } else if let Err(error) = check_wire_versions(directory) {
+        status.problems.insert(0, error.to_string());
+        if is_silent {
+            status.summary = "unknown (different versions)".to_owned();
+            status.problems.truncate(1);
+        }
+    }
     status.token_file = directory.admin_token_file();
     for machine_status in &mut status.machines {
         let machine = directory.get_machine(MachineId(machine_status.machine_id));

@@ -107,22 +107,24 @@ impl StopRecord {
     }
 }
 
-/// The reports of the healthy sequencers. It waits for the others, unless the machine of one is stopped.
+/// The reports of the healthy sequencers. It waits for the others, unless one of them cannot answer.
 fn fetch_healthy_reports(
     directory: &ClusterDirectory,
     map: &Arc<ClusterMap>,
 ) -> Result<BTreeMap<NodeId, NodeReport>> {
     let operator = Operator::new(&directory.get_bundle(), map.clone())?;
     let sequencers: Vec<_> = map.list_nodes(Role::Sequencer).collect();
-    let is_stopped =
-        |node_id| directory.get_machine(map.nodes[node_id].machine_id).find_supervisor().is_none();
+    let cannot_answer = |node_id| {
+        let machine = directory.get_machine(map.nodes[node_id].machine_id);
+        machine.find_supervisor().is_none() || machine.runs_other_wire_version()
+    };
     let deadline = Instant::now() + HEALTH_TIMEOUT;
     loop {
         let mut reports = operator.fetch_reports(sequencers.iter().copied())?;
         reports.retain(|_, report| report.status.role.is_healthy);
         if reports.len() == sequencers.len()
             || Instant::now() >= deadline
-            || sequencers.iter().any(is_stopped)
+            || sequencers.iter().any(cannot_answer)
         {
             return Ok(reports);
         }

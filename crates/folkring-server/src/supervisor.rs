@@ -29,6 +29,7 @@ use crate::files::{create_private_directory, open_private_file, remove_directory
 use crate::logging::start_logging;
 use crate::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
 use crate::mark_file::create_mark_file;
+use crate::transport::frame::WIRE_VERSION;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
@@ -199,7 +200,8 @@ impl Supervisor<'_> {
             self.nodes.entry(node_id).and_modify(|node| node.state = state);
         }
         let nodes = self.nodes.iter().map(|(&node_id, node)| (node_id, node.state.clone())).collect();
-        let table = serde_json::json!(ProcessTable { supervisor_pid: std::process::id(), nodes });
+        let (supervisor_pid, wire_version) = (std::process::id(), Some(WIRE_VERSION));
+        let table = serde_json::json!(ProcessTable { supervisor_pid, wire_version, nodes });
         if let Err(error) = write_unsynced_file(&self.machine.processes_file(), table.to_string()) {
             tracing::warn!(error = format!("{error:#}"), "cannot record the node processes");
         }

@@ -5,6 +5,7 @@ mod hosts;
 mod restart;
 mod restore;
 mod rotation;
+pub(crate) mod upgrade;
 
 pub use self::first_start::initialize_machine;
 pub use self::hosts::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};

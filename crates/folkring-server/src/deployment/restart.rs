@@ -2,17 +2,21 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use folkring_protocol::MachineId;
 
+use super::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};
 use crate::directory::ClusterDirectory;
+use crate::local::{LocalCluster, LocalClusterOptions};
 use crate::operator::Operator;
 use crate::status::fetch_cluster_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that is starting answers within this time, although it may not be healthy yet.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Restarts one machine at a time: those in `machine_ids`, or all if it is empty. Each restart begins only
-/// when every node is healthy. `timeout` limits each wait.
+/// when every node is healthy. `timeout` limits each wait. A local cluster with another wire version restarts all at once.
 pub fn restart_machines(
     directory: &ClusterDirectory,
     machine_ids: &[MachineId],
@@ -26,6 +30,22 @@ pub fn restart_machines(
                 .then(|| format!("the cluster is not healthy\n{}", status.describe_problems(20))))
         })
     };
+    let map = directory.read_map()?;
+    if !map.is_local {
+        wait_until(timeout.min(SILENCE_TIMEOUT), || {
+            let is_silent =
+                fetch_cluster_status(directory)?.problems.iter().any(|problem| problem == HOST_UPGRADE_STEPS);
+            Ok(is_silent
+                .then(|| format!("no sequencer answers, and nothing was changed; {HOST_UPGRADE_STEPS}")))
+        })?;
+    } else if let Err(error) = check_wire_versions(directory) {
+        ensure!(machine_ids.is_empty(), error);
+        directory.read_config()?.build_settings(&map)?;
+        LocalCluster::open(directory.clone())?.stop()?;
+        LocalCluster::start(directory.clone(), &LocalClusterOptions::default())?;
+        map.machines.keys().copied().for_each(report_restart);
+        return wait_for_cluster();
+    }
     wait_for_cluster()?;
     let map = directory.read_map()?;
     machine_ids

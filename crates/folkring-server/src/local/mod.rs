@@ -30,6 +30,7 @@ use self::guard::CleanupGuard;
 pub use self::guard::run_cleanup_guard;
 pub use self::ports::allocate_addresses;
 pub use self::usage::NodeUsage;
+use crate::deployment::upgrade::check_wire_versions;
 use crate::directory::{ClientAccess, ClusterDirectory};
 use crate::status::{ClusterStatus, fetch_cluster_status};
 use crate::stop_record::StopRecord;
@@ -80,6 +81,7 @@ impl LocalCluster {
     /// returns when the cluster serves. The cluster keeps running after the result is dropped.
     pub fn start(directory: ClusterDirectory, options: &LocalClusterOptions) -> Result<Self> {
         let _lock = directory.acquire_lock()?;
+        check_wire_versions(&directory)?;
         lifecycle::prepare_directory(&directory, options)?;
         let cluster = Self {
             executable: options.executable.clone(),

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::frame::{FrameWriter, HEADER_BYTES, decode_frames, get_frame_length};
+use super::frame::{FrameWriter, HEADER_BYTES, WIRE_VERSION, decode_frames, get_frame_length};
 use super::socket::{self, Accepted, Address, Listener, Stream};
 use super::{Channel, LinkKey, NodeId};
 use crate::tls::MachineCredentials;
@@ -23,8 +23,6 @@ use crate::tls::MachineCredentials;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Beyond this number of unfinished handshakes, new connections wait in the listener's backlog.
 const MAX_PENDING_HANDSHAKES: usize = 512;
-/// The version of the messages between nodes. Nodes with different versions refuse each other.
-const WIRE_VERSION: u8 = 3;
 const MAX_HELLO_BYTES: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
