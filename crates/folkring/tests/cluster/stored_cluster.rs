@@ -1,183 +1,239 @@
 //! Every later version must open the clusters in `fixtures/`, so a fixture is never regenerated.
 //!
-//! A fixture holds the nodes' files, the map, the settings and the results that clients received, but no key.
-//! After a format change, add one with `cargo test -p folkring --test cluster -- --ignored generates_fixture`.
+//! `tools/generate_fixture.py` creates one with the binary of any release. Add one after each format change.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
+use folkring_protocol::{ClusterMap, MachineId};
+use folkring_server::addresses::list_endpoints;
 use folkring_server::bundle::SavedMap;
 use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::LocalCluster;
-use serde::{Deserialize, Serialize};
+use folkring_server::files::read_json;
+use folkring_server::local::{Fault, LocalCluster};
+use folkring_server::transport::frame::decode_frames;
+use serde::Deserialize;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::api::{Api, allocate_id, create_post, create_proposal, merge_fields, parse_u64};
+use crate::api::{Api, merge_fields, parse_u64};
+use crate::backup::destroy_cluster;
 use crate::support::*;
 
-/// Small limits produce every kind of file, and no history expires however old the fixture becomes.
-const FIXTURE_SETTINGS: &[&str] = &[
-    "revision_retention_ms=2000",
-    "id_retention_ms=3000000000000",
-    "sequencer_segment_bytes=8192",
-    "shard_segment_bytes=8192",
-    "shard_checkpoint_log_bytes=4096",
-    "shard_memtable_bytes=8192",
-];
-
-#[derive(Default, Deserialize, Serialize)]
+/// What the fixture's clients received.
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Results {
     /// The path, body and result of each write.
     writes: Vec<(String, Value, Value)>,
+    /// The path and body of each write that was in flight at a power loss.
+    unresolved_writes: Vec<(String, Value)>,
     /// The last version of each offer, with its member's fills.
     offers: Vec<(Value, Value)>,
-}
-
-impl Results {
-    fn record_write(&mut self, api: &Api, path: &str, body: Value) -> Value {
-        let result = api.post(path, &body).expect_success();
-        self.writes.push((path.to_owned(), body, result.clone()));
-        result
-    }
-
-    /// Clears a loop, and then edits, fills and cancels one of its offers each.
-    fn record_loop(&mut self, api: &Api) {
-        let offers = [0, 1, 2].map(|good| {
-            let wants =
-                [(good + 2) % 3, 9].map(|good| json!({ "good": good, "limit_give": 2, "limit_receive": 1 }));
-            let terms = json!({
-                "give_good": good, "wants": wants[..1 + good % 2], "lot_size": 5, "minimum_fill": 10,
-                "client_reference": format!("offer-{good}"), "expires_at": "2200-01-01T00:00:00Z",
-            });
-            self.record_write(api, "/v1/offers", create_post(terms))["offer"].take()
-        });
-        self.record_write(api, "/v1/proposals", create_proposal(&offers, 10));
-        let changes =
-            [("edit", json!({ "quantity": 50 })), ("fill", json!({ "quantity": 20 })), ("cancel", json!({}))];
-        for (offer, (action, fields)) in offers.iter().zip(changes) {
-            let body = json!({ "request_id": allocate_id().to_string(), "member_id": offer["member_id"] });
-            let path = format!("/v1/offers/{}/{action}", parse_u64(&offer["offer_id"]));
-            let offer = self.record_write(api, &path, merge_fields(body, fields))["offer"].take();
-            let fills = list_fills(api, &offer);
-            self.offers.push((offer, fills));
-        }
-    }
+    /// Each with the HTTP status of its requests.
+    tokens: Vec<(String, u16)>,
+    receipt_position: u64,
 }
 
 fn list_fills(api: &Api, offer: &Value) -> Value {
     api.get(&format!("/v1/members/{}/fills", parse_u64(&offer["member_id"]))).expect_success()["fills"].take()
 }
 
-fn read_fill_stream(api: &Api) -> Vec<Value> {
-    let (mut fills, mut position, revision) = (Vec::new(), 0, api.get_revision());
+fn read_stream(api: &Api, path: &str, field: &str, mut position: u64) -> Vec<Value> {
+    let (mut items, revision) = (Vec::new(), api.get_revision());
     while position < revision {
-        let page = api.get(&format!("/v1/fills/stream?after_revision={position}")).expect_success();
-        fills.extend_from_slice(page["fills"].as_array().unwrap());
+        let page = api.get(&format!("{path}?after_revision={position}")).expect_success();
+        items.extend_from_slice(page[field].as_array().unwrap());
         position = parse_u64(&page["last_revision"]);
     }
-    fills
+    items
 }
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/fixtures")
 }
 
-/// Replaces the state of the stopped `cluster`, which keeps its own identity, keys and ports.
-fn install_fixture(cluster: &LocalCluster, fixture: &ClusterDirectory) {
-    let bundle = cluster.directory().get_bundle();
-    let mut config = bundle.read_config().unwrap();
-    config.settings = fixture.read_config().unwrap().settings;
-    config.assign_settings(&SETTINGS.map(String::from)).unwrap();
-    bundle.write_config(&config).unwrap();
-    let own_map = cluster.directory().read_map().unwrap();
-    let mut map = fixture.read_map().unwrap();
-    for (&machine_id, machine) in &mut Arc::make_mut(&mut map).machines {
-        machine.address = own_map.machines[&machine_id].address.clone();
-        let data_directory = cluster.directory().get_machine(machine_id).data_directory;
-        fs::remove_dir_all(&data_directory).unwrap();
-        copy_directory(&fixture.get_machine(machine_id).data_directory, &data_directory);
-    }
-    fs::remove_file(bundle.path.join("map")).unwrap();
-    SavedMap { cluster_id: config.cluster_id, map }.write_if_newer(&bundle.path).unwrap();
-}
-
-#[test]
-fn opens_every_stored_cluster() {
-    let archives = list_files(&get_fixture_directory());
-    assert!(!archives.is_empty());
-    for archive in archives {
-        let fixture = tempfile::tempdir().unwrap();
-        assert!(
-            Command::new("tar").arg("-xzf").arg(archive).current_dir(&fixture).status().unwrap().success()
-        );
-        let cluster = start_cluster();
-        // The migrated map derives from the one in the stored log, so it names the fixture's ports and not these.
-        let api = Api::for_gateway(&cluster, 0);
-        cluster.stop().unwrap();
-        install_fixture(&cluster, &ClusterDirectory::new(fixture.path()));
-        run_command(cluster.directory(), "cluster start").unwrap();
-        wait_until_healthy(cluster.directory());
-
-        let expected: Results =
-            serde_json::from_slice(&fs::read(fixture.path().join("results.json")).unwrap()).unwrap();
-        for (path, body, result) in &expected.writes {
-            assert_eq!(&api.post(path, body).expect_success(), result);
-        }
-        let streamed_fills = read_fill_stream(&api);
-        assert!(streamed_fills.iter().any(|fill| fill["proposal_id"] == ""));
-        for (offer, fills) in &expected.offers {
-            // Release 0.1.0 listed fills without this field.
-            let add_reference = |fill: &Value| {
-                merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }))
-            };
-            let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
-            assert_eq!((&api.get_offer(offer), &list_fills(&api, offer)), (offer, fills));
-            let path = format!("/v1/members/{}", parse_u64(&offer["member_id"]));
-            assert_eq!(
-                api.get(&format!("{path}/offers?status=all")).expect_success()["offers"],
-                json!([offer])
-            );
-            let newest_first = Value::from_iter(fills.as_array().unwrap().iter().rev().cloned());
-            assert_eq!(
-                api.get(&format!("{path}/fills?order=newest")).expect_success()["fills"],
-                newest_first
-            );
-            let streamed = streamed_fills.iter().filter(|fill| fill["offer_id"] == offer["offer_id"]);
-            assert_eq!(&Value::from_iter(streamed.cloned()), fills);
-        }
-        let cancel = api.change_offer(&expected.offers[0].0, "cancel", json!({ "request_id": "new" }));
-        assert_eq!(cancel.expect_success()["offer"]["status"], "CANCELLED");
-        assert_no_panic(cluster.directory().path());
-    }
-}
-
-#[test]
-#[ignore = "writes a fixture into the source tree"]
-fn generates_fixture() {
-    let archive = get_fixture_directory().join(concat!("cluster-", env!("CARGO_PKG_VERSION"), ".tar.gz"));
-    assert!(!archive.exists(), "{} exists, and must not be regenerated", archive.display());
-    let cluster = crate::api::start_cluster(FIXTURE_SETTINGS);
-    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory().path());
-    let has_file = |suffix| list_files(directory).iter().any(|path| path.to_string_lossy().ends_with(suffix));
-    let mut results = Results::default();
-    while !["sequencer.checkpoint", "g0.checkpoint", ".run"].into_iter().all(has_file) {
-        results.record_loop(&api);
-        std::thread::sleep(std::time::Duration::from_millis(200));
-    }
-    // This loop is only in the logs.
-    results.record_loop(&api);
-    cluster.stop().unwrap();
-    fs::write(directory.join("results.json"), json!(results).to_string()).unwrap();
-    let script = r#"tar -czf "$0" results.json bundle/cluster.json bundle/map machine-*/node-*"#;
+fn extract_fixture(name: impl AsRef<Path>) -> (TempDir, ClusterDirectory) {
+    let (archive, temporary_directory) = (get_fixture_directory().join(name), tempfile::tempdir().unwrap());
+    eprintln!("fixture {}", archive.display());
     assert!(
-        Command::new("sh")
-            .args(["-c", script])
+        Command::new("tar")
+            .arg("-xzf")
             .arg(archive)
-            .current_dir(directory)
+            .current_dir(&temporary_directory)
             .status()
             .unwrap()
             .success()
     );
+    let fixture = ClusterDirectory::new(temporary_directory.path());
+    (temporary_directory, fixture)
+}
+
+fn read_newest_map(directory: &ClusterDirectory) -> Arc<ClusterMap> {
+    let maps =
+        ALL_MACHINES.iter().map(|&index| directory.get_machine(MachineId(index)).read_map().unwrap().map);
+    maps.max_by_key(|map| map.version).unwrap()
+}
+
+/// Makes `map`, with the ports of `own_map`, the only saved map. The maps in the stored log keep the fixture's ports.
+fn install_map(directory: &ClusterDirectory, mut map: Arc<ClusterMap>, own_map: &ClusterMap) {
+    for (&machine_id, machine) in &mut Arc::make_mut(&mut map).machines {
+        machine.address = own_map.machines[&machine_id].address.clone();
+        SavedMap::remove_files(&directory.get_machine(machine_id).data_directory).unwrap();
+    }
+    let (bundle, cluster_id) = (directory.get_bundle(), directory.read_config().unwrap().cluster_id);
+    SavedMap::remove_files(&bundle.path).unwrap();
+    SavedMap { cluster_id, map }.write_to_bundle(&bundle.path).unwrap();
+}
+
+/// Returns a stopped cluster with the fixture's state, but its own identity and ports.
+fn install_fixture(fixture: &ClusterDirectory) -> LocalCluster {
+    let (cluster, fixture_config) = (start_cluster(), fixture.read_config().unwrap());
+    cluster.stop().unwrap();
+    let directory = cluster.directory();
+    let (mut config, own_map) = (directory.read_config().unwrap(), directory.read_map().unwrap());
+    config.settings = fixture_config.settings;
+    // A fixture sets this only to prolong its slot move until the power loss.
+    config.settings.remove("shard_step_count");
+    // The fixture keeps its short `revision_retention_ms`, for which a slot move waits.
+    config.assign_settings(&["replacement_delay_ms=3600000".into()]).unwrap();
+    config.token_public_keys.splice(..0, fixture_config.token_public_keys);
+    directory.get_bundle().write_config(&config).unwrap();
+    for &machine_id in own_map.machines.keys() {
+        let data_directory = directory.get_machine(machine_id).data_directory;
+        fs::remove_dir_all(&data_directory).unwrap();
+        copy_directory(&fixture.get_machine(machine_id).data_directory, &data_directory);
+    }
+    install_map(directory, read_newest_map(fixture), &own_map);
+    cluster
+}
+
+fn start_and_verify_cluster(cluster: &LocalCluster, results_path: &Path) {
+    // A later map derives from the one in the stored log, so it names the fixture's ports and not these.
+    let api = Api::for_gateway(cluster, 0);
+    run_command(cluster.directory(), "cluster start").unwrap();
+    wait_for_status(cluster.directory(), |status| {
+        status.is_healthy() && status.slots.as_ref().is_some_and(|slots| slots.moving_slot_count == 0)
+    });
+    let expected: Results = read_json(results_path).unwrap();
+    let revision = api.get_revision();
+    for (path, body, result) in &expected.writes {
+        assert_eq!(&api.post(path, body).expect_success(), result);
+    }
+    assert_eq!(api.get_revision(), revision);
+    let resolved =
+        expected.unresolved_writes.iter().map(|(path, body)| api.post(path, body).expect_success());
+    let results = expected.writes.iter().map(|(_, _, result)| result.clone()).chain(resolved);
+    let mut receipts = Vec::from_iter(
+        results.filter_map(|result| result.get("receipt").filter(|receipt| receipt.is_object()).cloned()),
+    );
+    receipts.sort_by_key(|receipt| parse_u64(&receipt["revision"]));
+    for position in [0, expected.receipt_position] {
+        receipts.retain(|receipt| parse_u64(&receipt["revision"]) > position);
+        assert!(!receipts.is_empty());
+        assert_eq!(read_stream(&api, "/v1/receipts", "receipts", position), receipts);
+    }
+    for (token, status) in &expected.tokens {
+        assert_eq!(api.with_token(token).get("/v1/offers").status, *status);
+    }
+    verify_offers(&api, &expected);
+    let cancel = api.change_offer(&expected.offers[0].0, "cancel", json!({ "request_id": "new" }));
+    assert_eq!(cancel.expect_success()["offer"]["status"], "CANCELLED");
+    assert_no_panic(cluster.directory().path());
+}
+
+fn verify_offers(api: &Api, expected: &Results) {
+    let streamed_fills = read_stream(api, "/v1/fills/stream", "fills", 0);
+    assert!(streamed_fills.iter().any(|fill| fill["proposal_id"] == ""));
+    for (offer, fills) in &expected.offers {
+        // Release 0.1.0 listed fills without this field.
+        let add_reference = |fill: &Value| {
+            merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }))
+        };
+        let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
+        assert_eq!((&api.get_offer(offer), &list_fills(api, offer)), (offer, fills));
+        let path = format!("/v1/members/{}", parse_u64(&offer["member_id"]));
+        assert_eq!(api.get(&format!("{path}/offers?status=all")).expect_success()["offers"], json!([offer]));
+        let newest_first = Value::from_iter(fills.as_array().unwrap().iter().rev().cloned());
+        assert_eq!(api.get(&format!("{path}/fills?order=newest")).expect_success()["fills"], newest_first);
+        let streamed = streamed_fills.iter().filter(|fill| fill["offer_id"] == offer["offer_id"]);
+        assert_eq!(&Value::from_iter(streamed.cloned()), fills);
+    }
+}
+
+#[test]
+fn opens_every_stored_cluster_and_restores_its_backup() {
+    let (mut slot_move_count, mut backup_count) = (0, 0);
+    for archive in list_files(&get_fixture_directory()) {
+        let (_guard, fixture) = extract_fixture(archive);
+        slot_move_count += read_newest_map(&fixture).slot_moves.len();
+        let (cluster, backup) = (install_fixture(&fixture), fixture.path().join("backup"));
+        start_and_verify_cluster(&cluster, &fixture.path().join("results.json"));
+        if backup.exists() {
+            backup_count += 1;
+            destroy_cluster(&cluster);
+            let options = "--shards 3 --set id_retention_ms=3000000000000";
+            run_command(cluster.directory(), &format!("restore {} {options}", backup.display())).unwrap();
+            start_and_verify_cluster(&cluster, &fixture.path().join("backup-results.json"));
+        }
+    }
+    assert!(slot_move_count > 0 && backup_count > 0);
+}
+
+/// `history_upgrade.rs` interrupts the conversion of one replica at every step. This interrupts the whole cluster.
+#[test]
+fn repeated_power_loss_during_the_migration_loses_nothing() {
+    let (_guard, fixture) = extract_fixture("cluster-0.1.0-slot-move.tar.gz");
+    let cluster = install_fixture(&fixture);
+    let own_map = cluster.directory().read_map().unwrap();
+    for duration_ms in [5, 10, 20, 30, 50, 100, 200, 400, 600, 1_000] {
+        cluster.recover_machines(ALL_MACHINES).unwrap();
+        std::thread::sleep(Duration::from_millis(duration_ms));
+        // With `fault_injection`, this discards the unsynced writes.
+        cluster.inject_fault(ALL_MACHINES, Fault::Kill).unwrap();
+        install_map(cluster.directory(), read_newest_map(cluster.directory()), &own_map);
+    }
+    start_and_verify_cluster(&cluster, &fixture.path().join("results.json"));
+}
+
+#[test]
+fn converted_map_file_lists_only_gateways_and_names_another_cluster_in_a_data_directory() {
+    let (_guard, fixture) = extract_fixture("cluster-0.1.0-clean-stop.tar.gz");
+    let (machine, config) = (fixture.get_machine(MachineId(0)), fixture.read_config().unwrap());
+    let saved = machine.read_map().unwrap();
+    for expected in [true, false] {
+        assert_eq!(saved.write_if_newer(&machine.data_directory).unwrap(), expected);
+        assert_eq!(saved.write_to_bundle(&machine.bundle.path).unwrap(), expected);
+    }
+    for (directory, is_own_cluster) in [(&machine.bundle.path, true), (&machine.data_directory, false)] {
+        assert_eq!(SavedMap::read(directory).unwrap().map, saved.map);
+        let mut lists = Vec::<SavedMap>::new();
+        decode_frames(&fs::read(directory.join("map")).unwrap(), |list| lists.push(list)).unwrap();
+        let [list] = &lists[..] else { panic!("the file has {} maps", lists.len()) };
+        assert_eq!(list_endpoints(&config, &list.map), list_endpoints(&config, &saved.map));
+        assert_eq!((list.map.nodes.len(), list.cluster_id == config.cluster_id), (3, is_own_cluster));
+    }
+}
+
+/// `tools/check_upgrade.py` does the same with the binary of the previous release.
+#[test]
+fn machines_of_another_wire_version_restart_together_or_not_at_all() {
+    let cluster = start_cluster();
+    let (directory, api) = (cluster.directory(), Api::for_gateway(&cluster, 0));
+    let (offer, old_pids) = (api.post_offer(json!({})), list_pids(&wait_until_healthy(directory)));
+    let path = directory.get_machine(MachineId(1)).run_directory.join("processes.json");
+    let mut table: serde_json::Map<String, Value> = read_json(&path).unwrap();
+    table.remove("wire_version").unwrap();
+    fs::write(path, json!(table).to_string()).unwrap();
+    for command in ["cluster start", "cluster restart 1"] {
+        assert_command_fails(directory, command, "restarts all machines together");
+    }
+    assert!(cluster.get_status().unwrap().problems[0].contains("restarts all machines together"));
+    assert!(old_pids.iter().copied().all(is_running));
+    assert_eq!(run_command(directory, "cluster restart").unwrap()["restarted_machine_count"], 3);
+    assert!(list_pids(&wait_until_healthy(directory)).iter().all(|pid| !old_pids.contains(pid)));
+    assert_eq!(Api::for_gateway(&cluster, 0).get_offer(&offer), offer);
 }

@@ -1,0 +1,153 @@
+"""Upgrades a running local cluster, measures the pause, and then uses it with the old command line.
+
+Usage: python3 -m tools.check_upgrade OLD_BINARY NEW_BINARY [--offers N]
+"""
+
+import argparse
+import itertools
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+from pathlib import Path
+
+from tools.generate_fixture import Recorder
+from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_cluster_directory, wait_until
+
+HEADER = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive\n"
+
+
+def expect_failure(cluster: LocalCluster, expected_text: str, *arguments: object) -> None:
+    try:
+        cluster.run_command(*arguments)
+    except RuntimeError as error:
+        assert expected_text in str(error), error
+    else:
+        raise AssertionError(f"{arguments} succeeded")
+
+
+def import_offers(cluster: LocalCluster, member_ids: range) -> None:
+    """Every three consecutive members form a loop."""
+    path = cluster.directory / "offers.csv"
+    rows = (f"r{index},{index},{index},10,{index // 3 * 3 + (index + 1) % 3},1,1\n" for index in member_ids)
+    path.write_text(HEADER + "".join(rows))
+    assert cluster.run_command("import", path)["added_count"] == len(member_ids)
+
+
+def export_state(cluster: LocalCluster) -> list[str]:
+    path, rows = cluster.directory / "export.csv", []
+    for options in ([], ["--fills"]):
+        cluster.run_command("export", path, *options)
+        rows += sorted(path.read_text().splitlines())
+    return rows
+
+
+def measure_pause_s(new: LocalCluster, recorder: Recorder) -> float:
+    """Returns the longest time between two acknowledged posts during `cluster restart`."""
+    commit_times: list[float] = []
+    is_finished = threading.Event()
+
+    def post_offers() -> None:
+        while not is_finished.wait(0.02):
+            try:
+                recorder.post_offer(0)
+                commit_times.append(time.monotonic())
+            except (OSError, HTTPException):
+                pass
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(post_offers)
+        try:
+            wait_until(lambda: commit_times)
+            assert new.run_command("cluster", "restart")["restarted_machine_count"] == 3
+            restarted_at = time.monotonic()
+            wait_until(lambda: commit_times[-1] > restarted_at)
+        finally:
+            is_finished.set()
+    return max(end - start for start, end in itertools.pairwise(commit_times))
+
+
+def check_client_commands(old: LocalCluster, first_member_id: int) -> None:
+    offer = old.run_command(
+        "offer", "post", "--member-id=1", "--give-good=1", "--quantity=9", "--want=2:1:1"
+    )["offer"]
+    assert old.run_command("offer", "cancel-all", "--member-id=1")["outcome"] == "COMMITTED"
+    watch = old.build_command("watch", "--after-revision", offer["version"], "--count=1")
+    assert offer["offer_id"] in subprocess.check_output(watch, env=ENVIRONMENT, text=True, timeout=TIMEOUT_S)
+    import_offers(old, range(first_member_id, first_member_id + 30))
+    token_path = old.directory / "solver.token"
+    token_path.write_text(old.run_command("token", "create", "--role=solver", "--subject=fleet")["token"])
+    assert old.run_command("solve", "--until-idle", "--token-file", token_path)["cleared_count"] >= 9
+    old.run_command("token", "revoke", "--subject=fleet")
+    expect_failure(old, "UNAUTHENTICATED", "fleets", "--token-file", token_path)
+
+
+def check_backups(old: LocalCluster, new: LocalCluster) -> None:
+    """The new release restores a backup by either command line. The old one creates no cluster from it."""
+    expected = export_state(old)
+    for index, cluster in enumerate((old, new)):
+        location = old.directory / f"backup-{index}"
+        state_hash = cluster.run_command("backup", location)["state_hash"]
+        with create_cluster_directory(old.binary) as restored:
+            expect_failure(restored, "format_version 3" if cluster is new else "", "restore", location)
+            assert not (restored.directory / "bundle/cluster.json").exists()
+        with create_cluster_directory(new.binary) as restored:
+            assert restored.run_command("restore", location)["state_hash"] == state_hash
+            restored.run_command("cluster", "start", "--archive", restored.directory / "history")
+            assert export_state(LocalCluster(old.binary, restored.directory)) == expected
+
+
+def read_machine_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.glob("machine-*/**/*") if path.is_file()}
+
+
+def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> None:
+    machines = old.run_command("cluster", "start")["machines"]
+    import_offers(old, range(12, 12 + offer_count))
+    loop_count = old.run_command("solve", "--until-idle")["cleared_count"]
+    import_offers(old, range(12 + offer_count, 12 + 2 * offer_count))
+
+    for arguments in (["start"], ["restart", "0"]):
+        expect_failure(new, "restarts all machines together", "cluster", *arguments)
+    status = subprocess.run(new.build_command("cluster", "status"), env=ENVIRONMENT, capture_output=True)
+    assert b"restarts all machines together" in status.stdout
+    pids = [machine["pid"] for machine in old.run_command("cluster", "status")["machines"]]
+    assert pids == [machine["pid"] for machine in machines]
+
+    recorder = Recorder(old.connect_api())
+    expected = set(export_state(old))
+    pause_s = measure_pause_s(new, recorder)
+    print(
+        f"Writes paused for {pause_s:.1f} s, with {offer_count} open offers and {loop_count} cleared loops."
+    )
+    for path, body, result in recorder.writes:
+        assert recorder.api.send_request(path, body) == result
+    for _, body, *_ in recorder.writes + recorder.unresolved_writes:
+        recorder.api.send_request(f"/v1/members/{body['member_id']}/cancel-all", {"request_id": "cancel"})
+    assert set(export_state(old)) == expected
+    check_client_commands(old, 12 + 2 * offer_count)
+    check_backups(old, new)
+
+    new.run_command("cluster", "stop")
+    expected_files = read_machine_files(new.directory)
+    expect_failure(old, "belongs to cluster 00000000-", "cluster", "start")
+    old.run_command("cluster", "stop")
+    assert read_machine_files(new.directory) == expected_files
+    print("The old command line works, and the old server refuses the upgraded data.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_binary", type=Path)
+    parser.add_argument("new_binary", type=Path)
+    parser.add_argument("--offers", dest="offer_count", type=int, default=30_000)
+    arguments = parser.parse_args()
+    with create_cluster_directory(arguments.new_binary) as new:
+        check_upgrade(
+            LocalCluster(arguments.old_binary.absolute(), new.directory), new, arguments.offer_count
+        )
+
+
+if __name__ == "__main__":
+    main()
