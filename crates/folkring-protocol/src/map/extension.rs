@@ -22,6 +22,7 @@ pub struct MapExtension {
 
 /// To change a released layout, freeze its variant's type and append another variant.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a value exists only while one map is encoded or decoded")]
 enum StoredExtension<'a> {
     Format2,
     Format2WithPendingGrowth,
