@@ -303,7 +303,7 @@ def main() -> None:
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=cases, metavar="CASE", help=", ".join(cases))
-    parser.add_argument("--binary", default="target/release/folkring")
+    parser.add_argument("--binary", default="target/dist/folkring")
     parser.add_argument("--scale-factor", type=float, default=1, help="multiplies the scale of every case")
     parser.add_argument("--bench-options", default="", help="additional options for `folkring bench`")
     arguments = parser.parse_args()
