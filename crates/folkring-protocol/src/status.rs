@@ -44,7 +44,7 @@ impl RoleStatus {
     }
 }
 
-/// What a node's process knows about its machine. It usually encodes to about 25 bytes.
+/// What a node's process knows about its machine. It usually encodes to about 30 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineReport {
     /// The release of the node's binary.
@@ -56,6 +56,8 @@ pub struct MachineReport {
     /// The forecast time until only the reserve is free. `None` without measurable growth.
     pub disk_full_in_s: Option<u64>,
     pub cpu_load_percent: Option<u8>,
+    /// The wall clock at the time of this report, in Unix seconds.
+    pub wall_clock_s: u64,
 }
 
 impl MachineReport {

@@ -33,6 +33,7 @@ impl MachineMonitor {
             report.setting_overrides = list_overrides(&context.settings, context.map());
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;
         }
+        report.wall_clock_s = crate::token::get_unix_time_ms() / 1_000;
         report.disk_free_bytes = (rustix::fs::statvfs(data_directory).ok())
             .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize));
         report.disk_full_in_s = report.disk_free_bytes.and_then(|free_bytes| {

@@ -11,6 +11,8 @@ use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
 use super::MachineStatus;
 
 const MAX_NAMED_MACHINE_COUNT: usize = 12;
+/// Far above the age of a current report.
+const MAX_CLOCK_DIFFERENCE_S: u64 = 60;
 
 pub(super) type MachineReports = BTreeMap<MachineId, MachineReport>;
 
@@ -19,7 +21,7 @@ pub(super) fn list_problems(
     map: &ClusterMap,
     machines: &[MachineStatus],
     reports: &MachineReports,
-) -> [(&'static str, Vec<String>); 8] {
+) -> [(&'static str, Vec<String>); 9] {
     let is_down = |machine: &MachineStatus| {
         !reports.contains_key(&MachineId(machine.machine_id))
             && machine.nodes.iter().all(|node| !node.healthy)
@@ -45,6 +47,16 @@ pub(super) fn list_problems(
     let unarchived_machines = (machines.iter()).filter(|machine| {
         machine.nodes.iter().any(|node| node.counters.get("shard_archive_failing") == Some(&1))
     });
+    // The sequencers check only their own clocks, but each gateway decides the expiry of tokens by its clock.
+    let mut clocks_s = Vec::from_iter(reports.values().map(|report| report.wall_clock_s));
+    clocks_s.sort_unstable();
+    let wrong_clock_machines = machines.iter().filter(|machine| {
+        (reports.get(&MachineId(machine.machine_id))).is_some_and(|report| {
+            report.wall_clock_s.abs_diff(clocks_s[clocks_s.len() / 2]) > MAX_CLOCK_DIFFERENCE_S
+        })
+    });
+    let clock_condition =
+        format!("the clock is more than {MAX_CLOCK_DIFFERENCE_S} s from the machines' median on");
     let versions = describe_difference(map, reports, "the version", |report| &report.version);
     [
         ("machines down", describe_group("no node reports from", down_machines)),
@@ -59,6 +71,7 @@ pub(super) fn list_problems(
             ),
         ),
         ("a majority in one failure domain", list_shared_domains(map)),
+        ("wrong clocks", describe_group(&clock_condition, wrong_clock_machines.collect())),
         ("different settings", list_setting_differences(map, reports)),
         ("different versions", Vec::from_iter(versions)),
     ]

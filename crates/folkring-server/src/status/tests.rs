@@ -76,6 +76,10 @@ fn names_the_machine_whose_report_shows_a_problem() {
         "the disk of machine 1 (host1) has only 1.5 GiB free, and counts as full at 512 MiB",
     );
     assert_problem(
+        |report| report.wall_clock_s = 61,
+        "the clock is more than 60 s from the machines' median on machine 1 (host1)",
+    );
+    assert_problem(
         |report| report.version = "1.1.0".into(),
         "the version differs between machines: 1.0.0 on machines 0 (host0), 2 (host2); 1.1.0 on machine 1 (host1)",
     );
