@@ -131,7 +131,7 @@ define_settings! {
     shard_unsynced_bytes: usize = 32 << 20;
     shard_segment_bytes: u64 = 8 << 20;
     shard_memtable_bytes: usize = 8 << 20;
-    /// The least log between two checkpoints. A large shard waits for its checkpoint's size.
+    /// The least log between two checkpoints. A large shard waits for twice its checkpoint's size.
     shard_checkpoint_log_bytes: u64 = 32 << 20;
     /// Offers that one step of a scan or checkpoint visits, and transactions that one step applies.
     shard_step_count: usize = 2_048;

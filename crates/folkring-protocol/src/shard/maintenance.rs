@@ -22,6 +22,8 @@ use super::sweep::Sweep;
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
+/// A higher value writes fewer checkpoints, and replays more log at a start.
+const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 2;
 /// Percentages of `local_history_limit`: for the current runs, and for the output of one merge. The rest is for the
 /// obsolete runs that the last checkpoint still lists.
 const CURRENT_RUNS_PERCENT: u64 = 60;
@@ -226,7 +228,8 @@ impl Maintenance {
         let log_bytes = self.log.count_bytes_from(self.durable_log_position);
         let checkpoint_bytes =
             self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
-        let threshold = context.settings.shard_checkpoint_log_bytes.max(checkpoint_bytes);
+        let threshold =
+            context.settings.shard_checkpoint_log_bytes.max(LOG_BYTES_PER_CHECKPOINT_BYTE * checkpoint_bytes);
         let can_free_space = self.disk_space.is_full && log_bytes > context.settings.shard_segment_bytes;
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
