@@ -175,10 +175,13 @@ impl Maintenance {
         let memtable_bytes = context.settings.shard_memtable_bytes as u64;
         let needs_flush = state.history.get_memtable_bytes() as u64
             >= stagger_threshold(context, memtable_bytes, memtable_bytes / 4);
+        // Only a compaction deletes, so the memtable of an idle replica is flushed when it expires.
+        let id_horizon = state.metadata.horizons.id_time;
+        let is_expired = |time| time < id_horizon;
         if !state.history.is_flushing() && (is_tick || needs_flush) {
             if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
                 self.begin_checkpoint(context, state);
-            } else if needs_flush {
+            } else if needs_flush || state.history.get_newest_memtable_time().is_some_and(is_expired) {
                 self.begin_flush(context, state);
             }
         }
@@ -241,7 +244,8 @@ impl Maintenance {
 
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
-        let Some(job) = state.history.begin_flush(state.get_flush_time()) else { return false };
+        let flush_time = state.history.get_newest_memtable_time().unwrap_or_default();
+        let Some(job) = state.history.begin_flush(flush_time) else { return false };
         let space_limit = SpaceLimit::new(&context.settings, &self.file_system);
         let task = HistoryTask::Write(Box::new(job), RetentionPolicy::default(), space_limit);
         self.begin_task(context, state, task);

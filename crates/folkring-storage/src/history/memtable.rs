@@ -143,6 +143,7 @@ impl ChunkList {
 pub(super) struct Memtable {
     chunks: ChunkList,
     pub byte_count: usize,
+    pub newest_time_ms: Option<u64>,
     /// The number of entries with [`Indexing::Filtered`] outside the index table, and in it.
     pub filtered_counts: [u64; 2],
     pub key_times_s: TimeRanges,
@@ -164,6 +165,7 @@ impl Memtable {
     #[inline]
     pub fn insert(&mut self, entry: &HistoryEntry<'_>) {
         let entry_index = self.chunks.push_entry(entry);
+        self.newest_time_ms = self.newest_time_ms.max(Some(entry.time_ms));
         self.byte_count += size_of::<u64>() * (HEADER_WORD_COUNT + entry.fields.len()) + entry.text.len();
         self.filtered_counts[usize::from(entry.key.is_in_index())] +=
             u64::from(entry.indexing == Indexing::Filtered);

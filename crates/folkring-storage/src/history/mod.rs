@@ -412,6 +412,11 @@ impl HistoryStore {
         self.iterate_memtables().map(|memtable| memtable.byte_count).sum()
     }
 
+    /// Returns the highest `time_ms` of the entries that are not yet in a run.
+    pub fn get_newest_memtable_time(&self) -> Option<u64> {
+        self.iterate_memtables().filter_map(|memtable| memtable.newest_time_ms).max()
+    }
+
     /// Returns the memory that the Bloom filters use.
     pub fn get_filter_bytes(&self) -> usize {
         self.iterate_runs().filter_map(|run| run.filter.as_ref()).map(|filter| filter.bytes.len()).sum()
