@@ -23,13 +23,26 @@ stay below 3,500 packets/s and 60% CPU per core at 1.5 times the planned load.
 | Packet; megabyte | 100 us; 6 ms | Probes of one-core servers |
 | Log; feed | 2.0; 1.1 MB/s | The write-path skeleton, which took them from the product |
 | Gateways; proxies, all together | 19 MB/s and 0.3 cores; 9.6 MB/s and 0.11 cores | The same |
-| Client messages | 20,000/s each way, at any higher scale too | Estimate for the shipped client |
-| Storage machines of one zone | 5 MB/s and 0.32 cores | Fitted, so that scales 1 and 10 get the skeleton's 2 and 10 groups |
+| Client messages | 16,000/s each way, at any higher scale too | Fitted to the runs below |
+| Storage machines of one zone | 5 MB/s and 0.27 cores | Fitted to the 42% of one group in the runs below |
 | Tick | 5 ms + 1.1 ms per scale | Fitted to the skeleton's 6 and 16 ms |
 | Usable cores | 2 for a serial role, 4 for a gateway or storage machine | Assumed |
 
 The table of results is in `docs/scaling.md`. **These layouts are arithmetic.** Their alternatives for 15 to 50 machines have not been
 compared on real machines; `--write-gateways`, `--proxies` and `--storage-groups` allow that.
+
+## Calibration on 100 one-core servers
+
+The first constants gave scale 1 two storage groups with four shards each, and 23 write gateways. All three were too many.
+
+| Variant at scale 1 | p50/p99, ms | Busy |
+|---|---|---|
+| Two storage groups, fed by followers | 20.6/37 | |
+| One group with 8 shards, fed by the leader | 16.8/37.6 | Storage 67% |
+| **One group with 2 shards**; 1 shard was no better | 17.3/34.6 | Storage 42%, with 1.0 GiB |
+| 15; **18**; 23 write gateways | 17.3/33; 17.3/35; 16.8/38 | Gateways 48; 41; 38% |
+
+A storage machine now has two shards per core. Two proxies were 49% busy, and three 33 to 44%.
 
 ## Too few machines
 

@@ -24,7 +24,7 @@ const WRITE_PATH_JOBS: [&str; 5] = ["sequencer", "machine log", "proxy", "standb
 #[test]
 fn write_path_follows_the_load_and_not_the_number_of_machines() {
     for machine_count in [70, 100, 300, 650] {
-        assert_eq!(count_jobs(&plan_scale(machine_count, 1, 1), WRITE_PATH_JOBS), [5, 6, 3, 3, 23]);
+        assert_eq!(count_jobs(&plan_scale(machine_count, 1, 1), WRITE_PATH_JOBS), [5, 3, 3, 3, 18]);
     }
     let [_, storage_count, proxy_count, _, gateway_count] =
         count_jobs(&plan_scale(650, 1, 10), WRITE_PATH_JOBS);
@@ -50,6 +50,7 @@ fn too_few_machines_go_to_gateways_rather_than_to_relays_and_standby_proxies() {
 fn few_large_machines_all_take_writes_and_feeds() {
     for machine_count in [3, 9] {
         let map = plan_scale(machine_count, 8, 1);
+        assert_eq!([map.shards.len(), plan_scale(machine_count, 1, 1).shards.len()], [8, 2]);
         assert_eq!([map.list_write_gateways().len(), map.list_feed_gateways().len()], [machine_count; 2]);
     }
 }

@@ -108,7 +108,7 @@ fn children_of_a_failed_relay_use_different_alternates() {
 
 #[test]
 fn storage_relays_receive_only_their_share_of_the_slots() {
-    for (machine_count, scale) in [(60, 1), (100, 3), (300, 10), (1000, 12)] {
+    for (machine_count, scale) in [(80, 2), (100, 3), (300, 10), (1000, 12)] {
         let mut options = TopologyOptions::default();
         options.plan.load = Load::from_scale(scale);
         let map = plan_cluster(vec![Default::default(); machine_count], &options).unwrap();

@@ -4,8 +4,8 @@
 //! in reserve. If the machines are too few for that, standby proxies are omitted, roles share machines, and all budgets
 //! are *overcommitted* by the least factor with which the nodes fit.
 //!
-//! For example, clients exchange 60,000 packets/s with the write gateways during a burst at scale 1. One core handles
-//! 3,500, of which the ticks take 820, so 23 gateways are needed.
+//! For example, clients exchange 48,000 packets/s with the write gateways during a burst at scale 1. One core handles
+//! 3,500, of which the ticks take 820, so 18 gateways are needed.
 
 use super::compute_voter_count;
 use super::costs::{Costs, PEAK_FACTOR};
@@ -22,6 +22,8 @@ const BYTES_PER_OFFER: f64 = 200.0;
 const SERIAL_CORE_COUNT: usize = 2;
 /// The cores that a gateway, or the replicas of a storage machine, can use.
 const PARALLEL_CORE_COUNT: usize = 4;
+/// Each further replica on a core costs it wakeups, and a single one is no faster.
+const SHARDS_PER_CORE: usize = 2;
 
 /// Which machines run the roles other than gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub enum Sharing {
 pub struct RoleCounts {
     /// A storage group is three machines with the same shards.
     pub storage_group_count: usize,
+    /// For a new group, unless the operator gives the shard count.
+    pub shards_per_group: usize,
     pub active_proxy_count: usize,
     pub standby_proxy_count: usize,
     /// With 0, every gateway takes writes.
@@ -145,6 +149,7 @@ impl Model {
         let derived_writer_count = if sharing == Sharing::Full { 0 } else { writer_count.max(ZONE_COUNT) };
         let counts = RoleCounts {
             storage_group_count: group_count,
+            shards_per_group: SHARDS_PER_CORE * parallel_cores,
             active_proxy_count: plan.proxy_count.unwrap_or(proxy_count.min(machine_count)),
             standby_proxy_count,
             write_gateway_count: plan.write_gateway_count.unwrap_or(derived_writer_count),

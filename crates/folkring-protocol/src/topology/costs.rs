@@ -21,7 +21,7 @@ const FEED_MEGABYTES_PER_S: f64 = 1.1;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
 /// Above scale 1, the clients' messages grow in size rather than in number.
-const CLIENT_MESSAGES_PER_S: f64 = 20_000.0;
+const CLIENT_MESSAGES_PER_S: f64 = 16_000.0;
 const FEED_FRAMES_PER_S: f64 = 40.0;
 
 /// Work per second. Packets and bytes count both directions and TCP acknowledgements.
@@ -152,7 +152,7 @@ impl Costs {
 
     /// The storage machines of one zone. A sync counts as four packets.
     pub fn build_storage(&self) -> Job {
-        Job { repeated: self.compute_tick_work(7), divided: self.compute_data_work(5.0, 0.32) }
+        Job { repeated: self.compute_tick_work(7), divided: self.compute_data_work(5.0, 0.27) }
     }
 
     pub fn build_sequencer(&self, proxy_count: usize, group_count: usize) -> Job {

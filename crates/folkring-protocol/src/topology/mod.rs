@@ -27,9 +27,6 @@ use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 pub const MAX_MACHINE_COUNT: usize = 2_000;
 pub const MAX_SHARD_COUNT: usize = 1_024;
-/// Shard replicas on one storage machine, unless the shard count is given.
-pub const SHARDS_PER_GROUP: usize = 4;
-const MIN_DEFAULT_SHARD_COUNT: usize = 8;
 pub const MIN_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 5;
 
@@ -135,8 +132,8 @@ fn place_nodes(map: &mut ClusterMap, shard_count: Option<usize>) -> Option<RoleC
         placement.add_node(placement.select_host(Role::Sequencer, None)?, Role::Sequencer);
     }
     let group_count = placement.counts.storage_group_count;
-    let shard_count = shard_count
-        .unwrap_or((group_count * SHARDS_PER_GROUP).clamp(MIN_DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT));
+    let shard_count =
+        shard_count.unwrap_or((group_count * placement.counts.shards_per_group).min(MAX_SHARD_COUNT));
     let group_count = group_count.min(shard_count);
     for group_index in 0..group_count {
         let group_shard_count = (group_index + 1) * shard_count / group_count - placement.map.shards.len();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::{Role, ShardId, map::RelayTier, topology::SHARDS_PER_GROUP};
+use folkring_protocol::{Role, ShardId, map::RelayTier, topology::RoleCounts};
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
@@ -48,7 +48,8 @@ fn traffic_is_bounded_when_a_zone_loses_its_top_relay_and_a_third_of_its_storage
     let relays = cluster.list_nodes(Role::Relay(RelayTier::Zone));
     let relay = relays.into_iter().find(|&relay| cluster.map.get_zone(relay) == Some(0)).unwrap();
     cluster.crash_node(relay, CrashKind::PowerLoss);
-    for shard in cluster.map.clone().shards.iter().step_by(3 * SHARDS_PER_GROUP) {
+    for shard in cluster.map.clone().shards.iter().step_by(3 * RoleCounts::new(&cluster.map).shards_per_group)
+    {
         for node_id in cluster.list_machine_nodes(cluster.hosts[&shard.replicas[0]].machine_id) {
             cluster.crash_node(node_id, CrashKind::PowerLoss);
         }

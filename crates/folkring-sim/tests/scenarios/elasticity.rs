@@ -100,7 +100,7 @@ fn cluster_grows_from_3_to_20_machines() {
         |fixture| add_machines(fixture, 20),
         |map| {
             map.list_nodes(Role::Sequencer).count() == 5
-                && map.shards.len() == 6
+                && map.shards.len() == 4
                 && map.list_shards().all(|shard_id| map.slot_owners.contains(&shard_id))
         },
     );

@@ -57,7 +57,11 @@ fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
         addresses = allocate_addresses(&[], arguments.machine_count as usize)?;
     }
     let options = TopologyOptions {
-        shard_count: arguments.shard_count,
+        shard_count:
+            arguments
+                .shard_count
+                .or(is_local
+                    .then(|| folkring_server::local::LocalClusterOptions::default().shard_count as usize)),
         plan: arguments.plan.build_plan(),
         core_counts,
     };

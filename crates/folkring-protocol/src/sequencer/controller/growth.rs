@@ -3,7 +3,7 @@
 use super::Assessment;
 use crate::Role;
 use crate::topology::placement::{Placement, STORAGE_RELAY};
-use crate::topology::{MAX_SHARD_COUNT, SHARDS_PER_GROUP, compute_voter_count};
+use crate::topology::{MAX_SHARD_COUNT, compute_voter_count};
 
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
 const MIN_RUNNING_PERCENT: usize = 90;
@@ -44,7 +44,7 @@ pub(super) fn add_storage_groups(placement: &mut Placement, assessment: &Assessm
     let is_ready = has_enough_hosts(placement);
     let planned_count = if is_ready { placement.counts.storage_group_count } else { 0 };
     for _ in group_count..planned_count.max(group_count + usize::from(needs_space)) {
-        let shard_count = SHARDS_PER_GROUP.min(MAX_SHARD_COUNT - placement.map.shards.len());
+        let shard_count = placement.counts.shards_per_group.min(MAX_SHARD_COUNT - placement.map.shards.len());
         let is_planned = placement.map.layout().storage_group_count < planned_count;
         let is_eligible = |host| is_planned || !low_machines.contains(&host);
         if shard_count == 0 || placement.add_storage_group(shard_count, is_eligible).is_none() {

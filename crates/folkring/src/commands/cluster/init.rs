@@ -19,7 +19,7 @@ use crate::globals::Globals;
 pub struct Arguments {
     #[command(flatten)]
     hosts: HostOptions,
-    /// The number of shards [default: 4 per storage group, at least 8]
+    /// The number of shards [default: 2 for each core of a storage machine, at most 8 per storage group]
     #[arg(long = "shards", value_name = "N")]
     shard_count: Option<usize>,
     #[command(flatten)]

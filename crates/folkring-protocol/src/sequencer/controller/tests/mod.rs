@@ -214,7 +214,7 @@ fn every_original_machine_can_be_removed() {
 
 #[test]
 fn hot_shard_gives_up_slots_and_one_hot_slot_moves_no_more() {
-    let mut model = Model::from_plan(100, Plan { storage_group_count: Some(6), ..Plan::default() });
+    let mut model = Model::from_plan(100, Plan { storage_group_count: Some(12), ..Plan::default() });
     model.slot_writes_per_s[..40].fill(1_000);
     model.run_for(200);
     assert!(model.compute_shard_loads().iter().all(|&load| load < 18_000));
@@ -238,10 +238,7 @@ fn full_machine_gives_up_slots_and_receives_none() {
         })
         .unwrap();
     model.run_for(70);
-    assert_eq!(
-        model.compute_shard_loads(),
-        [384, 384, 384, 384, 640, 640, 640, 640].map(|slot_count| slot_count * 50)
-    );
+    assert_eq!(model.compute_shard_loads(), [768, 768, 1_280, 1_280].map(|slot_count| slot_count * 50));
 }
 
 #[test]

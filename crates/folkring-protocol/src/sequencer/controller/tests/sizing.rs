@@ -83,10 +83,10 @@ fn write_gateways_leave_a_lost_zone_and_return_to_it() {
     };
     model.stop_zone(1);
     model.run_for(5);
-    assert_eq!((count_in_zone(&model.state.map), model.state.map.list_write_gateways().len()), (0, 23));
+    assert_eq!((count_in_zone(&model.state.map), model.state.map.list_write_gateways().len()), (0, 18));
     model.down_machines.clear();
     model.run_for(5);
-    assert_eq!(count_in_zone(&model.state.map), 7);
+    assert_eq!(count_in_zone(&model.state.map), 6);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn filling_disks_take_no_spare_machine_unless_machines_are_added() {
     assert_eq!(model.state.map.version, 1);
     model.run_command(build_add_command(3)).unwrap();
     model.run_for(100);
-    assert_eq!(count_write_path_jobs(&model)[0], 9);
+    assert_eq!(count_write_path_jobs(&model)[0], 6);
 }
 
 #[test]
