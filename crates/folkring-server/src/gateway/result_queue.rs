@@ -63,11 +63,6 @@ pub fn create_result_queue(fleet: Arc<Fleet>) -> (ResultSender, ResultReceiver) 
 }
 
 impl ResultSender {
-    /// Differs between open streams.
-    pub fn get_stream_id(&self) -> usize {
-        Arc::as_ptr(&self.queued).addr()
-    }
-
     /// Discards `results` if the client has disconnected.
     pub fn send_results(&self, results: Vec<TaggedResult>) {
         self.queued.add_bytes(results.iter().map(compute_size).sum());

@@ -2,7 +2,8 @@
 //!
 //! Either side may dial, and both directions share the connection so that TCP acknowledgements travel
 //! with data. If both sides dial at once, the link keeps both connections: each side writes to the one
-//! that it established first and reads from both, so no message is lost or reordered.
+//! that it established first and reads from both, so no message is lost. Two one-way connections need an
+//! acknowledgement for every message, so at a pause in its output each side moves to the same one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +30,8 @@ const MIN_DIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_DIAL_DELAY: Duration = Duration::from_millis(200);
 /// A connection of this age has worked: it resets the backoff, and no dial is concurrent with it.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// Output moves to the other connection only after this pause, in which the earlier messages normally arrive.
+const MIN_PAUSE_FOR_MOVE: Duration = Duration::from_millis(25);
 
 struct Connection {
     stream: Stream,
@@ -65,6 +68,7 @@ pub struct Link {
     pub failure_count: u32,
     pub next_dial_at: Instant,
     pub last_used_at: Instant,
+    last_sent_at: Instant,
 }
 
 impl Link {
@@ -79,6 +83,7 @@ impl Link {
             failure_count: 0,
             next_dial_at: now,
             last_used_at: now,
+            last_sent_at: now,
         }
     }
 
@@ -132,6 +137,19 @@ impl Link {
         let failure_count = if was_stable { 1 } else { self.failure_count.saturating_add(1) };
         let next_dial_at = now + MAX_DIAL_DELAY.min(MIN_DIAL_DELAY * (1 << (failure_count - 1).min(16)));
         *self = Self { is_dialing: self.is_dialing, failure_count, next_dial_at, ..Self::new(now) };
+    }
+
+    /// Call it before each message. The two sides must pass opposite values of `prefers_dialed`.
+    pub fn select_connection(&mut self, prefers_dialed: bool, now: Instant) {
+        if now - self.last_sent_at >= MIN_PAUSE_FOR_MOVE && !self.has_unflushed_output {
+            self.connections.sort_by_key(|connection| connection.is_dialed != prefers_dialed);
+        }
+        (self.last_sent_at, self.last_used_at) = (now, now);
+    }
+
+    #[cfg(test)]
+    pub fn is_output_dialed(&self) -> bool {
+        self.connections[0].is_dialed
     }
 
     pub fn push_message(&mut self, message: &impl Serialize) -> Result<()> {

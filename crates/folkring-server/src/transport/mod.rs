@@ -2,6 +2,7 @@
 //!
 //! Messages on one channel to one peer arrive in order until the link fails. A failure discards what was
 //! queued and is reported as [`Event::LinkDown`]; the next message reconnects. The transport never resends.
+//! After both sides have dialed at once, a message can overtake a much delayed one, once. The roles tolerate that.
 //!
 //! One task owns the [`Transport`] and, in each turn, calls `poll_receive`, then `send_message` any number
 //! of times, then `poll_flush`. Sockets are read and written in that task, without a queue or a wakeup
@@ -168,7 +169,7 @@ impl Transport {
     pub fn send_message(&mut self, peer: NodeId, channel: Channel, message: &impl Serialize) {
         let key = LinkKey { peer, channel };
         let link = self.links.entry(key).or_insert_with(|| Link::new(self.now));
-        link.last_used_at = self.now;
+        link.select_connection(self.handshaker.identity.node_id < peer, self.now);
         if let Err(error) = link.push_message(message) {
             tracing::warn!(peer = peer.0, ?channel, %error, "discarding the queued messages");
             self.failed_peers.fail_link(key, link, error, self.now);

@@ -114,6 +114,24 @@ async fn delivers_in_order_when_both_sides_dial_at_once() {
 }
 
 #[tokio::test]
+async fn shares_one_connection_after_both_sides_have_dialed() {
+    let mut pair = start_tls_pair();
+    for message_count in 1..=3 {
+        pair.iter_mut().for_each(|peer| peer.send_message("message"));
+        let is_settled = |peer: &Peer| {
+            peer.received.len() == message_count && peer.transport.links.values().all(|link| !link.is_dialing)
+        };
+        let pause_end = Instant::now() + Duration::from_millis(50);
+        run_until(&mut pair, |pair| pair.iter().all(is_settled)).await;
+        tokio::time::sleep_until(pause_end.into()).await;
+        run_until(&mut pair, |pair| pair.iter().all(|peer| peer.transport.now >= pause_end)).await;
+    }
+    let [first, second] =
+        pair.each_ref().map(|peer| peer.transport.links.values().next().unwrap().is_output_dialed());
+    assert_ne!(first, second);
+}
+
+#[tokio::test]
 async fn reports_a_restarted_peer_and_reconnects() {
     let mut pair = start_local_pair();
     pair[0].send_message("before");
