@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long = "machines", value_name = "N", default_value_t = DEFAULT_MACHINE_COUNT)]
     #[arg(conflicts_with_all = ["hosts", "hosts_file"])]
     machine_count: u32,
-    /// The number of shards [default: 4 per storage group, at least 8]
+    /// The number of shards [default: as for `cluster init`, or 8 for a local cluster]
     #[arg(long = "shards", value_name = "N")]
     shard_count: Option<usize>,
     /// Override a setting

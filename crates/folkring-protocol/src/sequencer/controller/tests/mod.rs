@@ -30,7 +30,7 @@ fn build_add_command(machine_count: usize) -> AdminCommand {
 
 #[test]
 fn gateway_machine_of_the_same_zone_replaces_any_dead_machine() {
-    for machine_id in (0..24).map(MachineId) {
+    for machine_id in (0..21).map(MachineId) {
         let mut model = Model::new(70);
         let roles = model.list_roles(machine_id);
         model.down_machines.insert(machine_id);
@@ -249,16 +249,16 @@ fn owner_changes_only_when_all_destination_replicas_hold_the_slot() {
         .run_command(AdminCommand::MoveSlots {
             first_slot: Slot(0),
             last_slot: Slot(0),
-            shard_id: ShardId(7),
+            shard_id: ShardId(1),
         })
         .unwrap();
     model.run_for(300);
     assert_eq!(model.state.map.version, 2);
     model.down_machines.clear();
     model.run_for(5);
-    assert_eq!(model.state.map.get_slot_owner(Slot(0)), ShardId(7));
+    assert_eq!(model.state.map.get_slot_owner(Slot(0)), ShardId(1));
     assert!(!model.state.holds_owned_slots(
-        ShardId(7),
+        ShardId(1),
         &DurableReport { installed_map_version: 1, ..DurableReport::default() }
     ));
 }
