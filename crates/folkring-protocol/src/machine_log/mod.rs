@@ -134,6 +134,11 @@ impl RoleMachine for MachineLog {
                     self.replicas.record_report(context, report);
                 }
             }
+            // Without a leader, machine logs can follow each other. A report that returns would replace a newer one.
+            Message::Durable(mut reports) => {
+                reports.retain(|report| !is_machine_log_of(context.map(), context.node_id, report.replica));
+                self.relay.handle_message(context, from, Message::Durable(reports));
+            }
             Message::RequestPromptDelivery => self.prompt_until = context.now + PROMPT_DELIVERY_DURATION,
             Message::ReadSuffix { attempt_id, position, map_version } => {
                 let suffix = Box::new(self.read_suffix(from, position, map_version));
