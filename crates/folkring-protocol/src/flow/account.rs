@@ -21,7 +21,10 @@ pub(crate) struct CreditAccount {
     held_count: u64,
     /// When the first write after the leader's last result was admitted.
     silent_since: Option<Instant>,
-    /// The last result came through a queue, which the leader may not see in the mean. Leases then stop ending too.
+    /// The latency of the first of the consecutive results that took longer than any round trip.
+    first_excess_latency: Option<Duration>,
+    /// That latency is still rising, unlike after a stall. The leader may not see one path's queue in the mean, so
+    /// leases then stop ending too.
     is_path_congested: bool,
     completions: Demand,
 }
@@ -65,7 +68,10 @@ impl CreditAccount {
             *count -= weight;
             self.held_count -= weight;
         }
-        self.is_path_congested = now > admitted_at + MAX_BASE_LATENCY;
+        let latency = now.duration_since(admitted_at);
+        self.first_excess_latency =
+            (latency > MAX_BASE_LATENCY).then(|| self.first_excess_latency.unwrap_or(latency));
+        self.is_path_congested = self.first_excess_latency.is_some_and(|first| latency > first + QUEUE_DELAY);
         self.completions.completed_weight += weight;
         self.completions.latency_sum_us += weight * (now.0 - admitted_at.0);
     }
@@ -94,6 +100,7 @@ impl CreditAccount {
     pub fn take_demand(&mut self, queued_weight: usize) -> Demand {
         Demand {
             weight: self.held_count + queued_weight as u64,
+            has_backlog: queued_weight > 0,
             base_latency_us: self.grant.base_latency_us,
             ..std::mem::take(&mut self.completions)
         }

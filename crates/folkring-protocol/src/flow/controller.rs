@@ -20,7 +20,7 @@ const WARMUP_DURATION: Duration = Duration::from_secs(1);
 /// The queue that a saturated cluster keeps, and in which cancels wait too. Results cluster more
 /// on a long path, so there it is up to the maximum.
 pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(30);
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// A higher latency is a queue, not a round trip.
 pub(super) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// From this load of the busiest role on, a latency above the target is taken to be a queue too.
@@ -33,6 +33,8 @@ const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
 const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
+/// Scarce credits mean an overload if the throughput is this much above that before them.
+const OVERLOAD_RATE_FACTOR: f64 = 1.2;
 const MAX_LEASE_S: f64 = 1.0;
 /// A standing queue would become the base latency. So while credits are scarce, they periodically allow no queue and
 /// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
@@ -82,6 +84,7 @@ pub(crate) struct CreditController {
     inherited_latency: (Option<Duration>, Instant),
     /// The mean throughput before the credits began to limit the load.
     ordinary_weight_per_s: f64,
+    overloaded_until: Instant,
     grant: Option<Grant>,
 }
 
@@ -98,6 +101,7 @@ impl CreditController {
             excess_since: None,
             inherited_latency: (None, now + HISTORY_DURATION),
             ordinary_weight_per_s: 0.0,
+            overloaded_until: now,
             grant: None,
         }
     }
@@ -109,7 +113,7 @@ impl CreditController {
 
     /// Whether the cluster is slow because the load has risen beyond its capacity, rather than because of a fault.
     pub fn is_overloaded(&self) -> bool {
-        self.limited_times.is_some() && self.estimate.peak_weight_per_s > 1.2 * self.ordinary_weight_per_s
+        self.sample_start < self.overloaded_until
     }
 
     /// `load_percent` is that of the busiest role.
@@ -128,6 +132,10 @@ impl CreditController {
         if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
             self.add_sample(context.now);
             self.detect_congestion(context.now, load_percent);
+        }
+        // The previous leader may have been draining its queue.
+        if demand.has_backlog && self.samples.len() > 1 {
+            self.warmup_end = context.now;
         }
         let total = self.compute_total_grant(context, replica_lag);
         context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
@@ -221,8 +229,12 @@ impl CreditController {
             .max(context.settings.min_in_flight_requests as f64);
         let limited_duration =
             self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
-        if limited_duration.is_none() {
+        if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
+        } else if limited_duration >= Some(4 * SAMPLE_PERIOD)
+            && peak_weight_per_s > OVERLOAD_RATE_FACTOR * self.ordinary_weight_per_s
+        {
+            self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
         let lease_s =

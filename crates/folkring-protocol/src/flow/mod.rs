@@ -36,6 +36,8 @@ const DEMAND_LIFETIME: Duration = Duration::from_millis(250);
 pub struct Demand {
     /// Of the writes that hold credits or wait for them.
     weight: u64,
+    /// Whether any write has waited for a credit since the last report.
+    has_backlog: bool,
     /// Of the writes that got their result since the last report.
     completed_weight: u64,
     /// Their times from admission to result, each multiplied by its weight.
@@ -63,6 +65,7 @@ impl CreditDivider {
     pub fn record_demand(&mut self, now: Instant, sender: NodeId, demand: Demand) {
         self.weights.insert(sender, (demand.weight, now));
         self.completions.completed_weight += demand.completed_weight;
+        self.completions.has_backlog |= demand.has_backlog;
         self.completions.base_latency_us = demand.base_latency_us;
         self.completions.latency_sum_us += demand.latency_sum_us;
     }

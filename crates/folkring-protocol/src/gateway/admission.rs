@@ -18,7 +18,7 @@ use crate::{Context, Instant, Settings};
 const SHEDDING_PERIOD: Duration = Duration::from_millis(250);
 /// Its queue timeout is then divided by this. Waiting no longer helps, and it keeps each refused request and its retries
 /// alive for seconds after the overload has ended.
-const SHEDDING_TIMEOUT_DIVISOR: u32 = 8;
+const SHEDDING_TIMEOUT_DIVISOR: u32 = 16;
 
 /// The priority classes, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
