@@ -19,6 +19,7 @@ mod log_distribution;
 mod log_time;
 mod machine_log;
 mod old_maps;
+mod overload;
 mod placement;
 mod recovery;
 mod restarts;
