@@ -58,9 +58,9 @@ define_settings! {
     proxy_timeout_ms: u64 = 300 => proxy_timeout(from_millis);
     /// The longest time that a request stays in the cluster before it is `REFUSED` or `UNKNOWN`.
     request_timeout_ms: u64 = 5_000 => request_timeout(from_millis);
-    /// In overload, admission steers the mean commit latency to this, or to 1.5 times that without a queue.
-    target_latency_ms: u64 = 40 => target_latency(from_millis);
+    /// The least credits of the whole cluster.
     min_in_flight_requests: usize = 1_024;
+    /// Per gateway, whatever its credits are.
     max_in_flight_requests: usize = 32_768;
     /// Per priority class.
     max_queued_requests: usize = 65_536;
@@ -82,7 +82,6 @@ define_settings! {
     certify_timeout_ms: u64 = 1_000 => certify_timeout(from_millis);
     /// When no replica of a shard answers for this long, requests that touch it are refused.
     validation_timeout_ms: u64 = 1_500 => validation_timeout(from_millis);
-    max_proxy_requests: usize = 262_144;
     /// The most memory for the offers and ids with which a proxy validates without a shard. A proxy uses less on a
     /// small or shared machine. 0 disables the cache.
     proxy_cache_bytes: u64 = 2_560 << 20;
@@ -158,7 +157,6 @@ impl Settings {
             min_in_flight_requests: 64,
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,
-            target_latency_ms: 70,
             ..Self::default()
         }
     }

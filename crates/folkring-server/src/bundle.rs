@@ -24,6 +24,8 @@ use crate::tls::MachineCredentials;
 /// The `cluster.json` of an earlier release may name these. They are ignored.
 const REMOVED_SETTINGS: &[&str] = &[
     "gather_timeout_us",
+    "max_proxy_requests",
+    "target_latency_ms",
     "max_tick_multiple",
     "report_timeout_us",
     "route_return_delay_ms",

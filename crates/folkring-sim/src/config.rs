@@ -115,7 +115,6 @@ impl SimulationConfig {
             hedge_delay_us: [500, 30_000],
             certify_timeout_ms: [200],
             validation_timeout_ms: [500],
-            max_proxy_requests: [16, 1_000],
             cancel_all_chunk_size: [1, 2],
             election_timeout_ms: [250],
             fence_timeout_ms: [300],
