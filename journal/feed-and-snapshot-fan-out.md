@@ -106,3 +106,14 @@ its own offset. We did not confirm this cause by a profile.
 One run of that version had 24 hosts with TLS on loopback, one core each, and five fleets per gateway. The median download
 took 21 s, as paced, and the cleared p99 of single seconds rose from about 19 to 27 ms. The slowest download took 41 s, and
 p99 reached 213 ms late in the run. Clients lost connections in that run, and a broken download starts again from its first page.
+
+## Rates that follow the load
+
+The fixed rate of downloads is now a share of the gateway's core (`clearing-first.md`). The frame interval had a similar fault: 1 ms per subscriber
+between machines delayed the frames of a gateway with six subscribers and an idle core, and subscribers that never read counted too. The gateway now
+counts the writes that the last frame caused, and adjusts the time per write, between 0.1 and 1 ms, until its load is 55%. That is above the target
+of background work, so downloads slow down first. An interval that depended on the load alone would delay a single subscriber by 25 ms on a
+machine that is busy for other reasons.
+
+In a model with 150 us per write and a quarter of the core for other work, 6 subscribers get a frame per entry, and 38 (300 on 8 gateways) get one
+every 17 to 20 ms. This is a unit test, not a measurement.

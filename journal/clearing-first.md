@@ -1,0 +1,62 @@
+# Clearing comes first
+
+## Problem
+
+One reader of large pages, or 30 HTTP feeds that resumed 30 s back, raised the cleared p99 by up to 46 times. The code showed two causes.
+Some steps were long: a gateway converted and serialized a whole page, of up to 50 MB, on the thread that also serves writes. And short
+steps had no pauses, so a closed-loop reader took all of a core. Only snapshot downloads were paced, at a fixed 25 MB/s and only between machines.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Threads with a low priority | Not sufficient. The hosts of small virtual machines suspend them for 15 to 40 ms above about 60% load, whichever thread causes it. A replica's offers can also be read only on its own thread. |
+| `SCHED_IDLE` | The same, and beside a saturated core a response would practically never finish. Not built. |
+| A fixed rate for each kind of work | Each needs a value for small and one for large machines, and their sum has no bound. Not built. |
+| A share of `target - load` | The load includes that share and is a second old, so the loop has a gain of one and oscillates (derived). |
+| A share of `used + (target - load) / 2` (chosen) | It converges to the target, and stores no surplus while there is no work. |
+
+The target is 50% and the least share a tenth of a core. Both are derived from the 60% above, not tuned. A role reads no clock, so it
+charges estimates; an error changes only the least share, because the measured load corrects the rest. Pauses apply only while log entries
+have several transactions, so an export from an idle cluster has none.
+
+A pure budget would not let everything finish. Thirty HTTP feeds at scale 0.2 need about a tenth of each gateway's core just to keep their
+distance from the log (derived). So each kind of work has a bound that follows from what would expire, and `docs/architecture.md` lists
+them. A bulk query also waits at most half of `read_attempt_timeout_ms`, because its sender would repeat it on another replica.
+
+Three further changes remove work. Server-sent events are cached by last encoding instead of for the newest 16 frames, so subscribers that catch up
+together share them. `TCP_NOTSENT_LOWAT` stops a client that never reads after 128 KiB of unsent data instead of megabytes. Up to 64 feed
+gateways, instead of 33, share one read of each snapshot page, and they start at most 16 ranges apart, so that few pages wait at the paced shards.
+The gain of these three alone was not measured.
+
+## Measurements
+
+Three local machines with 8 shards on 3 cores, `folkring.toml` at scale 0.2. Each cell is the median per-second cleared p99 in ms, and its
+ratio to the quiet seconds of the same run. Other work kept the host at a load average near 70, so single seconds vary by a factor of three, and
+the budget was probably at its least share. There is one run per column, in the order second, first, third.
+
+| Work | Release 0.1.0 | With the budget | Also with receipts in steps |
+|---|---|---|---|
+| None | 34 | 19 | 26 |
+| One reader of 10,000-receipt pages | 96 (2.8) | 38 (1.9) | 25 (1.0) |
+| One reader of 900 offers with 1,024 wants | 383 (11) | 22 (1.1) | 37 (1.5) |
+| 30 HTTP snapshots | 140 (4.1) | 28 (1.5) | 37 (1.5) |
+| 600 HTTP feeds that never read | 25 (0.7) | 18 (0.9) | 22 (0.9) |
+| 30 HTTP feeds resume 200,000 revisions back | 1,581 (46) | 20 (1.0) | 30 (1.2) |
+| 500,000 offers expire (`mass-expiry.md`) | 3,195 (93) | 27 (1.4) | 39 (1.5) |
+
+The price is the readers' speed. In 7 s they read 76, 144, 421 and 940 MB, instead of 542, 625, 2,715 and 2,422 MB. The feeds that never read
+did not disturb the old release in this run, so it shows nothing about that change.
+
+**Wrong guess.** We expected pacing at the shards to suffice for receipts. But all shards answer one page at once, each with twice its share, and the
+gateway's event loop merged that in one turn. A page is now read in steps of 1,024, and a shard returns little more than its share.
+
+**The load was that of the whole host.** A cluster confined to 3 of 32 cores would have taken the other 29 for headroom. We found this by reading
+the code. Only the cores in the supervisor's CPU set count now.
+
+One run at scale 0.5 on 12 cores had a median per-second p99 of 44 ms when quiet, 45 ms while 60 fleets downloaded the book, and 43 ms in the 24 s
+after a machine was destroyed. The downloads took up to 22 s, which is their deadline plus the wait for a shared revision.
+
+## Not covered
+
+Disk bandwidth is paced only indirectly, through the steps. Flushes, the history's scrub and log catch-up between nodes keep their own rates.
