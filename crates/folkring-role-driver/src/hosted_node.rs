@@ -82,7 +82,7 @@ impl HostedNode {
             node_id,
             incarnation,
         };
-        let mut node = Node::open(NodeConfig {
+        let node = Node::open(NodeConfig {
             node_id,
             map,
             settings: Arc::new(build_settings(layout, has_full_log)?),

@@ -88,6 +88,22 @@ fn slow_leader_is_replaced() {
     verify_faults(|cluster| cluster.find_leader().unwrap(), 1);
 }
 
+/// The connections stall as in TCP's retransmission timeouts, but no counter tells the leader so.
+#[test]
+fn leader_whose_outgoing_connections_stall_is_replaced() {
+    let mut run = start_cluster(0, MACHINE_COUNT);
+    let leader = run.simulation.cluster.find_leader().unwrap();
+    for _ in 0..5 {
+        let network = &mut run.simulation.cluster.network;
+        network.intercept_messages(folkring_sim::MessageFate::Hold, move |envelope| envelope.from == leader);
+        run.measure_traffic(200 * MILLISECOND);
+        run.simulation.cluster.release_held_messages();
+        run.measure_traffic(150 * MILLISECOND);
+    }
+    assert_eq!(get_counter(&run, "sequencer_slow_leader_handovers"), 1);
+    assert_ne!(run.simulation.cluster.find_leader(), Some(leader));
+}
+
 #[test]
 fn slow_follower_is_bypassed() {
     verify_faults(|cluster| cluster.map.select_follower(0, cluster.find_leader().unwrap()), 0);

@@ -32,7 +32,7 @@ const SATURATED_LOAD_PERCENT: u8 = 75;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Timing {
     sent_at_us: u32,
-    /// The arrival time less the `sent_at_us` of the last message in the other direction.
+    /// The arrival time less the `sent_at_us` of the slowest recent message in the other direction.
     reverse_transit_us: Option<u32>,
     quorum_delay: Option<Duration>,
     futile_handover_count: u8,
@@ -41,7 +41,10 @@ pub(super) struct Timing {
 #[derive(Default)]
 struct Link {
     sent_at: Instant,
-    transit_us: Option<u32>,
+    /// The transit time of the last message from the peer, and when it arrived.
+    last_arrival: Option<(u32, Instant)>,
+    /// The longest transit time since the last message to the peer.
+    max_transit_us: Option<u32>,
     round_trip: DelayMeter,
     /// What the peer has reported in this period.
     quorum_delay: Option<Duration>,
@@ -49,6 +52,15 @@ struct Link {
     /// Whether this leader is slower than the peer, and the reverse.
     leader_detector: SlownessDetector,
     follower_detector: SlownessDetector,
+}
+
+impl Link {
+    /// The last message alone would hide a stall of the connection, both while it lasts and when its backlog arrives.
+    fn take_transit_us(&mut self, now: Instant) -> Option<u32> {
+        let (transit_us, arrived_at) = self.last_arrival?;
+        let overdue_us = now.duration_since(arrived_at + HELLO_INTERVAL * 2).as_micros() as u32;
+        Some(self.max_transit_us.take().unwrap_or(transit_us).wrapping_add(overdue_us))
+    }
 }
 
 #[derive(Default)]
@@ -72,7 +84,10 @@ impl Delays {
     pub fn record_message(&mut self, context: &Context, from: NodeId, timing: Timing, is_from_leader: bool) {
         let link = self.links.entry(from).or_default();
         let transit_us = (context.now.0 as u32).wrapping_sub(timing.sent_at_us);
-        (link.transit_us, link.quorum_delay) = (Some(transit_us), timing.quorum_delay);
+        (link.last_arrival, link.quorum_delay) = (Some((transit_us, context.now)), timing.quorum_delay);
+        if link.max_transit_us.is_none_or(|max_us| transit_us.wrapping_sub(max_us) as i32 > 0) {
+            link.max_transit_us = Some(transit_us);
+        }
         let round_trip = (timing.reverse_transit_us)
             .map(|reverse_us| Duration::from_micros(reverse_us.wrapping_add(transit_us).into()));
         if let Some(round_trip) = round_trip.filter(|&round_trip| round_trip < MAX_ROUND_TRIP) {
@@ -101,7 +116,8 @@ impl Consensus {
             if let Action::Send { to, message: Message::Sequencer(message) } = action {
                 let link = links.entry(*to).or_default();
                 link.sent_at = context.now;
-                let (sent_at_us, reverse_transit_us) = (context.now.0 as u32, link.transit_us);
+                let (sent_at_us, reverse_transit_us) =
+                    (context.now.0 as u32, link.take_transit_us(context.now));
                 message.timing =
                     Timing { sent_at_us, reverse_transit_us, quorum_delay, futile_handover_count };
             }
