@@ -74,8 +74,9 @@ pub(super) struct Delays {
     busy_until: Instant,
     /// Consecutive handovers that have not helped. Followers copy the leader's, so a successor inherits it.
     futile_handover_count: u8,
-    /// When this voter began to lead, or last began a handover.
-    switched_at: Instant,
+    leading_since: Instant,
+    /// Whether `futile_handover_count` includes this leader's own handover, which may need several attempts.
+    is_leaving: bool,
     unsuspected_period_count: u32,
     is_overloaded: bool,
 }
@@ -154,7 +155,8 @@ impl Consensus {
         let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);
         context.set_gauge("sequencer_quorum_delay_us", quorum_delay_us);
         if !self.is_leader() {
-            (self.delays.switched_at, self.delays.unsuspected_period_count) = (now, 0);
+            (self.delays.leading_since, self.delays.unsuspected_period_count) = (now, 0);
+            self.delays.is_leaving = false;
         }
         self.compare_voters(context);
         if self.can_propose() && is_busy && !self.delays.is_overloaded {
@@ -167,7 +169,11 @@ impl Consensus {
         let (own_delay, is_leader) = (self.delays.quorum_delay, self.is_leader());
         for link in self.delays.links.values_mut() {
             let peer_delay = link.quorum_delay.take();
-            link.leader_detector.compare_delays(context, own_delay, peer_delay.filter(|_| is_leader));
+            // A handover must first deliver the backlog, so a backlog that lasts counts twice.
+            let has_backlog = link.leader_detector.is_suspected() && own_delay > Some(COMPARISON_PERIOD);
+            for _ in 0..=u8::from(has_backlog) {
+                link.leader_detector.compare_delays(context, own_delay, peer_delay.filter(|_| is_leader));
+            }
             link.follower_detector.compare_delays(context, peer_delay, own_delay);
             let bounded_delay = peer_delay.unwrap_or(Duration::MAX).min(COMPARISON_PERIOD);
             link.mean_quorum_delay = (link.mean_quorum_delay * 15 + bounded_delay) / 16;
@@ -179,9 +185,11 @@ impl Consensus {
         let is_suspected = delays.links.values().any(|link| link.leader_detector.is_suspected());
         delays.unsuspected_period_count = if is_suspected { 0 } else { delays.unsuspected_period_count + 1 };
         if delays.unsuspected_period_count >= CONFIRMATION_PERIOD_COUNT {
-            delays.futile_handover_count = 0;
+            (delays.futile_handover_count, delays.is_leaving) = (0, false);
         }
-        if context.now < delays.switched_at + compute_handover_pause(delays.futile_handover_count) {
+        if !delays.is_leaving
+            && context.now < delays.leading_since + compute_handover_pause(delays.futile_handover_count)
+        {
             return;
         }
         let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
@@ -199,8 +207,9 @@ impl Consensus {
             let delays = &mut self.delays;
             tracing::info!(delay = ?delays.quorum_delay, to = successor.node_id().0, "this leader is slow");
             context.count_event("sequencer_slow_leader_handovers");
-            delays.futile_handover_count = delays.futile_handover_count.saturating_add(1);
-            delays.switched_at = context.now;
+            delays.futile_handover_count =
+                delays.futile_handover_count.saturating_add(u8::from(!delays.is_leaving));
+            delays.is_leaving = true;
         }
     }
 }

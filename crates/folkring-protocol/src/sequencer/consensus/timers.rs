@@ -187,7 +187,7 @@ impl Consensus {
         if std::mem::replace(&mut timers.successor_match_index, match_index) < match_index {
             timers.handover_tick = Some(timers.tick_count);
         }
-        if timers.handover_tick.is_some_and(|start| timers.tick_count >= start + ELECTION_TICKS / 2) {
+        if timers.handover_tick.is_some_and(|start| timers.tick_count >= start + ELECTION_TICKS) {
             self.raft.abort_leader_transfer();
         }
     }
