@@ -144,7 +144,6 @@ fn id_horizon_that_is_a_year_ahead_recovers_and_no_deleted_id_is_executed_again(
 fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
     run_scenario(|fixture| {
         restart_with_clock_offset(fixture, YEAR_MS);
-        fixture.cluster.step_all_clocks(0);
         fixture.intercept_messages(MessageFate::Drop, |envelope| {
             matches!(envelope.message, Message::ExpiryDue(_))
         });
@@ -152,6 +151,7 @@ fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
         let Offer { member_id, offer_id, .. } = due_offer;
         let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
         assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        fixture.cluster.step_all_clocks(0);
         fixture.run_for(3 * SECOND);
         assert_eq!(count_clock_problems(fixture), 3);
 
@@ -168,6 +168,20 @@ fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
         fixture.run_for(3 * SECOND);
         let statuses = [&due_offer, &new_offer].map(|offer| get_offer_status(fixture, offer));
         assert_eq!(statuses, [OfferStatus::Expired, OfferStatus::Open]);
+    });
+}
+
+#[test]
+fn offer_that_is_posted_just_after_the_clocks_are_corrected_expires_on_time() {
+    run_scenario(|fixture| {
+        restart_with_clock_offset(fixture, YEAR_MS);
+        fixture.cluster.step_all_clocks(0);
+        fixture.run_for(SECOND / 2);
+        let offer = post_expiring_offer(fixture, 5_000);
+        for expected in [OfferStatus::Open, OfferStatus::Expired] {
+            fixture.run_for(4 * SECOND);
+            assert_eq!(get_offer_status(fixture, &offer), expected);
+        }
     });
 }
 

@@ -41,7 +41,10 @@ impl Consensus {
         let known = self.peers.get_mut(&sender.raft_id.node_id());
         if let Some(peer) = known.filter(|peer| peer.sender.incarnation == sender.incarnation) {
             // Followers hear each other only in elections, and either clock may have drifted or been set since the last.
-            if heard_tick > peer.heard_tick + CLOCK_EXPIRY_TICKS {
+            // The estimate would also take a backward step for a delay, during which new offers could expire early.
+            let has_stepped_back =
+                peer.sender.bounded_clock.saturating_sub(sender.bounded_clock) > super::CLOCK_TOLERANCE_MS;
+            if has_stepped_back || heard_tick > peer.heard_tick + CLOCK_EXPIRY_TICKS {
                 peer.bounded_clock = RemoteClock::default();
             }
             (peer.sender, peer.heard_tick) = (sender, heard_tick);
