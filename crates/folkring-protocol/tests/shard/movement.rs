@@ -5,6 +5,7 @@ use std::sync::Arc;
 use folkring_book::{Revision, Slot};
 use folkring_protocol::batch::{Control, Position};
 use folkring_protocol::query::{ScanItems, ScanTable};
+use folkring_protocol::shard::backup::wrap_chunk_in_format_2;
 use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_times};
 use folkring_protocol::validation::{Answer, Check};
 use folkring_protocol::{ClusterMap, ShardId};
@@ -193,6 +194,29 @@ fn restores_a_revision_inside_a_batch_to_another_shard_count() {
         target.validate_checks(target.get_first_replica(), &[Check::Id(key)]),
         Some(vec![Answer::IdExpired])
     );
+}
+
+#[test]
+fn chunks_that_are_wrapped_for_release_0_1_0_restore_the_same_state() {
+    let mut source = Cluster::with_history(3, create_settings());
+    let revision = source.get_revision();
+    let (chunks, expected_digest) = export_chunks(&mut source, revision);
+    let [expected, actual] = [bytes::Bytes::copy_from_slice, wrap_chunk_in_format_2].map(|convert_chunk| {
+        let mut target = Cluster::new(3, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
+        for replica in target.map.shards[0].replicas {
+            let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
+            let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
+            chunks
+                .iter()
+                .for_each(|(slot, chunk)| restore.import_chunk(*slot, &convert_chunk(chunk)).unwrap());
+            assert_eq!(restore.compute_digest(), expected_digest);
+            restore.write_checkpoints(revision).unwrap();
+        }
+        target.generator.position = Position::from_epoch(1);
+        target.start_log();
+        export_chunks(&mut target, Revision::from_epoch(1))
+    });
+    assert!(actual == expected, "the exports of the two restores differ");
 }
 
 #[test]

@@ -143,6 +143,16 @@ fn clears_over_tls_and_replaces_a_disk_and_a_host() {
 }
 
 #[test]
+fn restart_prints_the_upgrade_steps_if_no_sequencer_answers() {
+    let hosts = Hosts::create();
+    assert_command_fails(
+        &hosts.directory,
+        "cluster restart --timeout 1s",
+        "stop `folkring machine` on every host",
+    );
+}
+
+#[test]
 fn never_founds_a_cluster_from_empty_directories() {
     let mut hosts = Hosts::create();
     (0..3).for_each(|index| hosts.start_machine(index));
