@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 
 use folkring_api::encode_write;
-use folkring_book::{Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, StateEdit};
+use folkring_book::{
+    Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
+};
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::matching::{Match, match_offers, resolve_terms};
@@ -60,8 +63,8 @@ impl Import {
         let mut known_offers = file.keys.download_offers(client).await?;
         // Nothing has closed in a new cluster, which receives the largest files.
         if client.get_revision().await? > 0 {
-            let member_ids = list_unmatched_members(&mut file, &mut known_offers)?;
-            file.keys.download_closed_offers(client, member_ids, &mut known_offers).await?;
+            let slots = list_unmatched_slots(&mut file, &mut known_offers)?;
+            file.keys.download_closed_offers(client, slots, &mut known_offers).await?;
         }
         let mut plan = ImportPlan {
             offer_count: file.offer_count,
@@ -148,18 +151,24 @@ impl Import {
     }
 }
 
-/// The member of each row that no open offer matches.
-fn list_unmatched_members(file: &mut OfferFile, open_offers: &mut Spool<Offer>) -> Result<Spool<MemberId>> {
-    let mut member_ids = Spool::new();
+/// One member of each slot with a row that no open offer matches.
+fn list_unmatched_slots(
+    file: &mut OfferFile,
+    open_offers: &mut Spool<Offer>,
+) -> Result<FxHashMap<Slot, MemberId>> {
+    let mut slots = FxHashMap::default();
     for index in 0..file.batch_count() {
+        if slots.len() == SLOT_COUNT {
+            break;
+        }
         let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
         for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers)) {
             if row_match == Match::Absent {
-                member_ids.push(&row.terms.member_id.to_string(), &row.terms.member_id)?;
+                slots.insert(row.terms.member_id.slot(), row.terms.member_id);
             }
         }
     }
-    Ok(member_ids)
+    Ok(slots)
 }
 
 impl WriteQueue<'_> {

@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::columns::decode_offers;
-use folkring_book::{MemberId, Offer, OfferStatus, SLOT_COUNT};
+use folkring_book::{MemberId, Offer, OfferStatus, SLOT_COUNT, Slot};
 use folkring_client::{Client, v1};
 use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
@@ -20,8 +21,7 @@ const MAX_LISTED_MEMBER_COUNT: usize = 256;
 /// Each range is a snapshot of its own, so the download can outlast a revision. A member's offers are in one slot.
 const SLOTS_PER_RANGE: u32 = 32;
 const CONCURRENT_READ_COUNT: usize = 4;
-/// Closed offers can only be listed by member, and most of those listings are short.
-const CONCURRENT_LISTING_COUNT: usize = 64;
+const CONCURRENT_LISTING_COUNT: usize = 16;
 const FILTER_BIT_COUNT: usize = 1 << 26;
 
 /// A summary of a file's pairs of member and normalized `offer_ref`, of a fixed size.
@@ -65,7 +65,7 @@ impl OfferKeys {
     pub async fn download_offers(&self, client: &Client) -> Result<Spool<Offer>> {
         let mut batches = if self.member_ids.len() <= MAX_LISTED_MEMBER_COUNT {
             let reads =
-                stream::iter(&self.member_ids).map(|&member_id| self.read_member(client, member_id, true));
+                stream::iter(&self.member_ids).map(|&member_id| self.read_member(client, member_id, "open"));
             reads.buffer_unordered(CONCURRENT_READ_COUNT).left_stream()
         } else {
             let first_slots = (0..SLOT_COUNT as u32).step_by(SLOTS_PER_RANGE as usize);
@@ -79,20 +79,23 @@ impl OfferKeys {
         Ok(offers)
     }
 
-    /// Adds to `offers` at least every closed offer of `member_ids` with one of the keys.
+    /// Adds to `offers` at least every closed offer in `slots` with one of the keys. Any member of a slot names it.
     pub async fn download_closed_offers(
         &self,
         client: &Client,
-        mut member_ids: Spool<MemberId>,
+        slots: FxHashMap<Slot, MemberId>,
         offers: &mut Spool<Offer>,
     ) -> Result<()> {
-        for index in 0..member_ids.partition_count() {
-            let unique_ids: HashSet<_> = member_ids.read_partition(index)?.into_iter().collect();
-            let reads = stream::iter(unique_ids).map(|member_id| self.read_member(client, member_id, false));
-            let mut batches = reads.buffer_unordered(CONCURRENT_LISTING_COUNT);
-            while let Some(batch) = batches.try_next().await? {
-                append_offers(offers, &batch)?;
-            }
+        // Each listing of a member scans its whole slot.
+        let (member_ids, status): (Vec<_>, _) = if self.member_ids.len() <= MAX_LISTED_MEMBER_COUNT {
+            (self.member_ids.iter().copied().filter(|id| slots.contains_key(&id.slot())).collect(), "all")
+        } else {
+            (slots.into_values().collect(), "closed_in_slot")
+        };
+        let reads = stream::iter(member_ids).map(|member_id| self.read_member(client, member_id, status));
+        let mut batches = reads.buffer_unordered(CONCURRENT_LISTING_COUNT);
+        while let Some(batch) = batches.try_next().await? {
+            append_offers(offers, &batch)?;
         }
         Ok(())
     }
@@ -101,11 +104,11 @@ impl OfferKeys {
         &self,
         client: &Client,
         member_id: MemberId,
-        is_open: bool,
+        status: &str,
     ) -> folkring_client::Result<Vec<Offer>> {
         let mut request = v1::ListMemberOffersRequest {
             member_id: member_id.0,
-            status: if is_open { "open" } else { "all" }.to_owned(),
+            status: status.to_owned(),
             page_size: MAX_PAGE_SIZE as u32,
             ..Default::default()
         };
@@ -115,7 +118,7 @@ impl OfferKeys {
             for offer in page.offers {
                 offers.extend(
                     self.select_offer(offer.try_into()?)
-                        .filter(|offer| (offer.status == OfferStatus::Open) == is_open),
+                        .filter(|offer| (offer.status == OfferStatus::Open) == (status == "open")),
                 );
             }
             if page.next_page_token.is_empty() {

@@ -50,12 +50,14 @@ pub struct OfferSelection {
     pub member_id: MemberId,
     pub order: Order,
     pub includes_closed: bool,
+    /// With `includes_closed`, selects only the closed offers, of every member in the slot of `member_id`.
+    pub is_closed_in_slot: bool,
 }
 
 /// The open offers, oldest first.
 impl From<MemberId> for OfferSelection {
     fn from(member_id: MemberId) -> Self {
-        Self { member_id, order: Order::OldestFirst, includes_closed: false }
+        Self { member_id, order: Order::OldestFirst, includes_closed: false, is_closed_in_slot: false }
     }
 }
 

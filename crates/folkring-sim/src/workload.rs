@@ -194,6 +194,7 @@ impl Workload {
             (0, _) if revision.is_none() && self.random.random() => ScanTable::OfferColumns,
             (0, _) => ScanTable::Offers,
             (1, _) => ScanTable::MemberOffers(OfferSelection {
+                is_closed_in_slot: false,
                 member_id: self.generate_member_id(),
                 order,
                 includes_closed: limit % 4 < 2,

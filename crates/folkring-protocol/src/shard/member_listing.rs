@@ -160,8 +160,11 @@ impl ShardState {
             return QueryPlan::Reply(range.build_reply(remaining, slot, ScanItems::Offers(Vec::new())));
         }
         let scan_records = |range: PageRange| {
-            let records =
-                self.offers.scan_offers(OfferId::new(Revision(range.first), slot), Some(member_id), revision);
+            let records = self.offers.scan_offers(
+                OfferId::new(Revision(range.first), slot),
+                (!selection.is_closed_in_slot).then_some(member_id),
+                revision,
+            );
             records.take_while(move |record| record.offer_id().post_revision().0 <= range.last)
         };
         if order == Order::NewestFirst {
@@ -192,12 +195,13 @@ impl ShardState {
                     .chain(stored),
             );
             let sources = apply_order(order, sources.range(range.first..=range.last));
-            let offers = range.take_offers(
+            let mut offers = range.take_offers(
                 sources.iter().map(|(_, source)| source.to_offer()),
                 selection,
                 limit,
                 step_count,
             );
+            offers.retain(|offer| !selection.is_closed_in_slot || offer.status != OfferStatus::Open);
             Ok(range.build_reply(remaining, slot, ScanItems::Offers(offers)))
         })
     }
@@ -246,7 +250,9 @@ fn find_closed_offers(
             return ControlFlow::Break(entry.key.high);
         }
         visited_count += 1;
-        if get_offer_member(entry) == selection.member_id && entry.time_ms >= horizon {
+        if (selection.is_closed_in_slot || get_offer_member(entry) == selection.member_id)
+            && entry.time_ms >= horizon
+        {
             entries.push(entry.into());
         }
         ControlFlow::Continue(())

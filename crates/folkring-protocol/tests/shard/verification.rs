@@ -137,7 +137,12 @@ impl Cluster {
         }
         for order in [Order::OldestFirst, Order::NewestFirst] {
             for includes_closed in [false, true] {
-                let table = ScanTable::MemberOffers(OfferSelection { member_id, order, includes_closed });
+                let table = ScanTable::MemberOffers(OfferSelection {
+                    member_id,
+                    order,
+                    includes_closed,
+                    is_closed_in_slot: false,
+                });
                 let mut expected =
                     offers.iter().filter(|offer| includes_closed || offer.status == OfferStatus::Open);
                 for page in self.scan_table(rank, revision, table) {

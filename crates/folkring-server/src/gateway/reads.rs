@@ -143,9 +143,10 @@ impl Service {
         let includes_closed = match request.status.as_str() {
             "" | "open" => false,
             "all" => true,
+            "closed_in_slot" => caller.check_book_access().map(|()| true)?,
             text => {
                 return Err(ApiError::invalid_argument(format!(
-                    "status \"{text:.80}\" is neither open nor all"
+                    "status \"{text:.80}\" is neither open nor all nor closed_in_slot"
                 )));
             }
         };
@@ -153,6 +154,7 @@ impl Service {
             member_id,
             order: parse_order(&request.order)?,
             includes_closed,
+            is_closed_in_slot: request.status == "closed_in_slot",
         });
         let page = self.read_page(table, None, request.page_size, &request.page_token).await?;
         self.encode_offer_page(caller, page).await

@@ -1,5 +1,6 @@
 //! Imports of files whose rows correct open offers.
 
+use folkring_book::MemberId;
 use folkring_server::local::LocalCluster;
 use folkring_server::token::Role;
 use serde_json::{Value, json};
@@ -115,7 +116,8 @@ fn closed_offer_is_not_posted_again_whoever_posted_it() {
     import_rows(&cluster, &format_row(1), &format!("--token-file {}", token_file.path().display())).unwrap();
     api.change_offer(&list_open_offers(&api)[0], "fill", json!({ "quantity": 100 })).expect_success();
     for member_count in [1, 300] {
-        let rows: String = (1..=member_count).map(format_row).collect();
+        let member_ids = (1..).filter(|&member_id| MemberId(member_id).slot() == MemberId(1).slot());
+        let rows: String = member_ids.take(member_count).map(format_row).collect();
         assert_eq!(import_rows(&cluster, &rows, "--dry-run").unwrap()["closed_count"], 1);
         assert_eq!(import_rows(&cluster, &rows, "").unwrap()["added_count"], member_count - 1);
         assert!(list_open_offers(&api).is_empty());
