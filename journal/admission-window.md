@@ -1,5 +1,7 @@
 # The admission window
 
+Credits from the leader have replaced this window; see `flow-control.md`.
+
 Each gateway bounds its writes in flight, so that the backlog forms where cancels can pass it. The first window shrank
 by a quarter in every period whose mean commit latency exceeded `target_latency`.
 

@@ -2,7 +2,8 @@
 
 At five times the sustainable load, cancel p99 must stay below 250 ms with 80% of the cleared rate. All runs here are the
 last step of `benchmarks/single_machine.py overload` at a fixed scale of 0.5: servers on 2 cores, the generator on 30, and
-five times the load for 10 s. The window that bounds admitted work is in `admission-window.md`.
+five times the load for 10 s. The window that then bounded admitted work is in `admission-window.md`.
+`flow-control.md` describes its replacement, and the removal of the socket pacing.
 
 ## The cause
 
