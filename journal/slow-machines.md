@@ -94,9 +94,22 @@ With any of these faults on a follower or a zone relay, no second exceeded 25 ms
   The simulated machines report no stolen time, and the simulated clients do not leave a gateway by themselves.
 - With failure domains 2 and 20 ms apart, the p99 is 28 and 64 ms, and nothing switches. Nothing does when every machine sends 20 ms late, either.
 
+## With real processes
+
+`gray-faults.toml` ran once on a local cluster of three machines at scale 0.03, with faults of 6 s, `--shared-clients` and a development build, on a heavily loaded host.
+After 20 or 60 ms of delay on the leader, the p99 was back at 15 to 21 ms in the next second, apart from one later second of 78 ms. The run still failed its latency limits:
+
+- The emulated loss stalls a connection for 200 ms and leaves no kernel counter. It exposed a flaw: a peer echoed only its last message's transit time, which is short both during a stall
+  and after it. Peers now echo the longest one, and add their silence. An aborted handover is also repeated sooner. Even so, only one of three such faults ended within a second, and two kept a p99 of about 200 ms.
+- Feeds stay on a gateway that is 60 ms late, and with three gateways that is a third of them.
+- Without `--shared-clients`, the p99 stayed at 65 to 185 ms during the delays. Our guess is that each of those clients commits too rarely to finish its trials.
+
+On 100 real servers, the controller made 5 to 9 map changes per minute. They do not explain the slow seconds: one run of 20 s had none and yet two seconds of 47 ms, and in
+another their three seconds had 32 to 34 ms, the run's median.
+
 ## Limits
 
 - A write gateway that only *sends* late looks healthy to itself, so only its clients avoid it.
 - The leader's slow disk still has its own rule, because followers commit without that disk and no round trip shows it.
-- With a limited link, the leader's backlog grows until it hands over, so the first two seconds are bad.
+- With a limited link, the leader's backlog grows until it hands over, so the first two seconds are bad, although a lasting backlog counts twice.
 - Each gateway decides for itself, so without a standby proxy the other active ones must have room for the slow one's load.
