@@ -175,7 +175,8 @@ impl LoadRun {
     fn print_timeline(&self, title: &str) {
         let format_step = |start_ms| {
             let range_ms = start_ms..start_ms + 250;
-            let [other_ms, cancel_ms] = [false, true].map(|is_cancel| self.get_p99_ms(range_ms.clone(), is_cancel) as i64);
+            let [other_ms, cancel_ms] =
+                [false, true].map(|is_cancel| self.get_p99_ms(range_ms.clone(), is_cancel) as i64);
             format!(" {}:{other_ms}/{cancel_ms}", self.get_commits_per_s(range_ms))
         };
         let steps: String = (1_750..self.now_ms - 250).step_by(250).map(format_step).collect();
@@ -195,7 +196,9 @@ fn verify_fivefold_load(limiting_role: Role, max_cancel_ms: u64, max_recovery_ms
     run.offer_load(ORDINARY_RATE, max_recovery_ms + 1_000);
     let (cancel_ms, rate) = (run.get_p99_ms(2_000..6_000, true), run.get_commits_per_s(2_000..6_000));
     let later_ms = run.get_p99_ms(6_000 + max_recovery_ms..6_750 + max_recovery_ms, false);
-    run.print_timeline(&format!("{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"));
+    run.print_timeline(&format!(
+        "{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"
+    ));
     assert!(cancel_ms <= max_cancel_ms && rate >= 5_000 && later_ms <= 100);
 }
 

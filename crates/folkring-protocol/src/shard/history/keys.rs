@@ -66,7 +66,13 @@ pub fn parse_key(key: HistoryKey) -> (Slot, Table) {
 }
 
 pub fn build_result_key(key: &RequestKey) -> HistoryKey {
-    Table::Results.build_key(key.slot, key.high, key.low >> TABLE_BITS)
+    shorten_result_key(Table::Results.build_key(key.slot, key.high, key.low >> TABLE_BITS), key.time_s)
+}
+
+/// Keeps 96 bits of the hash of a UUIDv7, which is still too many to match another subject's id. A subject that
+/// constructs two colliding ids of its own gets one of them rejected as a conflict, and neither executed twice.
+pub fn shorten_result_key(key: HistoryKey, id_time_s: Option<u64>) -> HistoryKey {
+    HistoryKey { low: if id_time_s.is_some() { key.low >> (u32::BITS - TABLE_BITS) } else { key.low }, ..key }
 }
 
 pub fn build_closed_offer_key(offer_id: OfferId) -> HistoryKey {

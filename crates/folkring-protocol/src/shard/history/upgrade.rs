@@ -14,7 +14,7 @@ use folkring_storage::{
 };
 
 use super::encoding::EntryWriter;
-use super::keys::{Table, parse_key};
+use super::keys::{Table, parse_key, shorten_result_key};
 use super::ledger::SlotHashes;
 use crate::batch::take_transaction;
 use crate::codec::{decode_value, encode_value, take_value};
@@ -33,7 +33,7 @@ pub fn convert_entry(store: &mut HistoryStore, hashes: &mut SlotHashes, entry: V
             let transaction = take_transaction(&mut value);
             let filled_offer = (!value.is_empty()).then(|| decode_record(value));
             writer.insert_result(
-                key,
+                shorten_result_key(key, key_time_ms.map(|time_ms| time_ms / 1000)),
                 key_time_ms.map(|time_ms| time_ms / 1000),
                 &transaction,
                 filled_offer.as_ref(),
