@@ -156,7 +156,9 @@ mod tests {
 
     #[test]
     fn stays_when_all_routes_are_slow_or_one_stalls_briefly() {
-        assert_eq!(list_switches(|_, _, is_current| if is_current { 340 } else { 300 }), []);
+        for delay_ms in [300, 400] {
+            assert_eq!(list_switches(|_, _, is_current| delay_ms + if is_current { 40 } else { 0 }), []);
+        }
         assert_eq!(
             list_switches(|time_ms, route, _| if route == 0 && time_ms % 2_000 < 250 { 200 } else { 5 }),
             []

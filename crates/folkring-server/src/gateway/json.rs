@@ -245,6 +245,7 @@ mod tests {
     fn decodes_query_parameters() {
         let decode = |uri: &'static str| decode_query::<v1::GetOffersRequest>(&Uri::from_static(uri));
         let expected = v1::GetOffersRequest { offer_ids: vec![1, 2, 3], revision: Some(0) };
+        assert_eq!(decode("/?offer_ids=1,2%2C3&revision=0"), Ok(expected.clone()));
         assert_eq!(decode("/?offer_ids=1%2C2&revision=0&offer_ids=3"), Ok(expected));
         assert!(decode("/?offer_ids=1,x").unwrap_err().message.starts_with(r#"offer_ids[1] with value "x""#));
         assert!(decode("/?revision=1&revision=2").unwrap_err().message.contains("revision is repeated"));
