@@ -13,7 +13,7 @@ use folkring_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::batch::{CommittedBatch, Position};
+use crate::batch::{CommittedBatch, Control, Position};
 use crate::codec::{append_value, decode_value};
 use crate::stream::CommittedTerms;
 use crate::{Context, DiskLane, Instant, NodeId, Pacer};
@@ -175,6 +175,10 @@ impl SliceStore {
     pub fn append_slice(&mut self, context: &Context, slice: Slice) {
         let index = slice.entry.batch.position.index;
         assert!(!self.contains_index(index), "only a committed entry may replace the slice at index {index}");
+        assert!(
+            !matches!(slice.entry.batch.control, Some(Control::Map(_))),
+            "the slice at index {index} has a map, which only a replica's own disk may report"
+        );
         if !slice.replicas.is_empty() {
             self.first_unwritten_index = Some(index.min(self.first_unwritten_index.unwrap_or(index)));
             self.insert_slice(context, slice, None);
@@ -297,6 +301,7 @@ impl SliceStore {
     pub fn finish_job(&mut self, completion: Completion) -> Result<()> {
         match completion {
             Completion::Written(result, keys) => {
+                assert!(self.is_writing, "the write of the slices {keys:?} ended without a start");
                 (self.last_group_position, self.is_writing) = (result?, false);
                 for (index, byte_offset) in keys {
                     let stored = self.slices.get_mut(&index);
