@@ -10,7 +10,7 @@
 
 mod saved_map;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use folkring_protocol::{ClusterMap, MachineId, Settings};

@@ -176,7 +176,10 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
     };
     let mut status = observation.build_status(operator.config(), map);
     if !map.is_local {
-        status.problems.extend(is_silent.then(|| HOST_UPGRADE_STEPS.to_owned()));
+        // After the missing leader, because only the first problems are printed.
+        if is_silent {
+            status.problems.insert(1, HOST_UPGRADE_STEPS.to_owned());
+        }
     } else if let Err(error) = check_wire_versions(directory) {
         status.problems.insert(0, error.to_string());
         if is_silent {
