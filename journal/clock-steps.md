@@ -17,8 +17,9 @@ There are four separate questions.
 
 A vote gains at most 10% on the monotonic clock, so the step above costs 0.3 s, and a true correction of 1 s is absorbed in 10 s. A large true correction
 needs a restart, which the status says. The reference is `CLOCK_BOOTTIME`: `CLOCK_MONOTONIC` stops while a laptop sleeps, so every wake-up would look like a step.
-The bound never decreases, because otherwise the return from a backward step would itself count as a forward step. The price is that a sequencer that has
-accepted a wrong future time does not resist a second step up to that time until it restarts.
+The bound never falls below a time that the sequencer has accepted, because otherwise the return from a backward step would itself count as a forward step. The price is that a sequencer that has
+accepted a wrong future time does not resist a second step up to that time until it restarts. At first the bound never decreased at all. The
+[promise check](promise-check.md) showed that the 10% of all earlier steps then added up, and took effect at once with the next step.
 
 ## 2. What may a jump across a restart delete?
 

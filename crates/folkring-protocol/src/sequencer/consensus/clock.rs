@@ -25,6 +25,8 @@ const SLEW_DIVISOR: u64 = 10;
 pub(super) struct BoundedClock {
     /// The limit in microseconds, and [`Context::boot_clock`] when it was computed.
     limit: Option<(u64, Instant)>,
+    /// The latest wall clock that was within the limit, continued to the time of `limit`.
+    accepted_us: u64,
 }
 
 impl BoundedClock {
@@ -40,12 +42,16 @@ impl BoundedClock {
         self.read_us(context) / 1_000
     }
 
-    /// The limit never decreases, so a wall clock that was behind counts again as soon as it is corrected.
+    /// The limit never falls below `accepted_us`, so a wall clock that was behind counts again as soon as it is
+    /// corrected. What the limit gained toward a wall clock that is then corrected does not carry over to a later step.
     fn advance_limit(&mut self, context: &Context, log_time: UnixMillis) {
-        let continued_us = (self.limit)
-            .map_or(0, |(limit_us, updated_at)| limit_us + context.boot_clock.0.saturating_sub(updated_at.0));
-        self.limit =
-            Some((continued_us.max(self.read_us(context)).max(log_time * 1_000), context.boot_clock));
+        let reading_us = self.read_us(context);
+        self.accepted_us +=
+            self.limit.map_or(0, |(_, updated_at)| context.boot_clock.0.saturating_sub(updated_at.0));
+        if reading_us == context.wall_clock * 1_000 {
+            self.accepted_us = self.accepted_us.max(reading_us);
+        }
+        self.limit = Some((self.accepted_us.max(reading_us).max(log_time * 1_000), context.boot_clock));
     }
 }
 
@@ -151,7 +157,9 @@ mod tests {
             [3_000, 53_050, 0, 53_050],
             [4_000, 7, 0, 7],
             [5_000, 55_050, 0, 55_050],
-            [6_000, 900_000, 800_000, 800_000],
+            // The second step starts from the corrected time.
+            [6_000, 900_000, 0, 56_150],
+            [7_000, 900_000, 800_000, 800_000],
         ] {
             (context.boot_clock, context.wall_clock) = (Instant(boot_clock_ms * 1_000), wall_clock);
             clock.advance_limit(&context, log_time);
