@@ -36,7 +36,8 @@ impl Cluster {
         if !is_feed_relay(envelope.from) && !is_feed_relay(envelope.to) {
             self.log.observe_message(self.now, &envelope.message);
         }
-        for report in self.network.report_expander.list_reports(&self.map, envelope.from, &envelope.message) {
+        let expander = self.network.report_expanders.entry(envelope.to).or_default();
+        for report in expander.list_reports(&self.map, envelope.from, &envelope.message) {
             self.observe_report(envelope.from, &report);
         }
         if let Message::Inspect { request: InspectionRequest::ResumeIn { last_index, .. }, .. } =

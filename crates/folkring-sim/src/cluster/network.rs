@@ -59,7 +59,8 @@ type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
 #[derive(Default)]
 pub struct Network {
     pub(crate) time_source: crate::time_source::TimeSource,
-    pub(super) report_expander: folkring_protocol::stream::ReportExpander,
+    /// By recipient, because a short report refers to the last full one on its own link.
+    pub(super) report_expanders: BTreeMap<NodeId, folkring_protocol::stream::ReportExpander>,
     pub loss_probability: f64,
     pub duplication_probability: f64,
     /// The probability that a message is delayed by up to 4 s, so that later ones overtake it.
