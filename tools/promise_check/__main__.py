@@ -3,8 +3,10 @@
 import argparse
 import json
 import secrets
+import shlex
 import shutil
 import ssl
+import subprocess
 import sys
 import tempfile
 import time
@@ -12,9 +14,11 @@ from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
-from .faults import FAULTS, FaultInjector, LocalCluster
+from .cluster import LocalCluster
+from .faults import FAULTS, FaultInjector
+from .log_losses import find_log_losses
 from .record import DEFAULT_RETENTION_S, WRITE_KINDS, Json, Record, load_record, save_record
-from .timeline import build_timeline
+from .timeline import build_timeline, sum_counters
 from .transport import Target
 from .verify import verify_record
 from .verify_times import measure_expiry_delays
@@ -31,6 +35,21 @@ def parse_arguments() -> argparse.Namespace:
     mode.add_argument("--verify", type=Path, metavar="RECORD", help="check a saved record")
     parser.add_argument("--token-file", type=Path, help="an admin token, for --endpoint")
     parser.add_argument("--ca-file", type=Path)
+    parser.add_argument(
+        "--token-command", help="prints a trader token for the subject that is appended, for --endpoint"
+    )
+    parser.add_argument(
+        "--log-loss-count", type=int, default=0, help="how often you accept surviving disks, for --endpoint"
+    )
+    parser.add_argument(
+        "--clock-step",
+        type=float,
+        nargs=3,
+        action="append",
+        default=[],
+        metavar=("START_S", "END_S", "OFFSET_S"),
+        help="the part of the run in which you step the clocks of most sequencers, for --endpoint",
+    )
     parser.add_argument(
         "--max-clock-offset-ms",
         type=float,
@@ -51,12 +70,25 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record", type=Path, help="save the record as gzip-compressed JSON")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--machines", type=int, default=3)
+    parser.add_argument("--archive", action="store_true", help="archive all history within seconds")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
     arguments = parser.parse_args()
     if arguments.endpoint and not arguments.token_file:
         parser.error("--endpoint requires --token-file")
     return arguments
+
+
+def build_external_target(arguments: argparse.Namespace) -> Target:
+    def create_token(subject: str) -> str:
+        return subprocess.check_output([*shlex.split(arguments.token_command), subject], text=True).strip()
+
+    return Target(
+        arguments.endpoint.split(","),
+        arguments.token_file.read_text().strip(),
+        ssl.create_default_context(cafile=arguments.ca_file),
+        create_token if arguments.token_command else None,
+    )
 
 
 def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> Record:
@@ -67,13 +99,18 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
     try:
         if cluster:
             injector = FaultInjector(cluster, record, arguments.seed)
-            workload = Workload(cluster.create_cluster(arguments.machines, arguments.set), *options)
+            if {"step_one_clock", "step_all_clocks"} & set(arguments.faults):
+                cluster.enable_clock_offsets()
+            target = cluster.create_cluster(arguments.machines, arguments.set, arguments.archive)
+            workload = Workload(target, *options)
             workload.run_with_faults(lambda: injector.inject_faults(arguments.faults, arguments.duration_s))
         else:
             record.max_clock_offset_s = arguments.max_clock_offset_ms / 1000
-            token = arguments.token_file.read_text().strip()
-            tls_context = ssl.create_default_context(cafile=arguments.ca_file)
-            workload = Workload(Target(arguments.endpoint.split(","), token, tls_context), *options)
+            record.max_log_loss_count, now = arguments.log_loss_count, time.monotonic()
+            record.clock_steps = [
+                (now + start, now + end, offset) for start, end, offset in arguments.clock_step
+            ]
+            workload = Workload(build_external_target(arguments), *options)
             workload.run_with_faults(lambda: time.sleep(arguments.duration_s))
     finally:
         if cluster:
@@ -101,6 +138,8 @@ def summarize_record(record: Record) -> Json:
         "examples": {rule: [text[:1500] for text in texts[:2]] for rule, texts in report.violations.items()},
         "check_counts": report.check_counts,
         "fault_counts": Counter(fault["name"] for fault in record.faults),
+        "counters": sum_counters(record),
+        "log_loss_count": len(find_log_losses(record)),
         "exchange_count": len(record.exchanges),
         "attempt_counts": Counter(attempt.outcome for attempt in attempts),
         "commit_counts": Counter(commit.request.kind for commit in commits.values()),

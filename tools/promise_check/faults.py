@@ -1,108 +1,27 @@
-"""A local cluster, controlled only through the command line, signals and its directories."""
+"""Faults and operator commands for a local cluster."""
 
-import json
 import os
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from .record import Json, Record
-from .transport import Target
+from .cluster import RECOVERY_TIMEOUT_S, SHARD_COUNT, LocalCluster, list_nodes, send_signal, suspend_processes
+from .log_losses import MARGIN_S
+from .record import CLOCK_CORRECTION_DELAY_S, Json, Record
 
-SHARD_COUNT = 4
 MAX_MACHINE_COUNT = 12
-RECOVERY_TIMEOUT_S = 90
 OPERATOR_DELAY_S = 4
+DAY_S = 86_400
 
 
-class LocalCluster:
-    def __init__(self, binary: Path, directory: Path) -> None:
-        self.binary = binary.resolve()
-        self.directory = directory
-
-    def run_command(self, *arguments: object) -> Json:
-        """Returns the command's JSON output, with `exit_status` and `stderr` added."""
-        command = [str(word) for word in (self.binary, *arguments, "--directory", self.directory, "--json")]
-        process = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
-        output: Json = json.loads(process.stdout or "{}")
-        return output | {"exit_status": process.returncode, "stderr": process.stderr}
-
-    def create_cluster(self, machine_count: int, settings: list[str]) -> Target:
-        """With `--fault-injection`, a killed node loses its unsynced writes, as in a power loss."""
-        options = [f"--set={setting}" for setting in settings]
-        status = self.run_command(
-            "cluster",
-            "start",
-            "--machines",
-            machine_count,
-            "--shards",
-            SHARD_COUNT,
-            "--fault-injection",
-            *options,
-        )
-        if status["exit_status"] != 0:
-            raise RuntimeError(f"cluster start failed: {status}")
-        return Target(status["endpoints"], Path(status["token_file"]).read_text().strip())
-
-    def publish_faults(self, machines: list[Json], faults: dict[int, str | Json]) -> None:
-        """Sets the link and disk faults that the nodes emulate, by machine id, as `folkring bench` does."""
-        for machine in machines:
-            (self.directory / f"run/machine-{machine['machine_id']}/faults.json").write_text(
-                json.dumps(faults)
-            )
-        send_signal(list_nodes(machines), signal.SIGURG)
-
-    def copy_disk(self, machine: Json) -> Path:
-        """Copies the machine's directory while its nodes are paused, so that no file changes meanwhile."""
-        with suspend_processes(machine["nodes"]):
-            time.sleep(0.1)
-            return Path(shutil.copytree(machine["directory"], self.directory / "old-disk"))
-
-    def wait_until_healthy(self) -> list[Json]:
-        """Returns the machines once every node is healthy."""
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
-        while True:
-            status = self.run_command("cluster", "status")
-            machines: list[Json] = status.get("machines", [])
-            unhealthy = [
-                (node["role"], node["node_id"], node["detail"], node["last_error"])
-                for node in list_nodes(machines)
-                if not node["healthy"]
-            ]
-            if machines and not unhealthy:
-                return machines
-            if time.monotonic() > deadline:
-                raise TimeoutError(
-                    f"unhealthy after {RECOVERY_TIMEOUT_S} s: {status.get('problems')} {unhealthy}"
-                )
-            time.sleep(0.3)
-
-
-def list_nodes(machines: list[Json]) -> list[Json]:
-    return [node for machine in machines for node in machine["nodes"]]
-
-
-def send_signal(processes: list[Json], signal_number: int) -> None:
-    for process in processes:
-        if process["pid"]:
-            with suppress(ProcessLookupError):
-                os.kill(process["pid"], signal_number)
-
-
-@contextmanager
-def suspend_processes(processes: list[Json]) -> Iterator[None]:
-    send_signal(processes, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        send_signal(processes, signal.SIGCONT)
+def replace_directory(directory: Path, replacement: Path) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
+    replacement.rename(directory)
 
 
 class FaultInjector:
@@ -136,8 +55,16 @@ class FaultInjector:
     def list_leaders(self) -> list[Json]:
         return [node for node in list_nodes(self.machines) if node["is_leader"]]
 
+    def list_role(self, *names: str) -> list[Json]:
+        """Returns the nodes whose role or job is among `names`."""
+        return [node for node in list_nodes(self.machines) if node["role"] in names or node["job"] in names]
+
+    def get_node_directory(self, node: Json) -> Path:
+        machine = next(machine for machine in self.machines if node in machine["nodes"])
+        return Path(machine["directory"], f"node-{node['node_id']}")
+
     def choose_proxy(self) -> Json:
-        return self.random.choice([node for node in list_nodes(self.machines) if node["role"] == "proxy"])
+        return self.random.choice(self.list_role("proxy"))
 
     def choose_machine(self) -> Json:
         """Prefers the leader's machine."""
@@ -162,11 +89,34 @@ class FaultInjector:
             start = pool.submit(self.cluster.run_command, "cluster", "start")
             has_started = wait([start], OPERATOR_DELAY_S).done and start.result()["exit_status"] == 0
             if may_need_operator and not has_started:
-                result = self.cluster.run_command("cluster", "accept-surviving-disks", "--confirm")
-                self.record.faults.append({"name": "accept_surviving_disks", "result": result})
+                self.accept_surviving_disks()
                 return
         if start.result()["exit_status"] != 0:
             raise TimeoutError(f"cluster start failed: {start.result()}")
+
+    def accept_surviving_disks(self) -> None:
+        """The command refuses while the nodes that it needs are still starting."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        self.record.max_log_loss_count += 1
+        while True:
+            result = self.cluster.run_command("cluster", "accept-surviving-disks", "--confirm")
+            self.record.faults.append({"name": "accept_surviving_disks", "result": result})
+            if result["exit_status"] == 0:
+                return time.sleep(2 * MARGIN_S)
+            if time.monotonic() > deadline:
+                raise TimeoutError("accept-surviving-disks kept failing")
+            time.sleep(1)
+
+    def restart_nodes(self, nodes: list[Json], change_disks: Callable[[], object]) -> None:
+        """All other nodes keep running, with their caches and connections."""
+        with suspend_processes(self.machines):
+            send_signal(nodes, signal.SIGKILL)
+            time.sleep(1)
+            change_disks()
+
+    def empty_directories(self, nodes: list[Json]) -> None:
+        for directory in map(self.get_node_directory, nodes):
+            shutil.rmtree(directory, ignore_errors=True)
 
     def kill_nodes(self) -> None:
         send_signal(self.random.sample(list_nodes(self.machines), self.random.randint(1, 8)), signal.SIGKILL)
@@ -189,6 +139,89 @@ class FaultInjector:
 
     def kill_leader_and_proxy(self) -> None:
         send_signal([*self.list_leaders(), self.choose_proxy()], signal.SIGKILL)
+
+    def kill_all_proxies(self) -> None:
+        """Retries then reach caches that started after the first attempt committed."""
+        send_signal(self.list_role("proxy"), signal.SIGKILL)
+
+    def kill_all_proxies_and_pause_shard(self) -> None:
+        """The new caches stay partly cold."""
+        self.kill_all_proxies()
+        shard_id = self.random.randrange(SHARD_COUNT)
+        self.pause_processes([node for node in self.list_role("shard") if node["shard_id"] == shard_id])
+
+    def kill_all_gateways(self) -> None:
+        send_signal(self.list_role("gateway"), signal.SIGKILL)
+
+    def kill_machine_logs(self) -> None:
+        send_signal(self.random.choices(self.list_role("machine log"), k=3), signal.SIGKILL)
+
+    def pause_machine_logs(self) -> None:
+        self.pause_processes(self.random.choices(self.list_role("machine log"), k=3))
+
+    def empty_machine_log(self) -> None:
+        nodes = [self.random.choice(self.list_role("machine log"))]
+        self.restart_nodes(nodes, lambda: self.empty_directories(nodes))
+
+    def roll_back_machine_log(self) -> None:
+        node = self.random.choice(self.list_role("machine log"))
+        directory = self.get_node_directory(node)
+        copy_directory = self.cluster.copy_disk({"pid": None, "nodes": [node], "directory": directory})
+        time.sleep(2)
+        self.restart_nodes([node], lambda: replace_directory(directory, copy_directory))
+
+    def kill_all_machines_with_lagging_replicas(self) -> None:
+        """Of the storage nodes, only the machine logs then have the last acknowledged writes."""
+        send_signal(self.list_role("shard"), signal.SIGSTOP)
+        time.sleep(self.random.uniform(0.2, 0.8))
+        self.kill_all_machines()
+
+    def lose_sequencer_logs(self) -> None:
+        """Empties most or all sequencers' disks, while some storage nodes lag and then crash."""
+        sequencers, storage_nodes = self.list_role("sequencer"), self.list_role("shard", "machine log")
+        lost = self.random.sample(sequencers, len(sequencers) - self.random.choice([0, 0, 1]))
+        some_nodes = self.random.sample(storage_nodes, len(storage_nodes) // 2)
+        lagging = self.random.choice([self.list_role("shard")] * 2 + [storage_nodes, some_nodes, []])
+        self.record.faults[-1] |= {"lost_count": len(lost), "lagging": [node["node_id"] for node in lagging]}
+        send_signal(lagging, signal.SIGSTOP)
+        time.sleep(self.random.uniform(0.1, 0.6))
+        if self.random.random() < 0.5:
+            self.restart_machines(self.machines, lambda: self.empty_directories(lost), may_need_operator=True)
+        else:
+            self.restart_nodes(lost + lagging, lambda: self.empty_directories(lost))
+            self.accept_surviving_disks()
+
+    def interrupt_archive(self) -> None:
+        """A file replaces the archive's directory, if the cluster has one."""
+        archive = self.cluster.directory / "archive"
+        if archive.is_symlink():
+            self.cluster.link_archive("admin.token")
+            try:
+                self.kill_nodes()
+                time.sleep(self.random.uniform(2, 6))
+            finally:
+                self.cluster.link_archive("archive-objects")
+
+    def offset_clocks(self, machines: list[Json], offset_s: int, action: Callable[[], None]) -> None:
+        started_at = time.monotonic()
+        self.cluster.set_clock_offset(machines, offset_s)
+        try:
+            time.sleep(1)
+            action()
+        finally:
+            self.cluster.set_clock_offset(machines, 0)
+        if len(machines) > 1:
+            self.record.clock_steps.append((started_at, time.monotonic(), offset_s))
+        # The next fault must not begin before the cluster's time is right again.
+        time.sleep(2 * CLOCK_CORRECTION_DELAY_S)
+
+    def step_one_clock(self) -> None:
+        offset_s = self.random.choice([-2 * DAY_S, 600, 2 * DAY_S])
+        self.offset_clocks([self.choose_machine()], offset_s, self.pause_leader)
+
+    def step_all_clocks(self) -> None:
+        offset_s = self.random.choice([-2 * DAY_S, 600, 2 * DAY_S])
+        self.offset_clocks(self.machines, offset_s, self.random.choice([self.pause_leader, self.pause_proxy]))
 
     def pause_shard_majority(self) -> None:
         shard_id = self.random.randrange(SHARD_COUNT)
@@ -216,6 +249,12 @@ class FaultInjector:
 
     def drop_packets(self) -> None:
         self.emulate_fault({"PacketLoss": {"percent": 10}})
+
+    def delay_machine(self) -> None:
+        self.emulate_fault({"Delay": {"milliseconds": self.random.choice([10, 50, 200])}})
+
+    def limit_bandwidth(self) -> None:
+        self.emulate_fault({"BandwidthLimit": {"mbit_per_s": self.random.choice([0.5, 2])}})
 
     def restart_cluster(self) -> None:
         result = self.cluster.run_command("cluster", "restart")
@@ -251,12 +290,8 @@ class FaultInjector:
         machine = self.choose_machine()
         copy_directory = self.cluster.copy_disk(machine)
         time.sleep(3)
-
-        def restore_copy() -> None:
-            shutil.rmtree(machine["directory"])
-            copy_directory.rename(machine["directory"])
-
-        self.replace_disk(machine, restore_copy, loses_log=False)
+        directory = Path(machine["directory"])
+        self.replace_disk(machine, lambda: replace_directory(directory, copy_directory), loses_log=False)
 
     def corrupt_disk(self) -> None:
         machine = self.choose_machine()
@@ -327,5 +362,19 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.drain_machine,
         FaultInjector.add_machine,
         FaultInjector.move_slots,
+        FaultInjector.kill_all_proxies,
+        FaultInjector.kill_all_proxies_and_pause_shard,
+        FaultInjector.kill_all_gateways,
+        FaultInjector.kill_machine_logs,
+        FaultInjector.pause_machine_logs,
+        FaultInjector.empty_machine_log,
+        FaultInjector.roll_back_machine_log,
+        FaultInjector.kill_all_machines_with_lagging_replicas,
+        FaultInjector.lose_sequencer_logs,
+        FaultInjector.interrupt_archive,
+        FaultInjector.step_one_clock,
+        FaultInjector.step_all_clocks,
+        FaultInjector.delay_machine,
+        FaultInjector.limit_bandwidth,
     )
 }

@@ -9,6 +9,10 @@ from typing import Any
 
 Json = dict[str, Any]
 DEFAULT_RETENTION_S = 60
+# After a forward step the cluster's time runs this much too fast, and after a backward step it stands still.
+MAX_CLOCK_SLEW = 0.1
+# The time until the leader has learned that the other sequencers' clocks were corrected.
+CLOCK_CORRECTION_DELAY_S = 1
 WRITE_KINDS = ("post", "edit", "fill", "cancel", "cancel_all", "propose")
 
 
@@ -57,7 +61,9 @@ class Subscription:
 @dataclass
 class Record:
     """`max_clock_offset_s` bounds the difference between the clients' clock and the cluster's.
-    `retention_s` is the time for which old revisions and feed positions must last."""
+    `retention_s` is the time for which old revisions and feed positions must last.
+    `clock_steps` has the start, the end and the offset of each step of most servers' clocks.
+    `max_log_loss_count` is the number of times that an operator accepted the surviving disks."""
 
     member_ids: list[int]
     retention_s: float = DEFAULT_RETENTION_S
@@ -68,13 +74,24 @@ class Record:
     faults: list[Json] = field(default_factory=list)
     liveness_failures: list[str] = field(default_factory=list)
     statuses: list[Exchange] = field(default_factory=list)
+    revocations: list[Json] = field(default_factory=list)
+    clock_steps: list[tuple[float, float, float]] = field(default_factory=list)
+    max_log_loss_count: int = 0
 
     def get_earliest_time(self, timestamp: float) -> float:
         """Returns the lowest Unix time that the cluster's clock can show at the monotonic `timestamp`."""
+        for start, end, offset_s in self.clock_steps:
+            if offset_s < 0 and start < timestamp < end + CLOCK_CORRECTION_DELAY_S:
+                timestamp = start
         return self.monotonic_epoch_unix_s + timestamp - self.max_clock_offset_s
 
     def get_latest_time(self, timestamp: float) -> float:
-        return self.monotonic_epoch_unix_s + timestamp + self.max_clock_offset_s
+        latest = timestamp
+        for start, end, offset_s in self.clock_steps:
+            if offset_s > 0 and start < timestamp:
+                duration_s = min(timestamp, end + CLOCK_CORRECTION_DELAY_S) - start
+                latest = max(latest, start + duration_s * (1 + MAX_CLOCK_SLEW))
+        return self.monotonic_epoch_unix_s + latest + self.max_clock_offset_s
 
 
 def save_record(record: Record, path: Path) -> None:

@@ -13,15 +13,22 @@ from .record import Exchange, Json, Request
 # No other load trades these goods, so no other solver can include the run's offers in a loop.
 GOODS = range(4_000_000_001, 4_000_000_005)
 OPEN_OFFER_TARGET = 40
+# Around the limits of a proxy's id cache. An id from a fast clock can commit before that cache starts.
+CLIENT_CLOCK_OFFSETS_S = (-3600, -31, -28, -5, 3, 12, 31, 10**8)
 
 
-def generate_uuid_v7() -> str:
-    return str(uuid.UUID(int=int(time.time() * 1000) << 80 | 7 << 76 | uuid.uuid4().int & (2**76 - 1)))
+def generate_uuid_v7(clock_offset_s: float = 0) -> str:
+    time_ms = int((time.time() + clock_offset_s) * 1000)
+    return str(uuid.UUID(int=time_ms << 80 | 7 << 76 | uuid.uuid4().int & (2**76 - 1)))
 
 
 def generate_id(generator: random.Random) -> str:
     """Returns a UUIDv7 or a permanent id. Ids are unique across runs whatever the seed."""
-    return f"check-{uuid.uuid4().hex}" if generator.random() < 0.3 else generate_uuid_v7()
+    if generator.random() < 0.2:
+        return f"check-{uuid.uuid4().hex}"
+    # Wrong clocks come in short periods. Otherwise a new cache would treat every current id as unknown.
+    has_wrong_clock = time.time() % 45 < 2 and generator.random() < 0.7
+    return generate_uuid_v7(generator.choice(CLIENT_CLOCK_OFFSETS_S) if has_wrong_clock else 0)
 
 
 def generate_wants(generator: random.Random) -> list[Json]:
@@ -46,6 +53,11 @@ def build_offer_read(offer_ids: list[int], revision: int | None = None) -> Reque
 def build_member_listing(collection: str, member_id: int, page_size: int) -> Request:
     path = f"/v1/members/{member_id}/{collection}?page_size={page_size}"
     return Request(f"member_{collection}", path, {"member_id": member_id})
+
+
+def build_fill_stream_read(after_revision: int, page_size: int) -> Request:
+    path = f"/v1/fills/stream?after_revision={after_revision}&page_size={page_size}"
+    return Request("fill_stream", path, {"after_revision": after_revision})
 
 
 def build_receipt_read(after_revision: int, page_size: int) -> Request:
@@ -80,6 +92,10 @@ class BookView:
         self.revision_times: list[tuple[float, int]] = []
 
     def apply_response(self, exchange: Exchange) -> None:
+        if exchange.response.get("reason") == "OFFER_NOT_FOUND":
+            leg = exchange.request.list_legs()[exchange.response.get("leg_index", 0)]
+            with self.lock:
+                self.open_offers.pop(leg["offer_id"], None)
         if exchange.http_status != 200:
             return
         response = exchange.response

@@ -2,9 +2,19 @@
 
 from collections import Counter
 
+from .cluster import list_nodes
 from .record import Exchange, Record, Request
 
 STATUS_REQUEST = Request("status", "/v1/cluster")
+MECHANISM_COUNTERS = (
+    "proxy_cache_hits",
+    "proxy_cache_id_misses",
+    "proxy_cache_resets",
+    "gateway_joined_retries",
+    "machine_log_suffixes_dropped",
+    "sequencer_elections_won",
+    "shard_archive_uploaded_bytes",
+)
 
 
 def describe_health(exchange: Exchange) -> str:
@@ -15,7 +25,7 @@ def describe_health(exchange: Exchange) -> str:
     unhealthy = [
         item["machine_id"] for item in machines if not all(node["healthy"] for node in item["nodes"])
     ]
-    return f"map {exchange.response['map_version']}, leader on {leaders}, unhealthy machines {unhealthy}"
+    return f"leader on {leaders}, unhealthy machines {unhealthy}"
 
 
 def describe_shards(exchange: Exchange) -> str:
@@ -29,16 +39,26 @@ def describe_shards(exchange: Exchange) -> str:
 
 
 def build_timeline(record: Record) -> list[str]:
-    """Returns one line for each change of the leader, the cluster map or the set of unhealthy machines."""
+    """Returns one line for each change of the leader or of the set of unhealthy machines."""
     lines: list[str] = []
-    previous_health = previous_map_version = None
+    previous_health = None
     for exchange in record.statuses:
-        health, is_last = describe_health(exchange), exchange is record.statuses[-1]
-        if health != previous_health or is_last:
-            lines.append(f"{exchange.received_at - record.statuses[0].sent_at:.0f} s: {health}")
-            map_version = exchange.response.get("map_version")
-            if map_version and (map_version != previous_map_version or is_last):
-                lines[-1] += f", {describe_shards(exchange)}"
-                previous_map_version = map_version
+        health = describe_health(exchange)
+        if health != previous_health or exchange is record.statuses[-1]:
+            shards = f", {describe_shards(exchange)}" if exchange.http_status == 200 else ""
+            lines.append(f"{exchange.received_at - record.statuses[0].sent_at:.0f} s: {health}{shards}")
         previous_health = health
     return lines
+
+
+def sum_counters(record: Record) -> Counter[str]:
+    """Returns a lower bound of the increase of each of `MECHANISM_COUNTERS`, across restarts."""
+    totals = Counter(dict.fromkeys(MECHANISM_COUNTERS, 0))
+    previous_values: dict[tuple[int, str], int] = {}
+    for exchange in record.statuses:
+        for node in list_nodes(exchange.response.get("machines", [])):
+            for name in totals.keys() & node["counters"].keys():
+                value, previous = int(node["counters"][name]), previous_values.get((node["node_id"], name), 0)
+                totals[name] += value - previous if value >= previous else value
+                previous_values[node["node_id"], name] = value
+    return totals

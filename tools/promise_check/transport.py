@@ -5,6 +5,7 @@ import json
 import random
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from urllib.parse import quote, urlsplit
 
@@ -20,6 +21,8 @@ class Target:
     endpoints: list[str]
     token: str
     tls_context: ssl.SSLContext | None = None
+    # Returns a new trader token for a subject. Without it, no revocation is checked.
+    create_token: Callable[[str], str] | None = None
 
     def open_connection(self, endpoint: str, timeout_s: float) -> http.client.HTTPConnection:
         url = urlsplit(endpoint)
@@ -48,10 +51,10 @@ class RecordingClient:
         while self.connections:
             self.connections.popitem()[1].close()
 
-    def send_request(self, request: Request, timeout_s: float | None = None) -> Exchange:
+    def send_request(self, request: Request, timeout_s: float | None = None, endpoint: str = "") -> Exchange:
         # Most attempts time out early, so that one paused gateway does not block every thread.
         timeout_s = timeout_s or self.random.choice([1.0] * 7 + [RESPONSE_TIMEOUT_S])
-        endpoint = self.random.choice(self.target.endpoints)
+        endpoint = endpoint or self.random.choice(self.target.endpoints)
         body = None if request.body is None else json.dumps(request.body).encode()
         sent_at = time.monotonic()
         connection = self.connections.pop(endpoint, None)

@@ -1,9 +1,12 @@
 """Checks a record: first the writes, then every read and feed event against the rebuilt book."""
 
+from bisect import bisect_right
 from collections import Counter, defaultdict
 
+from .log_losses import LogLoss, exclude_uncertain_observations, find_log_losses
 from .model import parse_offer, parse_offer_fields
 from .record import Exchange, Json, Record, Subscription
+from .revocation import verify_revocations
 from .verify_times import verify_times
 from .verify_writes import Report, WriteVerifier, match_fills
 
@@ -11,10 +14,16 @@ from .verify_writes import Report, WriteVerifier, match_fills
 def verify_record(record: Record) -> Report:
     report = Report()
     report.check_rule("cluster_recovers", not record.liveness_failures, *record.liveness_failures[:3])
+    log_losses = find_log_losses(record)
+    report.check_rule(
+        "log_generation_needs_operator", len(log_losses) <= record.max_log_loss_count, log_losses
+    )
+    verify_revocations(record, log_losses, report)
+    record = exclude_uncertain_observations(record, log_losses)
     writes = WriteVerifier(record, report)
     writes.verify_writes()
     verify_times(record, writes)
-    reads = ReadVerifier(record, writes)
+    reads = ReadVerifier(record, writes, log_losses)
     report.check_rule("loops_were_cleared", bool(reads.loops), "no proposal committed")
     for exchange in writes.exchanges:
         reads.check_exchange(exchange)
@@ -24,7 +33,8 @@ def verify_record(record: Record) -> Report:
 
 
 class ReadVerifier:
-    def __init__(self, record: Record, writes: WriteVerifier) -> None:
+    def __init__(self, record: Record, writes: WriteVerifier, log_losses: list[LogLoss]) -> None:
+        self.log_losses = log_losses
         self.writes = writes
         self.book = writes.book
         self.check_rule = writes.check_rule
@@ -34,6 +44,7 @@ class ReadVerifier:
             write.scoped_id[1]: result for write, result in writes.commits if write.request.kind == "propose"
         }
         self.loop_revisions = sorted(int(result.response["revision"]) for result in self.loops.values())
+        self.fill_revisions = sorted(self.book.fills)
         self.member_fills: dict[int, list[Json]] = defaultdict(list)
         for fills in self.book.fills.values():
             for fill in fills:
@@ -54,11 +65,8 @@ class ReadVerifier:
         elif exchange.request.body is not None:
             return
         elif exchange.http_status != 200:
-            # A revision may expire only if a later one can have committed more than `retention_s` ago.
             revision = exchange.request.arguments.get("revision")
-            may_expire = revision is not None and revision < self.writes.get_upper_bound(
-                exchange.received_at - self.writes.record.retention_s
-            )
+            may_expire = revision is not None and self.may_expire(revision, exchange.received_at)
             self.check_rule("valid_read_is_served", exchange.http_status == 410 and may_expire, exchange)
         elif kind == "offers":
             self.check_offer_read(exchange)
@@ -70,6 +78,14 @@ class ReadVerifier:
             self.check_all_fills(exchange)
         elif kind == "receipts":
             self.check_receipt_page(exchange)
+        elif kind == "fill_stream":
+            self.check_fill_stream_page(exchange)
+
+    def may_expire(self, revision: int, timestamp: float) -> bool:
+        """True if a later revision can be older than `retention_s`, or if the log of `revision` was lost."""
+        return revision < self.writes.get_upper_bound(timestamp - self.writes.record.retention_s) or any(
+            revision < loss.revisions.stop and timestamp > loss.started_at for loss in self.log_losses
+        )
 
     def check_read_revision(self, exchange: Exchange, revision: int) -> None:
         bounds = (
@@ -136,6 +152,13 @@ class ReadVerifier:
                 self.writes.check_receipt(receipt)
                 actual.append(int(receipt["revision"]))
         self.check_rule("receipts_are_gapless", actual == expected, expected, actual, exchange)
+
+    def check_fill_stream_page(self, exchange: Exchange) -> None:
+        start = bisect_right(self.fill_revisions, exchange.request.arguments["after_revision"])
+        end = bisect_right(self.fill_revisions, int(exchange.response["last_revision"]))
+        expected = [fill for revision in self.fill_revisions[start:end] for fill in self.book.fills[revision]]
+        actual = [fill for fill in exchange.response["fills"] if int(fill["member_id"]) in self.member_ids]
+        self.check_rule("fill_stream_is_gapless", match_fills(actual, expected), expected, exchange)
 
     def check_lookup(self, exchange: Exchange) -> None:
         result = self.loops.get(exchange.request.arguments["proposal_id"])

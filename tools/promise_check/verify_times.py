@@ -44,12 +44,19 @@ def check_unexpired_offers(writes: WriteVerifier, write: Write, revision: int, e
 
 
 def measure_expiry_delays(record: Record) -> list[float]:
-    """Returns, for each offer that a read showed `OPEN` after `expires_at`, the longest such delay."""
+    """Returns, for each offer that a read showed `OPEN` after `expires_at`, the longest such delay.
+
+    A retry can commit after its own `expires_at`, so a delay starts no earlier than its version was returned.
+    """
     delays: dict[int, float] = {}
+    returned_at: dict[int, float] = {}
     for exchange in record.exchanges:
+        for fields in list_returned_offers(exchange):
+            returned_at.setdefault(int(fields["version"]), exchange.received_at)
         if exchange.request.kind == "offers" and exchange.request.arguments["revision"] is None:
             for offer in map(parse_offer, list_returned_offers(exchange)):
                 if offer.status == "OPEN" and offer.expires_at is not None:
                     delay_s = record.get_earliest_time(exchange.sent_at) - offer.expires_at
+                    delay_s = min(delay_s, exchange.sent_at - returned_at[offer.version])
                     delays[offer.offer_id] = max(delay_s, delays.get(offer.offer_id, 0))
     return sorted(delay_s for delay_s in delays.values() if delay_s > 0)

@@ -7,14 +7,14 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-from . import requests
+from . import requests, revocation
 from .record import Exchange, Record, Request, Subscription
 from .timeline import STATUS_REQUEST
 from .transport import NETWORK_ERRORS, RecordingClient, Target
 
 AUDIT_TIMEOUT_S = 120.0
 AUDIT_THREAD_COUNT = 16
-LISTING_KINDS = ("snapshot", "member_offers", "member_fills", "fills")
+LISTING_KINDS = ("snapshot", "member_offers", "member_fills", "fills", "revoked_offers")
 STATUS_INTERVAL_S = 1.0
 
 
@@ -38,7 +38,7 @@ class Workload:
         self.complete_requests([requests.build_offer_read([1])])
         self.first_revision = self.view.revision
         steps = [self.send_trader_write] * 5 + [self.send_proposal] * 6
-        steps += [self.repeat_write] * 2 + [self.send_read] * 4
+        steps += [self.repeat_write] * 2 + [self.send_read] * 4 + [self.revoke_token]
         subscribers = [self.resume_feed, self.resume_feed, self.replay_feed]
         with self.run_threads([self.record_status, *(subscribers if self.reads_whole_book else [])]):
             with self.run_threads(steps):
@@ -74,10 +74,13 @@ class Workload:
         self.writes.append(request)
         if client.random.random() < 0.1:
             # Disconnect while the attempt is in flight, so that the next attempt races with it.
-            client.send_request(request, timeout_s=0.0005)
+            endpoint = client.send_request(request, timeout_s=0.0005).endpoint
             if client.random.random() < 0.3:
                 request = requests.build_conflicting_request(request)
                 self.writes.append(request)
+            if client.random.random() < 0.5:
+                # At the same gateway, a retry joins the first attempt, and another body must not.
+                self.view.apply_response(client.send_request(request, endpoint=endpoint))
         self.complete_request(client, request, client.random.choice([0, 1, 5]))
 
     def send_trader_write(self, client: RecordingClient) -> None:
@@ -118,30 +121,40 @@ class Workload:
             (8, requests.build_member_listing("offers", member_id, 2)),
             (2, requests.build_member_listing("fills", member_id, 100)),
             (8, requests.build_receipt_read(old_revision, 5)),
+            (8, requests.build_fill_stream_read(old_revision, 20)),
             (2 * self.reads_whole_book, Request("snapshot", "/v1/snapshot?page_size=15")),
         ]
         weights, reads = zip(*weighted_reads, strict=True)
         self.complete_request(client, generator.choices(reads, weights)[0], 2)
+
+    def revoke_token(self, client: RecordingClient) -> None:
+        if self.target.create_token:
+            revocation.record_revocation(client, self.target.create_token)
+        # Replicas sync each new map at once, so frequent revocations would hide their delayed syncs.
+        time.sleep(client.random.uniform(0, 4))
 
     def record_status(self, client: RecordingClient) -> None:
         """Keeps the status out of `record.exchanges`, because its revision is not linearizable."""
         client.record = Record([])
         deadline = time.monotonic() + STATUS_INTERVAL_S
         self.record.statuses.append(client.retry_until_final(STATUS_REQUEST, deadline + STATUS_INTERVAL_S))
+        gateways = client.send_request(Request("gateways", "/v1/gateways"), STATUS_INTERVAL_S).response
+        self.target.endpoints = gateways.get("endpoints") or self.target.endpoints
         time.sleep(max(0, deadline - time.monotonic()))
 
     def resume_feed(self, client: RecordingClient) -> None:
         subscription = Subscription(self.feed_positions.setdefault(client, self.first_revision))
-        self.follow_feed(client, subscription)
-        if subscription.events:
+        if not self.follow_feed(client, subscription):
+            self.feed_positions[client] = self.view.revision
+        elif subscription.events:
             self.feed_positions[client] = int(subscription.events[-1]["revision"])
 
     def replay_feed(self, client: RecordingClient) -> None:
         age_s = client.random.choice(self.revision_ages_s)
         self.follow_feed(client, Subscription(self.view.get_past_revision(age_s)))
 
-    def follow_feed(self, client: RecordingClient, subscription: Subscription) -> None:
-        """Follows the feed of a random gateway for a few seconds."""
+    def follow_feed(self, client: RecordingClient, subscription: Subscription) -> bool:
+        """Follows the feed of a random gateway for a few seconds. Returns false if its position expired."""
         path = f"/v1/changes?after_revision={subscription.after_revision}"
         endpoint = client.random.choice(self.target.endpoints)
         deadline = time.monotonic() + client.random.uniform(0.5, 4)
@@ -149,27 +162,28 @@ class Workload:
             connection.request("GET", path, headers=self.target.get_headers())
             response = connection.getresponse()
             if response.status != 200:
-                self.record_feed_error(subscription.after_revision, response.read())
-                return
+                return self.record_feed_error(subscription.after_revision, response.read())
             self.record.subscriptions.append(subscription)
             position = subscription.after_revision
             for line in response:
                 if line.startswith(b"event: error"):
-                    self.record_feed_error(position, response.readline())
-                    return
+                    return self.record_feed_error(position, response.readline())
                 if time.monotonic() > deadline:
-                    return
+                    break
                 if line.startswith(b"data:") and line.endswith(b"\n"):
                     subscription.events.append(json.loads(line[5:]))
                     position = int(subscription.events[-1]["revision"])
+        return True
 
-    def record_feed_error(self, position: int, content: bytes) -> None:
-        """Records an expired position. Any other error only asks the subscriber to resume elsewhere."""
+    def record_feed_error(self, position: int, content: bytes) -> bool:
+        """Records an expired position. Returns true for other errors, after which a subscriber resumes."""
         if b"REVISION_EXPIRED" in content:
             request, timestamp = Request("feed", "/v1/changes", {"revision": position}), time.monotonic()
             self.record.exchanges.append(
                 Exchange(request, "", timestamp, timestamp, 410, {"message": content.decode()})
             )
+            return False
+        return True
 
     def complete_requests(self, pending: list[Request]) -> None:
         def complete_partition(index: int) -> None:
@@ -213,7 +227,10 @@ class Workload:
             if exchange.outcome == "COMMITTED" and "receipt" in exchange.response
         }
         reads += [requests.build_receipt_read(revision - 1, 10) for revision in sorted(loop_revisions)[::10]]
-        self.complete_requests(reads)
+        reads += [
+            requests.build_fill_stream_read(revision - 1, 50) for revision in sorted(loop_revisions)[::10]
+        ]
+        self.complete_requests([*reads, revocation.build_audit_listing(self.record)])
         deadline = time.monotonic() + 30
         while min(self.feed_positions.values(), default=self.view.revision) < self.view.revision:
             if time.monotonic() > deadline:

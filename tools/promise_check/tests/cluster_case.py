@@ -10,7 +10,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
-from ..faults import LocalCluster
+from ..cluster import LocalCluster
 from ..record import Json
 from ..transport import Target
 

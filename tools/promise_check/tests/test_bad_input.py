@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from ..faults import list_nodes
+from ..cluster import list_nodes
 from ..record import Json
 from .cluster_case import ClusterCase, build_post, build_proposal, build_want
 

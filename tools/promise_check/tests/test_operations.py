@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import islice
 from pathlib import Path
 
-from ..faults import SHARD_COUNT, LocalCluster
+from ..cluster import SHARD_COUNT, LocalCluster
 from ..record import Json
 from ..transport import Target
 from .cluster_case import ClusterCase, build_post, build_proposal

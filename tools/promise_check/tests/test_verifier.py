@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ..faults import FaultInjector
+from ..log_losses import find_log_losses
 from ..record import Exchange, Json, Record
 from ..verify import verify_record
 from ..workload import Workload
@@ -133,7 +134,40 @@ def omit_fill_from_full_listing(record: Record) -> None:
     ].pop()
 
 
+def skip_streamed_fill(record: Record) -> None:
+    list_successes(record, "fill_stream")[-1].response["fills"].pop()
+
+
+def accept_revoked_token(record: Record) -> None:
+    record.revocations[0]["http_statuses"][0] = 200
+
+
+def commit_revoked_write(record: Record) -> None:
+    offer = list_successes(record, "revoked_offers")[0].response["pages"][0]["offers"][0]
+    offer["client_reference"] = record.revocations[0]["client_reference"]
+
+
+def lose_log_without_operator(record: Record) -> None:
+    record.max_log_loss_count = 0
+
+
+def lose_last_acknowledged_post_with_log(record: Record) -> None:
+    revisions = find_log_losses(record)[0].revisions
+    posts = [
+        post for post in list_successes(record, "post") if int(post.response["revision"]) < revisions.stop
+    ]
+    offer_id = max(int(post.response["offer"]["offer_id"]) for post in posts)
+    for read in list_successes(record, "offers"):
+        if int(read.response["revision"]) >= revisions.stop:
+            read.response["offers"] = [
+                offer for offer in read.response["offers"] if int(offer["offer_id"]) != offer_id
+            ]
+
+
 SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
+    "fill_stream_is_gapless": skip_streamed_fill,
+    "revoked_token_fails": accept_revoked_token,
+    "revoked_write_has_no_effect": commit_revoked_write,
     "fills_match_book": lose_acknowledged_fill,
     "all_fills_match_book": omit_fill_from_full_listing,
     "read_matches_book": lose_one_leg,
@@ -163,7 +197,8 @@ class VerifierTest(ClusterCase):
             injector = FaultInjector(self.cluster, record, seed=1)
             for _ in range(20):
                 injector.inject_faults(["kill_leader"], duration_s=0.1)
-                if all(len(list_successes(record, kind)) >= 10 for kind in ("propose", "cancel", "lookup")):
+                counts = [len(list_successes(record, kind)) for kind in ("propose", "cancel", "lookup")]
+                if min(counts) >= 10 and record.revocations:
                     return
 
         Workload(self.target, record, seed=1, interval_s=0.03, reads_whole_book=True).run_with_faults(
@@ -175,3 +210,26 @@ class VerifierTest(ClusterCase):
                 changed_record = copy.deepcopy(record)
                 seed_violation(changed_record)
                 self.assertIn(rule, list(verify_record(changed_record).violations))
+
+
+class LostLogTest(ClusterCase):
+    def test_exceptions_for_a_lost_log_do_not_cover_an_acknowledged_write(self) -> None:
+        record = Record(list(range(1, 25)), max_clock_offset_s=1)
+
+        def inject_faults() -> None:
+            injector = FaultInjector(self.cluster, record, seed=1)
+            for _ in range(20):
+                injector.inject_faults(["kill_all_proxies"], duration_s=0.1)
+                if len(list_successes(record, "propose")) >= 10:
+                    break
+            injector.inject_faults(["lose_sequencer_logs"], duration_s=0.1)
+
+        Workload(self.target, record, seed=1, interval_s=0.03, reads_whole_book=True).run_with_faults(
+            inject_faults
+        )
+        self.assertEqual(verify_record(record).violations, {})
+        lose_last_acknowledged_post_with_log(record)
+        lose_log_without_operator(record)
+        self.assertGreaterEqual(
+            set(verify_record(record).violations), {"read_matches_book", "log_generation_needs_operator"}
+        )
