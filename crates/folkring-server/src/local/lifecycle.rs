@@ -33,8 +33,12 @@ const MAX_START_FAILURE_COUNT: u32 = 5;
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Creates the cluster's files, or applies the settings in `options` to an existing cluster.
-pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOptions) -> Result<()> {
+/// Creates the cluster's files, or applies the settings in `options` to an existing cluster. Returns the sockets
+/// that reserve a new cluster's ports.
+pub fn prepare_directory(
+    directory: &ClusterDirectory,
+    options: &LocalClusterOptions,
+) -> Result<Vec<tokio::net::TcpSocket>> {
     let bundle = directory.get_bundle();
     let mut config = if bundle.exists() { bundle.read_config()? } else { ClusterConfig::default() };
     config.assign_settings(&options.settings)?;
@@ -43,16 +47,20 @@ pub fn prepare_directory(directory: &ClusterDirectory, options: &LocalClusterOpt
     if !bundle.exists() {
         let shard_count = Some(options.shard_count as usize);
         let topology = TopologyOptions { shard_count, ..TopologyOptions::default() };
-        let addresses = allocate_addresses(&[], options.machine_count as usize)?;
+        let (addresses, port_reservations) = allocate_addresses(&[], options.machine_count as usize)?;
         let mut map = plan_cluster(addresses, &topology)?;
         map.is_local = true;
-        return directory.create_cluster(map, config);
+        directory.create_cluster(map, config)?;
+        return Ok(port_reservations);
     }
     if !options.settings.is_empty() {
         check_settings(&config.build_settings(&*directory.read_map()?)?)?;
     }
     let is_changed = options.fault_injection || options.archive.is_some() || !options.settings.is_empty();
-    if is_changed && directory.read_map()?.is_local { bundle.write_config(&config) } else { Ok(()) }
+    if is_changed && directory.read_map()?.is_local {
+        bundle.write_config(&config)?;
+    }
+    Ok(Vec::new())
 }
 
 impl LocalCluster {

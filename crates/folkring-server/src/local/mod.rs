@@ -82,7 +82,7 @@ impl LocalCluster {
     pub fn start(directory: ClusterDirectory, options: &LocalClusterOptions) -> Result<Self> {
         let _lock = directory.acquire_lock()?;
         check_wire_versions(&directory)?;
-        lifecycle::prepare_directory(&directory, options)?;
+        let _new_port_reservations = lifecycle::prepare_directory(&directory, options)?;
         let cluster = Self {
             executable: options.executable.clone(),
             _port_reservations: ports::reserve_ports(&*directory.read_map()?),

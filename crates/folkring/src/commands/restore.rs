@@ -54,7 +54,7 @@ fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
     let (mut addresses, core_counts) = arguments.hosts.read_hosts()?;
     let is_local = addresses.is_empty();
     if is_local {
-        addresses = allocate_addresses(&[], arguments.machine_count as usize)?;
+        (addresses, _) = allocate_addresses(&[], arguments.machine_count as usize)?;
     }
     let options = TopologyOptions {
         shard_count:

@@ -88,11 +88,10 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     operator.refresh_map()?;
     let is_local = operator.map().is_local;
     let existing: Vec<_> = operator.map().machines.values().map(|machine| machine.address.clone()).collect();
-    let (addresses, core_counts) = if is_local {
-        (allocate_addresses(&existing, count.unwrap_or(0))?, Vec::new())
-    } else {
-        hosts.read_hosts()?
-    };
+    let (local_addresses, _port_reservations) =
+        allocate_addresses(&existing, count.filter(|_| is_local).unwrap_or(0))?;
+    let (addresses, core_counts) =
+        if is_local { (local_addresses, Vec::new()) } else { hosts.read_hosts()? };
     ensure!(
         !addresses.is_empty(),
         "{}",
