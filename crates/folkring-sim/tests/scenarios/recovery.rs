@@ -1,6 +1,7 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
 use folkring_book::{Operation, WriteResult};
+use folkring_protocol::machine_log::find_machine_log;
 use folkring_protocol::{NodeId, Role};
 use folkring_sim::{CrashKind, MILLISECOND, Microseconds, SECOND, SimulationConfig, Workload};
 
@@ -77,14 +78,27 @@ fn stalled_shard_does_not_flood_the_log_and_catches_up_promptly() {
     );
 }
 
+/// A write at once after the failure is not durable either, because the replicas' machine logs fail with them.
 #[test]
 fn shard_without_a_majority_refuses_only_its_own_writes() {
+    verify_shard_without_a_majority(true, 0);
+}
+
+#[test]
+fn machine_log_reports_for_a_dead_replica_for_at_most_a_second() {
+    verify_shard_without_a_majority(false, SECOND);
+}
+
+fn verify_shard_without_a_majority(kills_machine_logs: bool, write_delay: Microseconds) {
     run_scenario(|fixture| {
-        fixture.get_replicas()[1..]
-            .iter()
-            .for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::Kill));
-        // For this long, a machine log reports for a replica whose failure it has not noticed.
-        fixture.run_for(SECOND);
+        for &replica in &fixture.get_replicas()[1..] {
+            let machine_log = find_machine_log(&fixture.cluster.map, replica).filter(|_| kills_machine_logs);
+            machine_log
+                .into_iter()
+                .chain([replica])
+                .for_each(|node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+        }
+        fixture.run_for(write_delay);
         let gateway = fixture.gateways[0];
         fixture.clients.retry_policy.attempt_timeout_us = 10 * SECOND;
         let results = [0, 0, 1].map(|offer_index| {

@@ -181,7 +181,8 @@ fn new_keys_are_absent_without_a_read_despite_a_future_timestamp() {
     for table in tables {
         let new_keys = (2001..12_001).map(|time_s| HistoryKey::new(table, 0, time_s, 0));
         assert!(new_keys.filter(|&key| is_absent_without_a_read(&store, key)).count() >= 9950);
-        assert!(read_value(&store, HistoryKey::new(table, 0, 1 << 40, 0)).is_some());
+        let key = HistoryKey::new(table, 0, 1 << 40, 0);
+        assert_eq!(read_value(&store, key), Some(build_entry(key).into()));
     }
 }
 
@@ -231,8 +232,8 @@ fn compaction_builds_a_bloom_filter_only_if_its_input_has_one() {
             (1001..2000).step_by(3).filter(|&time_s| is_absent(build_key(time_s, 0))).count() > 300,
             !is_evicted
         );
-        for time_ms in [1000, 1501, 1999] {
-            assert!(read_value(&store, build_key(time_ms, 0)).is_some());
+        for key in [1000, 1501, 1999].map(|time_s| build_key(time_s, 0)) {
+            assert_eq!(read_value(&store, key), Some(build_entry(key).into()));
         }
     }
 }
