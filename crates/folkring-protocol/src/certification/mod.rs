@@ -130,6 +130,17 @@ pub struct VerdictBatch {
     pub clock: crate::ClockSample,
 }
 
+impl VerdictBatch {
+    /// Machine logs sync uncommitted entries, whose revisions another leader could reuse. Those must not count.
+    pub(crate) fn assert_committed_durability(&self) {
+        let (revisions, commit_revision) = (&self.durability.shard_revisions, self.commit_revision);
+        assert!(
+            revisions.iter().all(|&revision| revision <= commit_revision),
+            "the durable revisions {revisions:?} exceed commit_revision {commit_revision}"
+        );
+    }
+}
+
 /// The input to the acknowledgement rule.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Durability {

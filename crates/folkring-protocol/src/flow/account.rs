@@ -95,6 +95,7 @@ impl CreditAccount {
             self.leases.pop_front();
             self.held_count -= count;
         }
+        assert_eq!(self.held_count, 0, "held_count includes credits that belong to no lease");
     }
 
     pub fn take_demand(&mut self, queued_weight: usize) -> Demand {

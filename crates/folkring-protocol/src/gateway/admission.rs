@@ -141,6 +141,8 @@ impl FairQueue {
             !writes.is_empty()
         });
         self.turn_order.retain(|subject| self.queues.contains_key(subject));
+        assert_eq!(self.turn_order.len(), self.queues.len(), "turn_order must list each queued subject once");
+        assert!(self.weight == 0 || !self.queues.is_empty(), "an empty queue has weight {}", self.weight);
     }
 }
 

@@ -249,6 +249,7 @@ impl Proxy {
             return;
         }
         let Some(batch) = self.submitter.take_batch(reply.name) else { return };
+        reply.assert_committed_durability();
         self.submitter.observe_leader(context, from, reply.term, from);
         self.grant = reply.grant.or(self.grant);
         self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));
@@ -272,8 +273,16 @@ impl Proxy {
                 .stage_times
                 .assign_remainder(Stage::Validation, context.now.duration_since(request.arrived_at));
             let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
+            if let Verdict::Committed { revision, .. } = verdict {
+                assert!(
+                    revision <= reply.commit_revision,
+                    "a verdict's revision {revision} exceeds commit_revision {}",
+                    reply.commit_revision
+                );
+            }
             self.handle_verdict(context, request, verdict, reply.log_time);
         }
+        assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
         let (commit_revision, durable_revision) =
             (reply.commit_revision, self.responder.compute_durable_revision());
         let revocation_version = batch.map.get_revocation_version();

@@ -59,6 +59,8 @@ impl LogWriter {
     }
 
     pub fn append_batch(&mut self, context: &Context, mut batch: CommittedBatch) {
+        let (index, last_index) = (batch.position.index, self.last_position.index);
+        assert!(index > last_index, "the slice at index {index} follows the record at index {last_index}");
         let is_empty =
             batch.transactions.is_empty() && matches!(batch.control, None | Some(Control::CompareHashes));
         if is_empty && context.now < self.next_progress_at {
@@ -93,7 +95,12 @@ impl LogWriter {
     }
 
     pub fn complete_sync(&mut self) {
-        self.durable = self.syncing.take().expect("a sync was in flight");
+        let (previous, synced) = (self.durable, self.syncing.take().expect("a sync was in flight"));
+        assert!(
+            synced.resume_index >= previous.resume_index && synced.position.index >= previous.position.index,
+            "a sync sets the durable progress back from {previous:?} to {synced:?}"
+        );
+        self.durable = synced;
     }
 
     /// Every batch that `state` has applied must have been appended.

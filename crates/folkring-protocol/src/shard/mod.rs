@@ -225,6 +225,7 @@ impl Shard {
     }
 
     fn apply_batch(&mut self, context: &mut Context, batch: CommittedBatch) -> Result<usize, InvariantError> {
+        assert_eq!(batch.previous, self.replica.state.position(), "a slice must continue the applied log");
         // A sequencer that still has the log has returned.
         self.is_log_truncated = false;
         let is_map = matches!(batch.control, Some(Control::Map(_)));

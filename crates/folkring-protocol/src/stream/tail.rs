@@ -68,6 +68,7 @@ impl Tail {
 
     /// Ignores a `batch` that does not continue the tail, or `committed_end` if the tail is empty.
     pub fn append_batch(&mut self, committed_end: Position, batch: CommittedBatch) {
+        assert_eq!(batch.position.index, batch.previous.index + 1, "a batch of a tail is one log entry");
         if batch.previous == self.batches.back().map_or(committed_end, |last| last.position) {
             self.batches.push_back(batch);
         }

@@ -14,7 +14,7 @@ use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
 use crate::batch::{Detail, LoggedRequest, TransactionWriter};
 use crate::certification::{
-    CandidateHeader, CandidateKind, CandidateReader, EncodedTerms, Verdict, VerdictWriter,
+    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms, Verdict, VerdictWriter,
 };
 use crate::codec::{append_value, decode_value};
 
@@ -254,7 +254,10 @@ impl Certifier {
                     self.is_rewind_required.set(true);
                     return Err(Failure::Revalidate(self.revision));
                 }
-                Ok(Some(next)) => (candidate.state, offer.is_changed) = (next, true),
+                Ok(Some(next)) => {
+                    assert_valid_change(candidate, &next);
+                    (candidate.state, offer.is_changed) = (next, true);
+                }
                 Ok(None) => {}
             }
         }
@@ -333,6 +336,24 @@ impl Certifier {
         );
         Ok(())
     }
+}
+
+/// Each replica checks the same conditions when it applies the change. By then the entry is committed, and all replicas
+/// of the shard would stop at it.
+#[inline]
+fn assert_valid_change(CandidateOffer { offer_id, state, .. }: &CandidateOffer, next: &OfferState) {
+    assert!(
+        state.is_open() && state.version < next.version,
+        "version {} of offer {offer_id} cannot follow {state:?}",
+        next.version
+    );
+    assert!(
+        (state.filled_quantity..=next.quantity).contains(&next.filled_quantity),
+        "filled_quantity {} of offer {offer_id} is outside {}..={}",
+        next.filled_quantity,
+        state.filled_quantity,
+        next.quantity
+    );
 }
 
 fn build_window_key(request: &LoggedRequest) -> u64 {

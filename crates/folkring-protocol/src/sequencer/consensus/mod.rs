@@ -256,7 +256,12 @@ impl Consensus {
         self.limit_commit_index();
         self.record_unstable_state(context);
         self.queue_durable_mark();
-        while self.applied().index() < self.raft.raft_log.committed {
+        let (applied_index, commit_index) = (self.applied().index(), self.raft.raft_log.committed);
+        assert!(
+            applied_index <= commit_index,
+            "commit_index {commit_index} is below applied_index {applied_index}"
+        );
+        while self.applied().index() < commit_index {
             let (batch, names_incarnation) = self.log_mut().apply_next_entry(context);
             if names_incarnation {
                 self.recovery.observe_recovery_entry(batch.position.index);

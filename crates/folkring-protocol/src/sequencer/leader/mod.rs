@@ -16,7 +16,7 @@ use super::certifier::{Certifier, Conditions, Output};
 use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
-use crate::batch::{Position, TransactionWriter};
+use crate::batch::{Control, Position, TransactionWriter};
 use crate::certification::{CandidateReader, Verdict, VerdictWriter};
 use crate::flow::{CreditController, Demand, ReplicaLagMeter};
 use crate::map::LogSource;
@@ -228,6 +228,17 @@ impl Leader {
     ) -> u64 {
         self.advance_log_time(context, consensus);
         let header = EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
+        let state = consensus.applied();
+        assert_eq!(state.term, self.term, "the last committed entry must have this leader's term");
+        assert!(
+            header.revision >= state.position.revision,
+            "the certifier's revision {} is below the commit revision {}",
+            header.revision,
+            state.position.revision
+        );
+        if let Some(Control::Map(map)) = &header.control {
+            assert_eq!(map.version, state.map.version + 1, "a proposed map must follow the committed map");
+        }
         let transactions = self.transactions.take_bytes();
         context.count_event("sequencer_entries");
         self.verdicts.record_proposal(context, consensus.log().get_last_index() + 1);

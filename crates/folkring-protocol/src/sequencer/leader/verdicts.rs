@@ -71,6 +71,9 @@ impl VerdictQueue {
     }
 
     pub fn push_verdicts(&mut self, verdicts: PendingVerdicts) {
+        let (index, last_index) =
+            (verdicts.entry_index, self.uncommitted.back().map_or(0, |last| last.entry_index));
+        assert!(index >= last_index, "the verdicts of entry {index} follow those of entry {last_index}");
         self.uncommitted.push_back(verdicts);
     }
 
@@ -95,6 +98,13 @@ impl VerdictQueue {
         while let Some(mut pending) =
             self.uncommitted.pop_front_if(|first| first.entry_index <= state.index())
         {
+            assert!(
+                pending.shard_revisions.iter().all(|&revision| revision <= state.position.revision),
+                "shard_revisions {:?} of entry {} exceed the committed {:?}",
+                pending.shard_revisions,
+                pending.entry_index,
+                state.position
+            );
             pending.finish_stage(context, Stage::Commit);
             tracker.record_commit(&pending.shard_revisions);
             self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
@@ -131,6 +141,7 @@ impl VerdictQueue {
                 stage_times: pending.stage_times,
                 clock: context.tick_clock.create_sample(context.now),
             };
+            batch.assert_committed_durability();
             context.send_message(pending.name.proxy, Message::Verdicts(batch));
             false
         });

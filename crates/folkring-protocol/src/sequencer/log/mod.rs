@@ -193,12 +193,19 @@ impl EntryLog {
 
     pub fn set_vote(&mut self, vote: Vote) {
         if vote != self.vote {
+            let previous = self.vote;
+            assert!(
+                previous.voted_for == 0 || (previous.raft_id, previous.term) != (vote.raft_id, vote.term),
+                "{vote:?} replaces {previous:?} in the same term"
+            );
             self.vote = vote;
             self.queued_records.push(Record::Vote(vote));
         }
     }
 
     pub fn append_entry(&mut self, entry: LogEntry, commit_index: u64) {
+        let (LogEntry { index, term, .. }, previous_term) = (&entry, self.get_term(entry.index - 1));
+        assert!(previous_term <= Some(*term), "entry {index} of term {term} follows term {previous_term:?}");
         self.queued_bytes += entry.count_bytes();
         self.cache_entry(entry.clone(), None);
         self.queued_records.push(Record::Entry { commit_index: commit_index.min(entry.index), entry });
@@ -226,6 +233,9 @@ impl EntryLog {
     }
 
     fn cache_entry(&mut self, entry: LogEntry, position: Option<LogPosition>) {
+        // A lower index would replace a committed entry, and a higher one would leave a gap.
+        let valid_indexes = self.applied.index() + 1..=self.get_last_index() + 1;
+        assert!(valid_indexes.contains(&entry.index), "entry {} is outside {valid_indexes:?}", entry.index);
         self.discard_entries_from(entry.index);
         self.terms.append_entry(entry.index, entry.term);
         self.cache_bytes += entry.count_bytes();
@@ -285,6 +295,7 @@ impl EntryLog {
     }
 
     pub fn finish_write(&mut self, records: &[WrittenRecord]) {
+        assert!(self.is_writing, "write {} ended without a start", self.completed_write_count + 1);
         self.is_writing = false;
         self.completed_write_count += 1;
         for record in records {
