@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -119,12 +120,16 @@ def build_small_book_options(scale: float, total_offer_count: int = SMALL_BOOK_O
     return f"{sizes} --override pass.min_ideal_ratio=0"
 
 
-def encode_post_request(host: str, token: str, member_id: int) -> bytes:
+def encode_post_request(host: str, token: str, member_id: int, request_id: str) -> bytes:
     wants = [{"good": 2, "limit_give": 1, "limit_receive": 1}]
-    offer = {"request_id": "a", "member_id": member_id, "give_good": 1, "quantity": 1, "wants": wants}
+    offer = {"request_id": request_id, "member_id": member_id, "give_good": 1, "quantity": 1, "wants": wants}
     body = json.dumps(offer)
     headers = f"Host: {host}\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
     return f"POST /v1/offers HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
+
+
+def create_uuid_v7() -> str:
+    return str(uuid.UUID(int=int(time.time() * 1000) << 80 | 7 << 76 | uuid.uuid4().int % 2**76))
 
 
 def measure_median_ms(operation: Callable[[int], None]) -> float:
@@ -235,9 +240,8 @@ class Runner:
             token = Path(status["token_file"]).read_text().strip()
             # `http.client` would add 0.3 to 0.6 ms of its own to each request.
             connection = socket.create_connection((host, int(port)))
-            requests = [encode_post_request(host, token, index) for index in range(IDLE_SAMPLE_COUNT)]
 
-            def post_offer(index: int) -> None:
+            def post_offer(requests: list[bytes], index: int) -> None:
                 connection.sendall(requests[index])
                 response = connection.recv(4096)
                 if b"COMMITTED" not in response or not response.rstrip().endswith(b"}"):
@@ -247,9 +251,15 @@ class Runner:
                 os.pwrite(file.fileno(), bytes(4096), 0)
                 os.fdatasync(file.fileno())
 
-            return (
-                f"post_p50={measure_median_ms(post_offer):.2f} sync_p50={measure_median_ms(sync_block):.2f}"
-            )
+            fields = []
+            # The client library sends a UUIDv7. Any other id needs a check at a shard.
+            for name, request_id in [("post", create_uuid_v7()), ("text_id_post", "a")]:
+                member_ids = range(IDLE_SAMPLE_COUNT)
+                requests = [
+                    encode_post_request(host, token, member_id, request_id) for member_id in member_ids
+                ]
+                fields.append(f"{name}_p50={measure_median_ms(partial(post_offer, requests)):.2f}")
+            return " ".join([*fields, f"sync_p50={measure_median_ms(sync_block):.2f}"])
 
 
 def read_stolen_s() -> float:
