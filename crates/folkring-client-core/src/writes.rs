@@ -209,6 +209,10 @@ impl<W> WriteScheduler<W> {
             Route::Usual => self.select_gateway(now_us),
             Route::Alternate => self.selector.select_alternate(),
         };
+        // With the capacity of an earlier burst, every access to `pending` would miss the CPU's cache.
+        if self.pending.capacity() > 8 * self.pending.len().max(16) {
+            self.pending.shrink_to(2 * self.pending.len().max(16));
+        }
         let mut tags = std::mem::take(&mut self.unsent[route as usize]);
         // A late verdict may have finished a write while it was queued.
         tags.retain_mut(|tag| {
