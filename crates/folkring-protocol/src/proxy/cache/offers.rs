@@ -426,7 +426,9 @@ impl OfferTable {
         });
         // All partitions fill at one rate, so with equal slack they would all be compacted at the same time.
         let seed = (partition_index << OFFSET_BITS | partition.records.len()) as u64;
-        let slack_percent = 12 + (mix_bits(seed) >> 60) as usize;
+        // Far below the budget, more slack costs little memory and saves most compactions.
+        let slack_factor = (self.max_partition_bytes / (2 * partition.records.len() + 1)).clamp(1, 3);
+        let slack_percent = slack_factor * (12 + (mix_bits(seed) >> 60) as usize);
         self.eviction_count +=
             partition.resize_storage(record_bytes, slack_percent, self.max_partition_bytes) as u64;
     }
