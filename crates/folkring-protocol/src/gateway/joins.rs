@@ -109,6 +109,10 @@ impl Joins {
         }
     }
 
+    pub(super) fn shrink_storage(&mut self) {
+        super::proxy_link::shrink_sparse_map(&mut self.retries);
+    }
+
     /// Returns the id of a check that the caller must start now, as a `Task::ReadRevision`.
     pub(super) fn poll_check(&mut self, context: &mut Context) -> Option<u64> {
         (self.needs_check && self.check_pacer.try_acquire(context, context.get_tick_length())).then(|| {

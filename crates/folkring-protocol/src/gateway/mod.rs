@@ -9,6 +9,7 @@ pub mod intake;
 mod joins;
 mod pages;
 mod paths;
+mod prepared_batch;
 mod proxy_link;
 mod read_plan;
 mod reads;
@@ -27,6 +28,7 @@ use self::admission::{Admission, QueuedWrite};
 use self::joins::{Attempt, JoinKey, Joins};
 use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
+pub use self::prepared_batch::PreparedBatch;
 use self::proxy_link::{Caller, Completion, ProxyLink};
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
@@ -98,9 +100,9 @@ impl Gateway {
         }
     }
 
-    /// Starts loading the memory that a later [`Self::submit_write`] of `write` reads.
-    pub fn prefetch_write(&self, write: &PreparedWrite) {
-        self.filter.prefetch_legs(write);
+    /// Starts loading the memory that [`Self::submit_write`] reads for the writes of `batch`.
+    pub fn prefetch_batch<T>(&self, batch: &PreparedBatch<T>) {
+        batch.prefetch_contents().iter().for_each(|leg| self.filter.prefetch_entry(leg.offer_id));
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
@@ -342,7 +344,9 @@ impl RoleMachine for Gateway {
             self.proxy_link.submit_task(context, Caller::JoinCheck { check_id }, &Task::ReadRevision);
         }
         self.joins.release_results(context, &mut self.outputs);
-        self.proxy_link.send_due_batch(context);
+        if self.proxy_link.send_due_batch(context) {
+            self.joins.shrink_storage();
+        }
         self.proxy_link.probe_paths(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);

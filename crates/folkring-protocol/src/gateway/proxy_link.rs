@@ -77,6 +77,15 @@ pub(super) struct ProxyLink {
     timeout_pacer: Pacer,
 }
 
+/// A map keeps the capacity of its last burst, after which every access to its few entries misses the CPU's cache.
+/// Call it when a batch has been added, because `map` is then at its largest.
+pub(super) fn shrink_sparse_map<K: Eq + std::hash::Hash, V>(map: &mut FxHashMap<K, V>) {
+    let entry_count = map.len().max(128);
+    if map.capacity() > 8 * entry_count {
+        map.shrink_to(2 * entry_count);
+    }
+}
+
 impl ProxyLink {
     pub(super) fn new(context: &Context) -> Self {
         Self { credits: CreditAccount::new(&context.settings), ..Self::default() }
@@ -117,6 +126,7 @@ impl ProxyLink {
                 SentTask { state, submission, target, sent_at: context.now, may_be_lost: false },
             );
         }
+        shrink_sparse_map(&mut self.sent);
         self.last_sequence += 1;
         let origin = get_origin(context);
         if let Some(target) = target {
@@ -267,13 +277,15 @@ impl ProxyLink {
         );
     }
 
-    pub(super) fn send_due_batch(&mut self, context: &mut Context) {
+    /// Returns whether it has sent a batch.
+    pub(super) fn send_due_batch(&mut self, context: &mut Context) -> bool {
         if self.unsent.is_empty() {
-            return;
+            return false;
         }
-        let Some(tick) = self.send_pacer.try_acquire(context) else { return };
+        let Some(tick) = self.send_pacer.try_acquire(context) else { return false };
         self.tick = tick;
         self.send_batch(context);
         context.request_poll(context.now + context.settings.proxy_timeout() / 2);
+        true
     }
 }

@@ -78,15 +78,10 @@ impl StaleFilter {
         Some(&self.pages.get(page_index)?.as_ref()?[index])
     }
 
-    fn prefetch_entry(&self, offer_id: OfferId) {
+    #[inline]
+    pub(super) fn prefetch_entry(&self, offer_id: OfferId) {
         if let Some(entry) = self.get_entry(offer_id) {
             prefetch_address(entry);
-        }
-    }
-
-    pub(super) fn prefetch_legs(&self, write: &PreparedWrite) {
-        if let Operation::Propose(proposal) = &write.request.operation {
-            proposal.legs.iter().for_each(|leg| self.prefetch_entry(leg.offer_id));
         }
     }
 

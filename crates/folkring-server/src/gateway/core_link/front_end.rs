@@ -20,9 +20,6 @@ use crate::gateway::statistics::StatisticsLink;
 use crate::gateway::tick_feedback::{IntakeDelay, TickSchedule};
 use crate::gateway::timing::TimingSampler;
 
-/// The stale filter's entries are prefetched this many writes ahead.
-const PREFETCH_DISTANCE: usize = 4;
-
 /// The event loop's end of the link.
 pub struct FrontEnd {
     /// Messages between gateways, which bypass the core.
@@ -33,7 +30,8 @@ pub struct FrontEnd {
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
     /// Consecutive results of one batch, which cross to its stream as one message.
-    unsent_results: Option<(Arc<BatchOrigin>, Vec<TaggedResult>)>,
+    unsent_results: Vec<TaggedResult>,
+    unsent_origin: Option<Arc<BatchOrigin>>,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
@@ -61,7 +59,8 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         channels,
         writes: Slab::new(),
         reads: Slab::new(),
-        unsent_results: None,
+        unsent_results: Vec::new(),
+        unsent_origin: None,
         log_events,
         view,
         log_time,
@@ -101,13 +100,8 @@ impl FrontEnd {
             }
             Submission::Batch(writes, permit) => {
                 self.intake_delay.record_delay(permit.group.message.arrival_time.elapsed());
-                writes.iter().take(PREFETCH_DISTANCE).for_each(|(write, _)| core.prefetch_write(write));
-                let mut writes = writes.into_iter();
-                while let Some((write, pending)) = writes.next() {
-                    writes
-                        .as_slice()
-                        .get(PREFETCH_DISTANCE - 1)
-                        .inspect(|(later, _)| core.prefetch_write(later));
+                core.prefetch_batch(&writes);
+                for (write, pending) in writes.into_writes() {
                     core.submit_write(
                         context,
                         (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG,
@@ -166,7 +160,11 @@ impl FrontEnd {
     }
 
     fn send_results(&mut self) {
-        if let Some((origin, results)) = self.unsent_results.take() {
+        if let Some(origin) = self.unsent_origin.take() {
+            // Another core has last read the new list's memory. One copy overlaps those cache misses, whereas each atomic
+            // counter in `complete_write` would wait for the stores before it.
+            let mut results = Vec::with_capacity(self.unsent_results.len());
+            results.append(&mut self.unsent_results);
             origin.results.send_results(results);
         }
     }
@@ -192,14 +190,11 @@ impl FrontEnd {
             Reply::Stream { origin, tag } => {
                 origin.fleet.record_result(kind, reason, &result, latency);
                 let stage_times = self.timing_sampler.select_result(&result).then(|| Box::new(stage_times));
-                if self.unsent_results.as_ref().is_some_and(|(other, _)| !Arc::ptr_eq(other, &origin)) {
+                if self.unsent_origin.as_ref().is_none_or(|other| !Arc::ptr_eq(other, &origin)) {
                     self.send_results();
+                    self.unsent_origin = Some(origin);
                 }
-                self.unsent_results.get_or_insert_with(|| (origin, Vec::with_capacity(16))).1.push((
-                    tag,
-                    result,
-                    stage_times,
-                ));
+                self.unsent_results.push((tag, result, stage_times));
             }
         }
     }

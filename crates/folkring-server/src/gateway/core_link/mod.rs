@@ -11,7 +11,9 @@ use std::time::Instant;
 
 use folkring_api::v1::Reason;
 use folkring_book::{UnixMillis, UnknownCause, WriteResult};
-use folkring_protocol::gateway::{PageKey, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass};
+use folkring_protocol::gateway::{
+    PageKey, PreparedBatch, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
+};
 use folkring_protocol::{ClusterMap, Settings, StageTimes};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -57,7 +59,7 @@ struct PendingWrite {
 #[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
 enum Submission {
     Write(PreparedWrite, PendingWrite),
-    Batch(Vec<(PreparedWrite, PendingWrite)>, SubmissionPermit),
+    Batch(PreparedBatch<PendingWrite>, SubmissionPermit),
     Read(ReadRequest, ReadSender),
     PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
     Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
@@ -75,7 +77,7 @@ pub struct CoreHandle {
 
 /// The valid writes of one [`WriteGroup`].
 pub struct Batch {
-    writes: Vec<(PreparedWrite, PendingWrite)>,
+    writes: PreparedBatch<PendingWrite>,
     origin: Arc<BatchOrigin>,
     arrival_time: Instant,
 }
@@ -84,7 +86,7 @@ impl Batch {
     pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
         let origin = Arc::new(BatchOrigin { fleet, results });
         Self {
-            writes: Vec::with_capacity(group.writes.len()),
+            writes: PreparedBatch::with_capacity(group.writes.len()),
             origin,
             arrival_time: group.message.arrival_time,
         }
@@ -92,7 +94,7 @@ impl Batch {
 
     pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
         let reply = Reply::Stream { origin: self.origin.clone(), tag };
-        self.writes.push((prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time }));
+        self.writes.push_write(prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time });
     }
 }
 
