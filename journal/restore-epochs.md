@@ -33,3 +33,17 @@ stored layout changed.
 - I first reserved even numbers for `accept-surviving-disks`, which knows no archive. That separated recoveries from
   restores but not from each other: a cluster in epoch 0 and its restore in epoch 1 would both have continued in 2. A
   recovery now skips revisions within its own epoch, so only restores take numbers.
+
+## Generations
+
+A restored cluster has a new archive, so its first restore took the next number, as did the second restore of the original archive.
+
+| Option | Result |
+|---|---|
+| Record every descendant in the first archive | Exact, but a restore would depend on an old location that may be gone. |
+| Give each number a private set of successors | Exact, but 255 numbers are too few for a tree: with 15 restores of the original and 4 of each of those, three more generations get one each. |
+| **Give each generation its own numbers** | A restore never has the number of a restore of an ancestor, and needs no other archive. |
+
+Each generation gets an eighth of the remaining numbers. That permits 32 restores of the original and a chain of 31. A half
+permitted 128, but would end a history after 8. Clusters of one generation share the next one's numbers and start far apart in
+them, so the restores of epochs 1 and 2 differ until one has had more than ten. Beyond that the random start separates them.
