@@ -31,13 +31,18 @@ struct ArchivedCluster {
     /// The path, body and result of each write, and the path, field and value of each read.
     writes: Vec<(String, Value, Value)>,
     reads: Vec<(String, &'static str, Value)>,
+    /// A proposal that is first retried during the outage, and its result. A replica keeps the results that it has
+    /// recently read in memory, so a further retry of one of `writes` may not need the archive.
+    unretried_proposal: (Value, Value),
 }
 
 impl ArchivedCluster {
-    /// Starts without an archive, clears a loop and cancels one of its offers.
+    /// Starts without an archive, clears two loops and cancels an offer of one.
     fn start(environment: Vec<(&'static str, String)>) -> Self {
         let cluster = start_custom_cluster(3, ARCHIVE_SETTINGS);
         let api = Api::for_gateway(&cluster, 0);
+        let proposal = create_proposal(&api.post_ring(3, json!({})), 10);
+        let unretried_proposal = (proposal.clone(), api.post("/v1/proposals", proposal).expect_success());
         let offers = api.post_ring(3, json!({}));
         let [offer_id, member_id] = ["offer_id", "member_id"].map(|field| parse_u64(&offers[0][field]));
         let writes = [
@@ -57,8 +62,8 @@ impl ArchivedCluster {
         ];
         let reads =
             reads.map(|(path, field)| (path.clone(), field, api.get(&path).expect_success()[field].take()));
-        assert!(reads.iter().all(|(_, _, items)| items.as_array().is_some_and(|items| items.len() == 1)));
-        Self { cluster, environment, writes: writes.into(), reads: reads.into() }
+        assert_eq!(reads.each_ref().map(|(_, _, items)| items.as_array().unwrap().len()), [2, 1, 1]);
+        Self { cluster, environment, writes: writes.into(), reads: reads.into(), unretried_proposal }
     }
 
     /// Returns the error message if the command fails.
@@ -71,8 +76,12 @@ impl ArchivedCluster {
 
     fn add_archive(&self, location: &str) {
         let api = Api::for_gateway(&self.cluster, 0);
-        // These posts flush the first writes, so that those are in the first runs.
-        (0..200).for_each(|_| drop(api.post_offer(json!({}))));
+        // These posts flush the first writes on every shard, so that those are in the first runs.
+        wait_for_status(self.cluster.directory(), |status| {
+            (0..50).for_each(|_| drop(api.post_offer(json!({}))));
+            let mut replicas = status.list_nodes().filter(|node| node.shard_id.is_some());
+            replicas.all(|node| node.counters.get("shard_history_flushes") >= Some(&2))
+        });
         self.cluster.stop().unwrap();
         wait_until(|| self.run_command(&format!("cluster start --archive {location}")).is_ok());
         let has_small_history = |counters: &std::collections::BTreeMap<String, u64>| {
@@ -106,7 +115,7 @@ impl ArchivedCluster {
             reply.status == 503 && reply.body.to_string().contains("archive is unavailable")
         };
         wait_until(|| is_refused(api.get(&self.reads[1].0)));
-        wait_until(|| is_refused(api.post(&self.writes[1].0, &self.writes[1].1)));
+        wait_until(|| is_refused(api.post("/v1/proposals", &self.unretried_proposal.0)));
         api.change_offer(&api.post_offer(json!({})), "cancel", json!({})).expect_success();
     }
 
@@ -117,6 +126,9 @@ impl ArchivedCluster {
         self.run_command("cluster start").unwrap();
         wait_until_healthy(directory);
         self.assert_same_answers();
+        let (api, (proposal, expected)) = (Api::for_gateway(&self.cluster, 0), &self.unretried_proposal);
+        wait_until(|| api.post("/v1/proposals", proposal).status == 200);
+        assert_eq!(&api.post("/v1/proposals", proposal).expect_success(), expected);
 
         self.run_command(&format!("backup {}", backup_directory.display())).unwrap();
         assert_no_panic(directory.path());
