@@ -176,6 +176,7 @@ impl CheckpointFile {
 
     /// Returns the file's length.
     pub fn commit(mut self, summary: &CheckpointSummary) -> Result<u64> {
+        assert!(!summary.manifest.has_buffered_runs(), "a checkpoint lists a run that is only in memory");
         self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
         self.write_record(&encode_value(&(LEDGER_RECORD, &summary.ledger)))?;
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;

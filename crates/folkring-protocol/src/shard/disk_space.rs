@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Result};
 
-use crate::{Context, Instant, Settings};
+use crate::{Context, Instant, Role, Settings};
 
 /// In `shard_tick`s: the interval of checks on a disk with much space, and the delay after a job found it full.
 pub const SLOW_TICK_COUNT: u32 = 10;
@@ -22,11 +22,19 @@ const MERGES_PER_FREE_SPACE: u64 = 16;
 const REMOVAL_TICK_COUNT: usize = 5;
 const MAX_OBSOLETE_FILE_COUNT: usize = 48;
 
+/// The number of replicas on this node's machine, or 1 if the map has none.
+pub fn count_local_replicas(context: &Context) -> u64 {
+    let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
+    let replicas = context.map().nodes.values().filter(|spec| matches!(spec.role, Role::Shard(_)));
+    replicas.filter(|spec| Some(spec.machine_id) == machine_id).count().max(1) as u64
+}
+
 #[derive(Debug, Default)]
 pub struct DiskSpace {
     pub is_full: bool,
     pub is_low: bool,
     free_bytes: u64,
+    replica_count: u64,
     pub obsolete_names: Vec<String>,
     ticks_since_removal: usize,
     is_checking: bool,
@@ -40,7 +48,7 @@ impl DiskSpace {
         if is_due {
             let tick_count = if self.is_low && !self.is_full { 1 } else { SLOW_TICK_COUNT };
             self.next_check_at = context.now.round_up(context.settings.shard_tick() * tick_count);
-            self.is_checking = true;
+            (self.is_checking, self.replica_count) = (true, count_local_replicas(context));
         }
         is_due
     }
@@ -59,6 +67,12 @@ impl DiskSpace {
     /// The size of the largest merge that may start.
     pub fn compute_merge_limit(&self) -> u64 {
         if self.is_low { 0 } else { self.free_bytes / MERGES_PER_FREE_SPACE }
+    }
+
+    /// The same for the id index, whose lookups slow down if it is not merged whole. The replicas on the
+    /// disk can use half of the free space together.
+    pub fn compute_index_merge_limit(&self) -> u64 {
+        if self.is_low { 0 } else { self.free_bytes / 2 / self.replica_count.max(1) }
     }
 
     pub fn complete_check(&mut self, settings: &Settings, free_bytes: Result<u64>) -> Result<()> {

@@ -11,10 +11,12 @@ use super::archive::{ArchiveOutcome, Archiver, estimate_unarchived_bytes};
 use super::history::reader::{HistoryReader, ReadFailure, ReadResult};
 use super::history::scrub::{Scrub, Scrubber};
 use super::loader::{Load, LoadedValue};
+use super::validator::probe::HeldReply;
 use crate::Context;
 
 pub enum HistoryOutcome {
     Loaded(Vec<(Load, ReadResult<LoadedValue>)>, HistoryReader),
+    Probed(HeldReply, Result<Vec<bool>>),
     QueryNeedsArchive(ArchiveRead, HistoryReader),
     ArchiveRead(ArchiveReadResult),
     Archive(ArchiveOutcome),
@@ -84,6 +86,9 @@ impl Shard {
                     }
                 }
             }
+            HistoryOutcome::Probed(reply, matches) if is_active => {
+                reply.complete_probes(context, &mut replica.state, matches)?
+            }
             HistoryOutcome::QueryNeedsArchive(read, history) => {
                 self.reader.reading_count -= 1;
                 archive_reads.begin_read(context, replica, read, history);
@@ -104,7 +109,7 @@ impl Shard {
                 scrubber.failure = Some((replica.state.position().index, error.to_string()));
             }
             HistoryOutcome::Scrubbed(Ok(scrub)) if is_active => scrubber.complete_step(context, scrub),
-            HistoryOutcome::Loaded(..) | HistoryOutcome::Scrubbed(_) => {}
+            HistoryOutcome::Loaded(..) | HistoryOutcome::Probed(..) | HistoryOutcome::Scrubbed(_) => {}
         }
         Ok(())
     }
@@ -113,6 +118,7 @@ impl Shard {
         let (state, history) = (&self.replica.state, &self.replica.state.history);
         let [data_bytes, index_bytes] = RunFamily::ALL.map(|family| history.get_disk_bytes(family));
         context.set_gauge("shard_history_bytes", data_bytes + index_bytes);
+        context.set_gauge("shard_history_buffered_bytes", history.get_buffered_bytes());
         context.set_gauge("shard_id_index_bytes", index_bytes);
         context.set_gauge("shard_id_filter_bytes", history.get_filter_bytes() as u64);
         if let Some(archiver) = &self.history_jobs.archiver {

@@ -18,6 +18,8 @@ use crate::validation::StoredResult;
 /// Offers have no filter, so their reads cost more. The lower limit leaves room for request ids.
 const MAX_LOADING_ID_COUNT: usize = 8192;
 const MAX_LOADING_OFFER_COUNT: usize = 1024;
+/// A whole reply waits for a probe, so none starts behind more reads than this.
+const MAX_PROBING_COUNT: usize = 2048;
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug)]
@@ -110,6 +112,13 @@ impl HistoryLoader {
         value
     }
 
+    /// Counts a probe of the id index as a pending read, unless `key` already has a load or the disk is far behind.
+    pub fn try_begin_probe(&mut self, key: HistoryKey) -> bool {
+        let can_begin = self.loading_count < MAX_PROBING_COUNT && !self.entries.contains_key(&key);
+        self.loading_count += usize::from(can_begin);
+        can_begin
+    }
+
     /// Call it when a request id commits, and for each entry that is imported.
     #[inline]
     pub fn invalidate_key(&mut self, key: HistoryKey) {
@@ -127,7 +136,7 @@ impl HistoryLoader {
         self.entries.get_mut(&id.key).filter(|entry| entry.sequence == id.sequence)
     }
 
-    /// Call it once for each load. One that continues in the archive no longer counts as waiting for the disk.
+    /// Call it once for each probe and load. One that continues in the archive no longer counts as waiting for the disk.
     pub fn finish_local_read(&mut self, now: Instant) {
         self.loading_count -= 1;
         self.waiting_since = (self.loading_count > 0).then_some(now);

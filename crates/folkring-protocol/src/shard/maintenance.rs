@@ -2,13 +2,16 @@
 //! free-space check.
 //!
 //! A checkpoint's history manifest must cover exactly the state at its revision. So the checkpoint starts
-//! with a flush, and no compaction, which could drop slots or ids of a later state, starts until then.
+//! with a flush, and no compaction, which could drop slots or ids of a later state, starts until then. It commits
+//! only after the buffered runs of its manifest have been spilled.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use folkring_book::{Revision, UnixMillis};
-use folkring_storage::{FileSystem, HistoryManifest, HistoryOptions, Log, LogPosition, Result, RunFamily};
+use folkring_storage::{
+    FileSystem, HistoryJob, HistoryManifest, HistoryOptions, Log, LogPosition, Result, RunFamily,
+};
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::disk_space::{DiskSpace, SLOW_TICK_COUNT, SpaceLimit};
@@ -22,8 +25,10 @@ use super::sweep::Sweep;
 use crate::{Context, DiskLane, Instant};
 
 const ESTIMATED_BYTES_PER_OFFER: u64 = 40;
-/// A higher value writes fewer checkpoints, and replays more log at a start.
+/// Higher values write fewer checkpoints, and replay more log at a start. The second applies to a checkpoint's first
+/// `shard_checkpoint_log_bytes`, for which that replay is short.
 const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 2;
+const LOG_BYTES_PER_SMALL_CHECKPOINT_BYTE: u64 = 4;
 /// Percentages of `local_history_limit`: for the current runs, and for the output of one merge. The rest is for the
 /// obsolete runs that the last checkpoint still lists.
 const CURRENT_RUNS_PERCENT: u64 = 60;
@@ -79,8 +84,12 @@ pub struct Maintenance {
     next_tick_at: Instant,
 }
 
-fn count_history_bytes(state: &ShardState) -> u64 {
-    RunFamily::ALL.into_iter().map(|family| state.history.get_disk_bytes(family)).sum()
+/// Whether the current runs exceed their part of `local_history_limit`. The id index is never archived, so it displaces
+/// at most half of that. Otherwise every run would be uploaded by itself, and recent retries would need the archive.
+fn exceeds_local_limit(state: &ShardState, local_history_limit: u64) -> bool {
+    let [data_bytes, index_bytes] = RunFamily::ALL.map(|family| state.history.get_disk_bytes(family));
+    let max_bytes = local_history_limit / 100 * CURRENT_RUNS_PERCENT;
+    data_bytes + index_bytes.min(max_bytes / 2) > max_bytes
 }
 
 impl Maintenance {
@@ -182,11 +191,12 @@ impl Maintenance {
             if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
                 self.begin_checkpoint(context, state);
             } else if needs_flush || state.history.get_newest_memtable_time().is_some_and(is_expired) {
-                self.begin_flush(context, state);
+                self.begin_flush(context, state, needs_flush);
             }
         }
         if is_tick && self.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.has_manifest) {
             self.evict_archived_runs(context, state);
+            self.begin_spill(context, state);
             RunFamily::ALL.into_iter().for_each(|family| self.begin_compaction(context, state, family));
         }
     }
@@ -194,7 +204,7 @@ impl Maintenance {
     fn evict_archived_runs(&mut self, context: &mut Context, state: &mut ShardState) {
         let Some(limit) = self.local_history_limit else { return };
         self.needs_eviction = false;
-        while count_history_bytes(state) > limit / 100 * CURRENT_RUNS_PERCENT {
+        while exceeds_local_limit(state, limit) {
             let archived_revision = state.ledger.coverage.find_common_revision(&state.slots().required);
             let Some(run) = state.history.evict_oldest_run(archived_revision.0) else {
                 self.needs_eviction = true;
@@ -231,8 +241,10 @@ impl Maintenance {
         let log_bytes = self.log.count_bytes_from(self.durable_log_position);
         let checkpoint_bytes =
             self.checkpoint_bytes.max(state.offers.open_count() as u64 * ESTIMATED_BYTES_PER_OFFER);
-        let threshold =
-            context.settings.shard_checkpoint_log_bytes.max(LOG_BYTES_PER_CHECKPOINT_BYTE * checkpoint_bytes);
+        let min_log_bytes = context.settings.shard_checkpoint_log_bytes;
+        let threshold = min_log_bytes
+            .max(LOG_BYTES_PER_CHECKPOINT_BYTE * checkpoint_bytes)
+            .max(LOG_BYTES_PER_SMALL_CHECKPOINT_BYTE * checkpoint_bytes.min(min_log_bytes));
         let can_free_space = self.disk_space.is_full && log_bytes > context.settings.shard_segment_bytes;
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
@@ -243,17 +255,43 @@ impl Maintenance {
     }
 
     /// Returns whether there was anything to flush.
-    fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState) -> bool {
+    fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState, may_buffer: bool) -> bool {
         let flush_time = state.history.get_newest_memtable_time().unwrap_or_default();
-        let Some(job) = state.history.begin_flush(flush_time) else { return false };
+        let can_merge =
+            self.compute_data_merge_limit(context) >= context.settings.shard_memtable_bytes as u64;
+        let job = match may_buffer && can_merge && !self.is_urgent(state) {
+            true => state.history.begin_buffered_flush(flush_time),
+            false => state.history.begin_flush(flush_time),
+        };
+        job.map(|job| self.begin_write(context, state, job)).is_some()
+    }
+
+    fn begin_spill(&mut self, context: &mut Context, state: &mut ShardState) {
+        // Each replica merges its own number of runs, so that they soon do it at different times.
+        let run_count =
+            HistoryOptions::with_memtable_bytes(context.settings.shard_memtable_bytes).merge_run_count;
+        state.history.options.merge_run_count = run_count * stagger_threshold(context, 64, 64) as usize / 96;
+        let (id_horizon, maximum_bytes) =
+            (state.metadata.horizons.id_time, self.compute_data_merge_limit(context));
+        if let Some(job) = state.history.begin_spill(id_horizon, maximum_bytes) {
+            self.begin_write(context, state, job);
+        }
+    }
+
+    /// Begins a flush or a spill.
+    fn begin_write(&mut self, context: &mut Context, state: &ShardState, job: HistoryJob) {
         let space_limit = SpaceLimit::new(&context.settings, &self.file_system);
         let task = HistoryTask::Write(Box::new(job), RetentionPolicy::default(), space_limit);
         self.begin_task(context, state, task);
-        true
+    }
+
+    fn compute_data_merge_limit(&self, context: &Context) -> u64 {
+        let local_limit = self.local_history_limit.map_or(u64::MAX, |limit| limit / 100 * MERGE_PERCENT);
+        self.disk_space.compute_merge_limit().min(local_limit) / 128 * stagger_threshold(context, 64, 64)
     }
 
     fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState, family: RunFamily) {
-        if state.history.is_compacting(family) {
+        if family == RunFamily::Data && state.history.is_compacting(family) {
             return;
         }
         if family == RunFamily::Data
@@ -267,18 +305,11 @@ impl Maintenance {
             0 => metadata.horizons.id_time,
             _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
         };
-        let local_limit = self.local_history_limit.filter(|_| family == RunFamily::Data);
-        let maximum_bytes = self
-            .disk_space
-            .compute_merge_limit()
-            .min(local_limit.map_or(u64::MAX, |limit| limit / 100 * MERGE_PERCENT));
-        // Each replica merges its own number of runs, so that they soon do it at different times.
-        let run_count =
-            HistoryOptions::with_memtable_bytes(context.settings.shard_memtable_bytes).merge_run_count;
-        let share = stagger_threshold(context, 64, 64);
-        state.history.options.merge_run_count = run_count * share as usize / 96;
-        let Some(job) = state.history.begin_compaction(family, rewrite_horizon, maximum_bytes / 128 * share)
-        else {
+        let maximum_bytes = match family {
+            RunFamily::Data => self.compute_data_merge_limit(context),
+            RunFamily::Index => self.disk_space.compute_index_merge_limit(),
+        };
+        let Some(job) = state.history.begin_compaction(family, rewrite_horizon, maximum_bytes) else {
             self.sweep.deletable_offers.take_if(|_| family == RunFamily::Data);
             return;
         };
@@ -295,7 +326,11 @@ impl Maintenance {
     }
 
     fn begin_task(&mut self, context: &mut Context, state: &ShardState, task: HistoryTask) {
-        self.history_tasks.push(PacedTask { pacer: StepPacer::new(state, !task.is_flush()), task });
+        let mut pacer = StepPacer::new(state, !task.is_flush());
+        if let HistoryTask::Write(job, ..) = &task {
+            pacer.rate_multiple = job.rate_multiple();
+        }
+        self.history_tasks.push(PacedTask { pacer, task });
         context.request_poll(context.now);
     }
 
@@ -320,9 +355,12 @@ impl Maintenance {
 
     fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
         state.has_dropped_slots = false;
-        let scan = CheckpointScan::new(state, self.log.get_end_position());
+        let mut scan = CheckpointScan::new(state, self.log.get_end_position());
         self.newest_manifest = scan.summary.manifest.clone();
-        let has_manifest = !self.begin_flush(context, state);
+        let has_manifest = !self.begin_flush(context, state, scan.summary.manifest.has_buffered_runs());
+        if has_manifest {
+            scan.summary.manifest = state.history.seal_manifest();
+        }
         let space_limit = SpaceLimit::new(&context.settings, &self.file_system);
         let file = Some(Box::new((CheckpointFile::new(&self.file_system), space_limit)));
         self.checkpoint = Some(PendingCheckpoint {
@@ -365,7 +403,10 @@ impl Maintenance {
         let revision = checkpoint.scan.revision();
         let has_expired = state.offers.oldest_revision() >= revision
             || context.is_due(checkpoint.started_at + context.settings.revision_retention());
-        if !checkpoint.has_manifest || !has_expired && !is_urgent {
+        if !checkpoint.has_manifest
+            || checkpoint.scan.summary.manifest.has_buffered_runs()
+            || !has_expired && !is_urgent
+        {
             checkpoint.file = Some(file);
             return;
         }
@@ -455,13 +496,21 @@ impl Maintenance {
         let is_flush = job.is_flush();
         context.count_event(if is_flush { "shard_history_flushes" } else { "shard_history_compactions" });
         context.add_to_counter("shard_history_written_bytes", job.count_written_bytes());
+        if let Some(checkpoint) =
+            self.checkpoint.as_mut().filter(|pending| job.is_spill() && pending.has_manifest)
+        {
+            let manifest = &mut checkpoint.scan.summary.manifest;
+            checkpoint.is_obsolete |= !is_complete && manifest.has_buffered_runs();
+            manifest.apply_spill(&job);
+            self.newest_manifest = manifest.clone();
+        }
         state.history.finish_job(*job);
         state.metadata.deleted_ids.merge(policy.deleted_ids);
         let horizons = &mut state.metadata.horizons;
         horizons.receipt_revision = horizons.receipt_revision.max(policy.receipt_horizon);
         if let Some(checkpoint) = self.checkpoint.as_mut().filter(|pending| is_flush && !pending.has_manifest)
         {
-            checkpoint.scan.summary.manifest = state.history.get_manifest();
+            checkpoint.scan.summary.manifest = state.history.seal_manifest();
             checkpoint.has_manifest = true;
             checkpoint.is_obsolete |= !is_complete;
             self.newest_manifest = checkpoint.scan.summary.manifest.clone();

@@ -23,6 +23,8 @@ pub struct StepPacer {
     last_step_at: Option<Instant>,
     is_deferrable: bool,
     is_deferred: bool,
+    /// Scales the number of items for each insert.
+    pub rate_multiple: usize,
     /// The history's insert count at the previous step.
     insert_count: u64,
 }
@@ -33,6 +35,7 @@ impl StepPacer {
             last_step_at: None,
             is_deferrable,
             is_deferred: false,
+            rate_multiple: 1,
             insert_count: state.history.insert_count(),
         }
     }
@@ -52,7 +55,8 @@ impl StepPacer {
     ) -> Option<usize> {
         let step_count = context.settings.shard_step_count.max(1);
         let percent = if self.is_deferrable { DEFERRABLE_PERCENT } else { FLUSH_PERCENT };
-        let due_count = (state.history.insert_count() - self.insert_count) as usize * percent / 100;
+        let due_count =
+            (state.history.insert_count() - self.insert_count) as usize * self.rate_multiple * percent / 100;
         let is_slowed = self.is_deferrable && (self.is_deferred || due_count > 0);
         let interval = context.settings.shard_tick() / if is_slowed { 1 } else { MIN_STEPS_PER_TICK };
         let is_budgeted = is_urgent && self.is_deferrable;

@@ -1,4 +1,6 @@
-//! Answers a proxy's checks from memory, all at the applied revision.
+//! Answers a proxy's checks, all at the applied revision.
+
+pub mod probe;
 
 use std::collections::VecDeque;
 
@@ -6,6 +8,7 @@ use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::{OfferId, RequestKey, Revision, Slot, UnixMillis};
 use smallvec::SmallVec;
 
+use self::probe::{HeldReply, IdProbe};
 use super::history::decoding::decode_closed_offer;
 use super::history::keys::{build_closed_offer_key, build_id_index_key, build_result_key};
 use super::history::reader::{IdCandidates, resolve_result};
@@ -18,7 +21,7 @@ use crate::validation::{
     Answer, BatchName, CachePage, Check, IdTimes, PageCursor, ValidationPart, ValidationReply,
     append_offer_answer, append_page_offer,
 };
-use crate::{Context, DiskLane, Instant, Message, NodeId};
+use crate::{Context, DiskLane, Instant, NodeId};
 
 const LOADS_PER_JOB: usize = 8;
 const MAX_PENDING_COUNT: usize = 4096;
@@ -52,8 +55,8 @@ impl Validator {
     }
 
     pub fn answer_parts(&mut self, context: &mut Context, replica: &mut Replica, is_serving: bool) {
-        let state = &mut replica.state;
         for _ in 0..self.pending.len() {
+            let state = &mut replica.state;
             let Some(pending) = self.pending.pop_front() else { break };
             let is_applied = pending.part.min_revision <= state.revision();
             if is_serving
@@ -65,14 +68,16 @@ impl Validator {
                 continue;
             }
             let PendingPart { sender, round, part, .. } = pending;
-            let answers = (is_serving && is_applied)
-                .then(|| state.answer_checks(&part.checks, context.settings.shard_step_count).into());
+            let mut probes = Vec::new();
+            let answers = (is_serving && is_applied).then(|| {
+                state.answer_checks(&part.checks, context.settings.shard_step_count, &mut probes).into()
+            });
             if answers.is_none() {
                 context.count_event("shard_validations_refused");
             }
             let (position, log_time) = (state.position(), state.metadata.log_time);
-            let replies = vec![ValidationReply { replica: context.node_id, position, log_time, answers }];
-            context.send_message(sender, Message::Validated { round, replies });
+            let reply = ValidationReply { replica: context.node_id, position, log_time, answers };
+            HeldReply { recipient: sender, round, reply, probes }.send_after_probes(context, replica);
         }
         submit_loads(context, replica);
     }
@@ -102,7 +107,7 @@ fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis)
 }
 
 impl ShardState {
-    fn answer_checks(&mut self, checks: &[u8], step_count: usize) -> Vec<u8> {
+    fn answer_checks(&mut self, checks: &[u8], step_count: usize, probes: &mut Vec<IdProbe>) -> Vec<u8> {
         let mut answers = Vec::with_capacity(3 * checks.len());
         let mut checks = decode_values::<Check>(checks);
         loop {
@@ -118,7 +123,10 @@ impl ShardState {
             for &check in &group {
                 match self.find_record(check) {
                     Some(record) => append_offer_answer(&mut answers, check, record),
-                    None => append_value(&mut answers, &self.answer_check(check, step_count)),
+                    None => {
+                        let answer = self.answer_check(check, step_count, answers.len(), probes);
+                        append_value(&mut answers, &answer)
+                    }
                 }
             }
         }
@@ -138,12 +146,18 @@ impl ShardState {
         self.slots().owned.contains(slot) && self.slots().held.contains(slot)
     }
 
-    fn answer_check(&mut self, check: Check, step_count: usize) -> Answer {
+    fn answer_check(
+        &mut self,
+        check: Check,
+        step_count: usize,
+        answer_offset: usize,
+        probes: &mut Vec<IdProbe>,
+    ) -> Answer {
         if !self.is_serving_slot(check.slot()) {
             return Answer::SlotNotOwned;
         }
         match check {
-            Check::Id(key) => self.answer_id_check(key),
+            Check::Id(key) => self.answer_id_check(key, answer_offset, probes),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => self.answer_offer_check(check, offer_id),
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
@@ -220,39 +234,66 @@ impl ShardState {
             || self.history.list_data_runs().rev().any(|run| revision.0 < run.revisions().end)
     }
 
-    fn answer_id_check(&mut self, key: RequestKey) -> Answer {
-        let (id_time_s, key) = (key.time_s, build_result_key(&key));
-        let answer_if_absent = match id_time_s.map(|time_s| time_s.saturating_mul(1000)) {
-            Some(id_time)
-                if id_time < self.metadata.horizons.id_time
-                    || self.metadata.deleted_ids.contains(id_time) =>
-            {
-                Answer::IdExpired
-            }
-            _ => Answer::IdAbsent,
-        };
+    fn answer_absent_id(&self, key: RequestKey) -> Answer {
+        let is_expired =
+            |time| time < self.metadata.horizons.id_time || self.metadata.deleted_ids.contains(time);
+        match key.time_s.is_some_and(|time_s| is_expired(time_s.saturating_mul(1000))) {
+            true => Answer::IdExpired,
+            false => Answer::IdAbsent,
+        }
+    }
+
+    /// Returns the answer, or else the files that must be searched.
+    fn find_id_in_memory(&self, request_key: RequestKey) -> Result<Answer, IdCandidates> {
+        let (id_time_s, key) = (request_key.time_s, build_result_key(&request_key));
         let mut candidates = IdCandidates { id_time_s, ..IdCandidates::default() };
         if let Some(entry) = self.history.find_recent_entry(key) {
             let find_entry =
                 |key, _| self.history.find_recent_entry(key).map(|entry| Some(entry.into())).ok_or(());
             if let Ok(Some(result)) = resolve_result(entry, find_entry) {
-                return Answer::IdFound(Box::new(result));
+                return Ok(Answer::IdFound(Box::new(result)));
             }
             candidates.results = Some(self.history.create_view());
         } else {
             candidates.results = id_time_s.and_then(|_| self.history.select_candidates(key, id_time_s));
             candidates.index =
                 self.history.select_candidates(build_id_index_key(key, Revision(0)), id_time_s);
-            let may_be_evicted =
-                id_time_s.is_some_and(|time_s| self.ledger.coverage.evicted_id_times_s.contains(time_s));
-            if candidates.results.is_none() && candidates.index.is_none() && !may_be_evicted {
-                return answer_if_absent;
+            if candidates.index.is_none() && !self.may_have_unindexed_result(&candidates) {
+                return Ok(self.answer_absent_id(request_key));
             }
         }
-        match self.loader.request_value(key, candidates) {
+        Err(candidates)
+    }
+
+    fn may_have_unindexed_result(&self, candidates: &IdCandidates) -> bool {
+        candidates.results.is_some()
+            || candidates
+                .id_time_s
+                .is_some_and(|time_s| self.ledger.coverage.evicted_id_times_s.contains(time_s))
+    }
+
+    /// If it appends to `probes`, its answer holds only if that probe finds nothing.
+    fn answer_id_check(
+        &mut self,
+        key: RequestKey,
+        answer_offset: usize,
+        probes: &mut Vec<IdProbe>,
+    ) -> Answer {
+        let mut candidates = match self.find_id_in_memory(key) {
+            Ok(answer) => return answer,
+            Err(candidates) => candidates,
+        };
+        let result_key = build_result_key(&key);
+        if !self.may_have_unindexed_result(&candidates)
+            && let Some(index) = candidates.index.take_if(|_| self.loader.try_begin_probe(result_key))
+        {
+            probes.push(IdProbe { key, index, answer_offset });
+            return self.answer_absent_id(key);
+        }
+        match self.loader.request_value(result_key, candidates) {
             Some(LoadedValue::Result(result)) => Answer::IdFound(result),
             Some(LoadedValue::ArchiveUnavailable) => Answer::ArchiveUnavailable,
-            Some(_) => answer_if_absent,
+            Some(_) => self.answer_absent_id(key),
             None => Answer::Loading,
         }
     }

@@ -14,6 +14,10 @@ impl BloomFilter {
         (key_count as usize * BITS_PER_KEY).div_ceil(8 * BLOCK_BYTES).max(1) * BLOCK_BYTES
     }
 
+    pub fn compute_key_count(byte_count: usize) -> u64 {
+        (byte_count / (BITS_PER_KEY / 8)) as u64
+    }
+
     pub fn new(key_count: u64) -> Self {
         Self { bytes: vec![0; Self::compute_bytes(key_count)] }
     }

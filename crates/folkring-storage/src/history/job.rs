@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::{
-    HistoryOptions, Run, RunDescriptor, RunFamily, entry::HistoryEntry, filter::BloomFilter, format_run_name,
-    merge::MergeCursor, run::RunWriter, view::HistoryView,
+    HistoryOptions, Run, RunDescriptor, RunFamily, buffer::BufferedFile, entry::HistoryEntry,
+    filter::BloomFilter, format_run_name, merge::MergeCursor, run::RunWriter, view::HistoryView,
 };
 use crate::{FileSystem, Result, StorageError};
 
@@ -31,6 +31,9 @@ pub struct HistoryJob {
     cursor: Option<MergeCursor>,
     writer: Option<Box<RunWriter>>,
     has_failed: bool,
+    pub(super) rate_multiple: usize,
+    /// The input of a spill.
+    pub(super) spilled_numbers: Vec<u64>,
 }
 
 impl HistoryJob {
@@ -49,6 +52,8 @@ impl HistoryJob {
             cursor: None,
             writer: None,
             has_failed: false,
+            rate_multiple: 1,
+            spilled_numbers: Vec::new(),
         }
     }
 
@@ -56,13 +61,28 @@ impl HistoryJob {
         self.input.runs.is_empty()
     }
 
-    pub fn is_merge(&self) -> bool {
-        self.input.runs.len() > 1
+    pub fn is_spill(&self) -> bool {
+        !self.spilled_numbers.is_empty()
     }
 
-    /// The total length of the runs that are complete.
+    /// Whether the job only joins files, so that nothing waits for it.
+    pub fn is_merge(&self) -> bool {
+        self.input.runs.len() > 1 && !self.is_spill()
+    }
+
+    /// How many entries the job must process for each insert into the store in order to keep up.
+    pub fn rate_multiple(&self) -> usize {
+        self.rate_multiple
+    }
+
+    /// The total length of the runs that are complete and on the disk.
     pub fn count_written_bytes(&self) -> u64 {
-        self.outputs.iter().filter_map(|output| output.run.as_ref()).map(Run::get_length).sum()
+        self.outputs
+            .iter()
+            .filter_map(|output| output.run.as_ref())
+            .filter(|run| !run.is_buffered())
+            .map(Run::get_length)
+            .sum()
     }
 
     pub(super) fn has_succeeded(&self) -> bool {
@@ -79,7 +99,7 @@ impl HistoryJob {
     }
 
     /// Processes up to `entry_count` entries, and returns whether the job is
-    /// complete. A compaction drops the entries that fail `should_retain`; a flush retains all.
+    /// complete. A compaction drops the entries that fail `should_retain`; a flush or a spill retains all.
     pub fn run_step(
         &mut self,
         entry_count: usize,
@@ -101,7 +121,7 @@ impl HistoryJob {
         mut entry_count: usize,
         mut should_retain: impl FnMut(&HistoryEntry<'_>) -> bool,
     ) -> Result<bool> {
-        let is_flush = self.is_flush();
+        let retains_all = self.is_flush() || self.is_spill();
         while let Some(output) = self.outputs.get_mut(self.output_index) {
             let cursor =
                 self.cursor.get_or_insert_with(|| self.input.create_cursor(output.family.get_keys()));
@@ -109,7 +129,7 @@ impl HistoryJob {
                 && let Some(entry) = cursor.read_entry()?
             {
                 entry_count -= 1;
-                if is_flush || should_retain(&entry) {
+                if retains_all || should_retain(&entry) {
                     let writer = match &mut self.writer {
                         Some(writer) => writer,
                         None => self.writer.insert(create_writer(&*self.file_system, self.options, output)?),
@@ -126,7 +146,9 @@ impl HistoryJob {
                 let file = writer.finish()?.expect("a writer is created for its first entry");
                 let descriptor = RunDescriptor { extent: file.extent(), ..output.descriptor.clone() };
                 output.run = Some(Run::new(descriptor, file, writer.filter));
-                self.file_system.sync_directory()?;
+                if !output.descriptor.is_buffered {
+                    self.file_system.sync_directory()?;
+                }
             }
             (self.cursor, self.output_index) = (None, self.output_index + 1);
         }
@@ -140,7 +162,12 @@ fn create_writer(
     output: &Output,
 ) -> Result<Box<RunWriter>> {
     let name = format_run_name(output.descriptor.number);
-    let mut writer = RunWriter::new(file_system.create_file(&name)?, &name, options.block_entry_count);
+    let file = if output.descriptor.is_buffered {
+        Arc::new(BufferedFile::default())
+    } else {
+        file_system.create_file(&name)?
+    };
+    let mut writer = RunWriter::new(file, &name, options.block_entry_count);
     writer.filter = (output.filter_key_count > 0).then(|| BloomFilter::new(output.filter_key_count));
     writer.stores_filter = output.family == RunFamily::Index;
     Ok(Box::new(writer))

@@ -8,13 +8,16 @@
 //! 3. The owner writes [`HistoryStore::get_manifest`] into the checkpoint.
 //! 4. After the checkpoint is durable, it removes [`HistoryStore::take_obsolete_files`].
 //!
-//! Flushes and compactions may also run between checkpoints. Only `open` and the jobs and views do I/O.
+//! Flushes and compactions may also run between checkpoints, and an owner can keep small runs in a [`buffer`].
+//! Only `open` and the jobs and views do I/O.
 
 mod block;
+mod buffer;
 mod column;
 mod compaction;
 mod entry;
 mod filter;
+mod index_merge;
 mod job;
 mod memtable;
 mod merge;
@@ -23,11 +26,7 @@ mod time_ranges;
 mod version_1;
 mod view;
 
-use std::{
-    collections::BTreeSet,
-    ops::{Range, RangeInclusive},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +108,9 @@ struct RunDescriptor {
     /// The retention horizon that was applied when the run was written.
     horizon_ms: u64,
     needs_rewrite: bool,
+    /// The run is only in memory.
+    #[serde(skip)]
+    is_buffered: bool,
 }
 
 /// The list of runs, which the owner stores in its checkpoint.
@@ -125,8 +127,12 @@ struct Run {
     filter: Option<BloomFilter>,
     /// The key times of this and all older runs. For all but a few runs they exclude that of a new key.
     cumulative_key_times_s: TimeRanges,
+    /// The number of the run that a compaction is writing from this one.
+    successor_number: Option<u64>,
     /// Whether a rewrite was requested after the current compaction of this run began.
     is_marked_during_compaction: bool,
+    /// It is the last data run of a manifest, so no spill joins it with a later one.
+    is_sealed: bool,
 }
 
 impl Run {
@@ -136,8 +142,27 @@ impl Run {
             file: Arc::new(file),
             filter,
             cumulative_key_times_s: TimeRanges::default(),
+            successor_number: None,
+            is_sealed: false,
             is_marked_during_compaction: false,
         }
+    }
+
+    fn is_buffered(&self) -> bool {
+        self.descriptor.is_buffered
+    }
+
+    fn is_expired(&self, retention_horizon_ms: u64) -> bool {
+        !self.file.first_key().is_in_index()
+            && (self.descriptor.horizon_ms..retention_horizon_ms).contains(&self.descriptor.flush_time_ms)
+    }
+
+    fn needs_rewrite(&self, retention_horizon_ms: u64) -> bool {
+        self.descriptor.needs_rewrite || self.is_expired(retention_horizon_ms)
+    }
+
+    fn is_compacting(&self) -> bool {
+        self.successor_number.is_some()
     }
 
     fn get_length(&self) -> u64 {
@@ -149,8 +174,6 @@ impl Run {
 struct Family {
     /// Oldest first.
     runs: Vec<Run>,
-    /// Indexes of `runs`. A flush only appends, so they stay valid.
-    compacting_range: Option<Range<usize>>,
 }
 
 #[derive(Debug)]
@@ -360,10 +383,13 @@ impl HistoryStore {
         if is_flush && has_succeeded {
             self.frozen.clear();
         }
-        for Output { family, mut run, .. } in job.outputs {
-            let Family { runs, compacting_range } = &mut self.families[family as usize];
-            let input_range = if is_flush { Some(runs.len()..runs.len()) } else { compacting_range.take() };
-            let input_range = input_range.expect("the compaction was begun by this store");
+        for Output { family, descriptor, mut run, .. } in job.outputs {
+            let runs = &mut self.families[family as usize].runs;
+            let is_input = |run: &Run| run.successor_number == Some(descriptor.number);
+            let start = runs.iter().position(is_input).unwrap_or(runs.len());
+            let input_range = start..start + runs[start..].iter().take_while(|run| is_input(run)).count();
+            assert_eq!(input_range.is_empty(), is_flush, "only a flush has no input run");
+            runs[input_range.clone()].iter_mut().for_each(|run| run.successor_number = None);
             if !has_succeeded {
                 continue;
             }
@@ -371,7 +397,9 @@ impl HistoryStore {
                 run.descriptor.needs_rewrite =
                     runs[input_range.clone()].iter().any(|run| run.is_marked_during_compaction);
             }
-            self.obsolete_runs.extend(runs.splice(input_range, run).map(|run| run.descriptor));
+            self.obsolete_runs.extend(
+                runs.splice(input_range, run).filter(|run| !run.is_buffered()).map(|run| run.descriptor),
+            );
         }
         self.index_runs();
     }

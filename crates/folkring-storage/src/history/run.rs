@@ -7,6 +7,8 @@
 //! An index page lists the last key of each of its blocks, and the footer that of each page. Only the footer stays
 //! in memory, which takes about 30 bytes for each MiB of the file.
 
+mod probe;
+
 use std::{
     ops::{Range, RangeInclusive},
     sync::Arc,

@@ -33,6 +33,10 @@ impl HistoryView {
         Self { runs: runs.into_iter().collect(), chunks: self.chunks.clone() }
     }
 
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
     /// The runs outside the index table, oldest first.
     pub fn list_data_runs(&self) -> impl DoubleEndedIterator<Item = &Arc<RunFile>> + Clone {
         self.runs.iter().filter(|run| !run.first_key().is_in_index())
@@ -40,6 +44,16 @@ impl HistoryView {
 
     pub fn read_entry(&self, key: HistoryKey) -> Result<Option<OwnedEntry>> {
         Ok(self.read_entries(&[key])?.pop())
+    }
+
+    /// Whether any key differs from `key` at most in `low`. For the index table, it usually reads each run once.
+    pub fn contains_key_prefix(&self, key: HistoryKey) -> Result<bool> {
+        let keys = HistoryKey { low: 0, ..key }..=HistoryKey { low: u64::MAX, ..key };
+        let is_in_memory = !sort_entries(&self.chunks, std::slice::from_ref(&keys)).is_empty();
+        self.runs
+            .iter()
+            .rev()
+            .try_fold(is_in_memory, |is_found, run| Ok(is_found || run.contains_any_key(&keys)?))
     }
 
     /// Returns the entries of `keys`, which ascend, in no particular order. It searches the memtables and then the runs

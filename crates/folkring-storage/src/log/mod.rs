@@ -24,6 +24,7 @@ use maintenance::is_nearly_complete;
 
 use crate::{
     FileSystem, Result,
+    file_system::BLOCK_BYTES,
     record::{
         FILE_HEADER_BYTES, Magic, RECORD_HEADER_BYTES, RecordFile, RecordWriter, compute_record_length,
     },
@@ -196,6 +197,19 @@ impl Log {
         let is_group_start = appender.writer.unsynced_data().is_empty();
         let offset = appender.writer.buffer_record(is_group_start, payload);
         LogPosition { segment_number: appender.segment_number, offset }
+    }
+
+    /// Like [`Log::append`] for the last of several records of a group, whose reader ignores trailing zeros. If another
+    /// group of this size would not fit in the last disk block, zeros fill that, so the next sync need not rewrite it.
+    pub fn append_padded(&self, mut payload: Vec<u8>) {
+        let appender = self.shared.appender.lock();
+        let end = appender.writer.get_length() as usize + RECORD_HEADER_BYTES + payload.len();
+        let padding_bytes = end.next_multiple_of(BLOCK_BYTES) - end;
+        if padding_bytes < appender.writer.unsynced_data().len() + compute_record_length(payload.len()) {
+            payload.resize(payload.len() + padding_bytes, 0);
+        }
+        drop(appender);
+        self.append(&payload);
     }
 
     /// Makes all appended records durable with one write and one `fdatasync`. After a failure every

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod file_system;
 mod history;
+mod id_index;
 mod log;
 
 use std::sync::Arc;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::catalog::Archive;
 use self::upload::{Upload, UploadError};
 use super::ShardMessage;
+use super::disk_space::count_local_replicas;
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::ledger::ArchivedSlot;
 use super::history_jobs::HistoryOutcome;
@@ -31,7 +32,7 @@ use super::replica::{JobOutcome, Replica};
 use super::state::{Horizons, ShardState};
 use crate::codec::encode_value;
 use crate::map::REPLICA_COUNT;
-use crate::{Context, DiskLane, Instant, Message, NodeId, Role};
+use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 /// In `shard_tick`s: the interval of announcements, and the time for which one holds. The latter also separates the
 /// turns of two replicas to start an upload, and a failed step from its repetition.
@@ -83,10 +84,7 @@ pub struct Archiver {
 
 /// This replica's share of its machine's `local_history_bytes`.
 fn compute_local_limit(context: &Context) -> u64 {
-    let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
-    let replicas = context.map().nodes.values().filter(|spec| matches!(spec.role, Role::Shard(_)));
-    context.settings.local_history_bytes
-        / replicas.filter(|spec| Some(spec.machine_id) == machine_id).count().max(1) as u64
+    context.settings.local_history_bytes / count_local_replicas(context)
 }
 
 /// The position of `node_id` in the order in which replicas start an upload. It differs by shard, to spread the work.
