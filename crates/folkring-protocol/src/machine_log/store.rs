@@ -14,7 +14,7 @@ use folkring_storage::{
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{CommittedBatch, Control, Position};
-use crate::codec::{append_value, decode_value};
+use crate::codec::{append_value, encode_value, take_value};
 use crate::stream::CommittedTerms;
 use crate::{Context, DiskLane, Instant, NodeId, Pacer};
 
@@ -59,7 +59,7 @@ struct Progress {
 enum Record {
     /// Replaces any slice with its index.
     Slice(Slice),
-    /// Ends each group.
+    /// Ends each group. Zeros may follow it in its record.
     Progress(Progress),
 }
 
@@ -133,7 +133,7 @@ impl SliceStore {
         };
         for record in store.log.read_from(LogPosition::default()) {
             let record = record?;
-            match decode_value(&record.payload) {
+            match take_value(&mut &record.payload[..]) {
                 Record::Slice(slice) => {
                     store.remove_conflicting_slices(slice.entry.batch.position);
                     store.insert_slice(context, slice, Some(record.position));
@@ -287,11 +287,12 @@ impl SliceStore {
         context.count_event("machine_log_syncs");
         context.run_disk_job(DiskLane::Log, move || {
             let (start, mut payload) = (log.get_end_position(), Vec::new());
-            for record in records.iter().chain([&progress]) {
+            for record in &records {
                 payload.clear();
                 append_value(&mut payload, record);
                 log.append(&payload);
             }
+            log.append_padded(encode_value(&progress));
             Completion::Written(log.sync().map(|()| start), keys)
         });
         self.is_writing = true;
