@@ -30,7 +30,7 @@ counts dead ones, before that copy arrives. It therefore compares a copy with wh
 
 ## Measurements
 
-`cargo test -p folkring-server --lib statistics -- --nocapture` runs 659 gateways in virtual time, with each of 300
+`cargo test -p folkring-gateway --lib statistics -- --nocapture` runs 659 gateways in virtual time, with each of 300
 fleets using four random gateways per second. In 30 s the collector handled 4,424 messages and 2.0 MB, or 147 messages
 and 68 KB per second. The next busiest gateway handled 11 messages. The pace is fixed at 100 polls per second, so a
 larger cluster gets older numbers rather than a busier collector. A rejected proposal costs one atomic addition, as

@@ -10,15 +10,15 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use folkring_book::{Revision, UnixMillis, WriteResult};
+use folkring_host::addresses::{bind_host_port, resolve_node_address};
+use folkring_host::transport::{Event, Identity, Listener, Transport};
+use folkring_node::DiskLanes;
+use folkring_node::Envelope;
 use folkring_protocol::batch::{CommittedBatch, Position};
 use folkring_protocol::gateway::{GatewayOutput, PreparedWrite};
 use folkring_protocol::stream::{FetchReply, PublisherMessage};
 use folkring_protocol::validation::{BatchName, ValidationPart, ValidationReply};
 use folkring_protocol::{Action, ClusterMap, MachineId, Message, Node, NodeConfig, NodeId, Role, Settings};
-use folkring_server::addresses::{bind_host_port, resolve_node_address};
-use folkring_server::node::DiskLanes;
-use folkring_server::operator::Envelope;
-use folkring_server::transport::{Event, Identity, Listener, Transport};
 use folkring_storage::MemoryFileSystem;
 use tokio::sync::mpsc::UnboundedReceiver;
 

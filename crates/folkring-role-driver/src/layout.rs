@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::{DEFAULT_BASE_PORT, parse_host_list};
+use folkring_host::bundle::{ClusterConfig, SavedMap};
+use folkring_host::files::{read_json, write_json};
 use folkring_protocol::map::{Load, MachineAddress, RelayTier};
 use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
-use folkring_server::bundle::{ClusterConfig, SavedMap};
-use folkring_server::deployment::{DEFAULT_BASE_PORT, parse_host_list};
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::files::{read_json, write_json};
 
 const TARGETS_FILE_NAME: &str = "targets.json";
 const PORTS_PER_HOSTED_MACHINE: u16 = 8;

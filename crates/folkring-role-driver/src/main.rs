@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use clap::Parser;
+use folkring_deployment::directory::ClusterDirectory;
 use folkring_role_driver::{RunOptions, create_cluster_directory, run_steps};
-use folkring_server::directory::ClusterDirectory;
 
 /// Loads a few machines as members of a large cluster, whose other nodes run in this process.
 #[derive(Parser)]

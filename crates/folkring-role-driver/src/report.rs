@@ -5,9 +5,9 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
+use folkring_host::host_usage::HostUsage;
+use folkring_host::operator::{NodeReport, Operator};
 use folkring_protocol::{MachineId, NodeId};
-use folkring_server::host_usage::HostUsage;
-use folkring_server::operator::{NodeReport, Operator};
 
 use crate::layout::{LEADER, Layout};
 use crate::measurements::{Durations, StepSamples};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Outcome};
 use folkring_client::generate_request_id;
-use folkring_server::local::{LocalCluster, LocalClusterOptions};
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
 use futures::TryStreamExt;
 use serde_json::json;
 use support::{Api, allocate_id, create_proposal};

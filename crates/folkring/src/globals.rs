@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use folkring_client::{ClientOptions, CredentialSource};
-use folkring_server::directory::{ClientAccess, ClusterDirectory};
-use folkring_server::files::read_text;
+use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
+use folkring_host::files::read_text;
 use serde::Serialize;
 
 use crate::display::print_line;

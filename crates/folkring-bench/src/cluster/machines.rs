@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use folkring_book::OfferId;
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::{self, LocalCluster};
-use folkring_server::status::{ClusterStatus, MachineStatus, fetch_cluster_status};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::fetch_cluster_status;
+use folkring_deployment::local::{self, LocalCluster};
+use folkring_host::status::{ClusterStatus, MachineStatus};
 use parking_lot::Mutex;
 
 use crate::servers::{FaultTargets, NodeSample, Servers};

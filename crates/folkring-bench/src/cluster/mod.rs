@@ -14,8 +14,8 @@ use folkring_api::columns::Decoder;
 use folkring_api::v1;
 use folkring_checker::event::Partition;
 use folkring_client::{Client, ClientOptions};
-use folkring_server::directory::{ClientAccess, ClusterDirectory};
-use folkring_server::token::Role;
+use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
+use folkring_host::token::Role;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
@@ -106,7 +106,7 @@ impl ClusterSystem {
         run_options: &RunOptions,
         api_options: ApiOptions,
     ) -> Result<Self> {
-        folkring_server::supervisor::raise_descriptor_limit();
+        folkring_host::process_usage::raise_descriptor_limit();
         let mut options =
             ClientOptions::new(access.endpoints, access.token.clone(), access.ca_certificate_pem);
         let list = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

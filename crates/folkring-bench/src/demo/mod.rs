@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_client::{Client, ClientOptions, v1};
-use folkring_server::local::LocalCluster;
-use folkring_server::token::Role;
+use folkring_deployment::local::LocalCluster;
+use folkring_host::token::Role;
 use folkring_solver::{StopCondition, run_solver};
 use futures::future::try_join_all;
 use serde::Serialize;

@@ -1,7 +1,7 @@
 //! The generator's own machine: the priority of its threads, and its load.
 
-use folkring_server::host_usage::CpuTimes;
-use folkring_server::process_usage::read_process_usage;
+use folkring_host::host_usage::CpuTimes;
+use folkring_host::process_usage::read_process_usage;
 use serde::{Deserialize, Serialize};
 
 /// A thread preempts those with an earlier variant.

@@ -126,7 +126,7 @@ impl<'a> Stages<'a> {
         let schedule = self.agree_on_schedule(measure_at_unix_s, run_data)?;
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
-        let cpu_times = folkring_server::host_usage::CpuTimes::read();
+        let cpu_times = folkring_host::host_usage::CpuTimes::read();
         let counters = self.feeds.system.read_client_counters();
         self.run_workload(&schedule, servers, run_data)?;
         let mut result = GeneratorResult { load: cpu_times.and_then(measure_load), ..Default::default() };

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use folkring_bench::cluster::{ApiOptions, ClusterMachines, ClusterSystem};
 use folkring_bench::{Report, RunOptions, ScaleSearch, Servers, Workload, run_benchmark, run_reference};
-use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
-use folkring_server::node::run_outside_reserved_cores;
+use folkring_deployment::local::{
+    DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions,
+};
+use folkring_node::run_outside_reserved_cores;
 
 use crate::globals::Globals;
 

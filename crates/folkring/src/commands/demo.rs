@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use folkring_bench::demo::{describe_loop, run_demo};
-use folkring_server::local::{LocalCluster, LocalClusterOptions};
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
 
 use crate::display::{create_progress_bar, print_line};
 use crate::globals::Globals;

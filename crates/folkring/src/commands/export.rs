@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use folkring_client::Client;
 use folkring_csv::{export_fills, export_offers};
-use folkring_server::files::sync_parent_directory;
+use folkring_host::files::sync_parent_directory;
 
 use crate::connection::run_with_client;
 use crate::display::create_progress_bar;

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::initialize_machine;
+use folkring_host::bundle::{Bundle, SavedMap};
+use folkring_host::machine::Machine;
+use folkring_node::supervisor::run_supervisor;
 use folkring_protocol::MachineId;
-use folkring_server::bundle::{Bundle, SavedMap};
-use folkring_server::deployment::initialize_machine;
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::machine::Machine;
-use folkring_server::supervisor::run_supervisor;
 use serde_json::json;
 
 use crate::globals::Globals;

@@ -105,7 +105,7 @@ impl Command {
             Self::Backup(arguments) => backup::run(arguments, globals),
             Self::Restore(arguments) => restore::run(arguments, globals),
             Self::Node(arguments) => node::run(arguments, globals),
-            Self::CleanupGuard => folkring_server::local::run_cleanup_guard(),
+            Self::CleanupGuard => folkring_deployment::local::run_cleanup_guard(),
         }
     }
 }

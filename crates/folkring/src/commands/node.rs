@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let machine = arguments.machine.resolve_machine(globals)?;
-    folkring_server::node::run_node(
+    folkring_node::run_node(
         machine,
         NodeId(arguments.node_id),
         arguments.supervisor_pid,

@@ -8,11 +8,11 @@ use folkring_backup::{
 };
 use folkring_book::epoch::get_epoch_number;
 use folkring_book::{Revision, UnixMillis};
+use folkring_deployment::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
+use folkring_deployment::{StagedRestore, check_addresses};
+use folkring_host::bundle::ClusterConfig;
 use folkring_protocol::ClusterMap;
 use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-use folkring_server::bundle::ClusterConfig;
-use folkring_server::deployment::{StagedRestore, check_addresses};
-use folkring_server::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
 use serde_json::json;
 
 use super::cluster::{ArchiveOption, HostOptions, PlanOptions};
@@ -56,15 +56,13 @@ fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
     if is_local {
         (addresses, _) = allocate_addresses(&[], arguments.machine_count as usize)?;
     }
-    let options = TopologyOptions {
-        shard_count:
-            arguments
-                .shard_count
-                .or(is_local
-                    .then(|| folkring_server::local::LocalClusterOptions::default().shard_count as usize)),
-        plan: arguments.plan.build_plan(),
-        core_counts,
-    };
+    let options =
+        TopologyOptions {
+            shard_count: arguments.shard_count.or(is_local
+                .then(|| folkring_deployment::local::LocalClusterOptions::default().shard_count as usize)),
+            plan: arguments.plan.build_plan(),
+            core_counts,
+        };
     let map = ClusterMap { is_local, ..plan_cluster(addresses, &options)? };
     if !is_local {
         check_addresses(&map, &[])?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_client::v1;
-use folkring_server::token::Role;
+use folkring_host::token::Role;
 use serde_json::json;
 
 use crate::connection::run_with_client;

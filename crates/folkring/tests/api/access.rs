@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkring_server::token::{Role, create_token, generate_key_pair, sign_claims};
+use folkring_host::token::{Role, create_token, generate_key_pair, sign_claims};
 use serde_json::{Value, json};
 
 use crate::support::*;

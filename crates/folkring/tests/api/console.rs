@@ -4,8 +4,8 @@ mod browser;
 
 use std::time::Duration;
 
-use folkring_server::local::Fault;
-use folkring_server::token::Role;
+use folkring_deployment::local::Fault;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use self::browser::Browser;

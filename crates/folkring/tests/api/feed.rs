@@ -1,6 +1,6 @@
 //! Server-sent events.
 
-use folkring_server::local::Fault;
+use folkring_deployment::local::Fault;
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use folkring_api::v1::{self, Outcome};
 use folkring_book::Revision;
 use folkring_client::{Client, ClientOptions, LiveBook, Operation};
-use folkring_server::local::{Fault, LocalCluster, LocalClusterOptions};
+use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
 use futures::future::join_all;
 use serde_json::{from_value, json};
 

@@ -1,6 +1,6 @@
 //! A member's offers and fills in either order and within bounds, and the stream of all fills.
 
-use folkring_server::token::Role;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::reads::{collect_items, read_pages};

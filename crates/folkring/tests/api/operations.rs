@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use folkring_server::token::Role;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use folkring_client::{Connector, Stub};
-use folkring_server::local::{LocalCluster, LocalClusterOptions};
-use folkring_server::token::Role;
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 pub const TIMEOUT: Duration = Duration::from_secs(90);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkring_api::v1::{self, tagged_write::Operation};
-use folkring_server::token::Role;
+use folkring_host::token::Role;
 use futures::{TryStreamExt, stream};
 use serde_json::{from_value, json};
 

@@ -4,8 +4,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use folkring_deployment::local::LocalCluster;
 use folkring_protocol::MachineId;
-use folkring_server::local::LocalCluster;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 

@@ -6,9 +6,9 @@ use std::process::Stdio;
 
 use folkring_backup::{Archive, Source, write_snapshot};
 use folkring_client::{Client, ClientOptions};
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::LocalCluster;
-use folkring_server::token::Role;
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::local::LocalCluster;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::api::{Api, create_post, create_proposal, parse_u64, wait_until};

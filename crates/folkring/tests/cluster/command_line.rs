@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::process::Stdio;
 
-use folkring_server::local::Fault;
+use folkring_deployment::local::Fault;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

@@ -4,9 +4,9 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use folkring_deployment::local::{Fault, LocalCluster};
+use folkring_host::status::ClusterStatus;
 use folkring_protocol::MachineId;
-use folkring_server::local::{Fault, LocalCluster};
-use folkring_server::status::ClusterStatus;
 
 use crate::api::wait_until;
 use crate::support::*;

@@ -1,7 +1,7 @@
 //! Changes of the cluster's shape while loops clear.
 
+use folkring_deployment::local::Fault;
 use folkring_protocol::{MachineId, ShardId};
-use folkring_server::local::Fault;
 use serde_json::json;
 
 use crate::api::wait_until;

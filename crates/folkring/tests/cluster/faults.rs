@@ -1,8 +1,8 @@
 //! Crashes and network faults while loops clear. A killed node loses its unsynced writes.
 
 use folkring_client::v1;
-use folkring_server::local::Fault;
-use folkring_server::token::Role;
+use folkring_deployment::local::Fault;
+use folkring_host::token::Role;
 use serde_json::json;
 
 use crate::api::{Api, wait_until};

@@ -1,9 +1,9 @@
 //! What `cluster status` and the metrics say about a cluster whose nodes are all healthy.
 
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::Fault;
-use folkring_server::status::ClusterState;
-use folkring_server::token::Role;
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::local::Fault;
+use folkring_host::status::ClusterState;
+use folkring_host::token::Role;
 use serde_json::json;
 
 use crate::api::{Api, create_proposal, wait_until};

@@ -3,9 +3,9 @@
 use std::process::Command;
 use std::sync::Arc;
 
+use folkring_deployment::directory::ClusterDirectory;
 use folkring_protocol::shard::Shard;
 use folkring_protocol::{Node, NodeConfig};
-use folkring_server::directory::ClusterDirectory;
 use folkring_storage::{FileSystem, MemoryFileSystem};
 
 use crate::support::list_files;

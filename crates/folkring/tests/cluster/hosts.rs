@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use folkring_client::{Connector, v1};
-use folkring_server::directory::{ClientAccess, ClusterDirectory};
+use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
 use serde_json::{Value, json};
 
 use crate::api::{Api, TIMEOUT, allocate_id, parse_u64, wait_until};
@@ -263,7 +263,7 @@ fn restored_hosts_start_one_by_one_and_fill_a_host_without_data() {
         assert!(hosts.initialize_machine(index) || index == 2);
         hosts.start_machine(index);
         let is_reporting =
-            |node: &folkring_server::status::NodeStatus| node.role == "sequencer" && node.revision > 0;
+            |node: &folkring_host::status::NodeStatus| node.role == "sequencer" && node.revision > 0;
         wait_for_status(&hosts.directory, |status| status.list_nodes().any(is_reporting));
     }
     wait_until_healthy(&hosts.directory);

@@ -1,8 +1,8 @@
 //! Imports of files whose rows correct open offers.
 
 use folkring_book::MemberId;
-use folkring_server::local::LocalCluster;
-use folkring_server::token::Role;
+use folkring_deployment::local::LocalCluster;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::api::{Api, parse_u64};

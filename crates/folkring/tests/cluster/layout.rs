@@ -1,9 +1,9 @@
 //! The planned load on the command line, and write gateways on real processes.
 
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
 use folkring_protocol::MachineId;
 use folkring_protocol::map::Load;
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::{LocalCluster, LocalClusterOptions};
 use serde_json::Value;
 
 use crate::api::{Api, wait_until};

@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::Fault;
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::local::Fault;
 use serde_json::{Value, json};
 
 use crate::api::{Api, wait_until};

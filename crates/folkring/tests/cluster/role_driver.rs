@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 use std::process::{Child, Stdio};
 
+use folkring_deployment::directory::ClusterDirectory;
 use folkring_role_driver::{RunOptions, StepReport, create_cluster_directory, run_steps};
-use folkring_server::directory::ClusterDirectory;
 
 use crate::api::TIMEOUT;
 use crate::support::*;

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::local::{LocalCluster, LocalClusterOptions};
-use folkring_server::status::{ClusterStatus, fetch_cluster_status};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::fetch_cluster_status;
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
+use folkring_host::status::ClusterStatus;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

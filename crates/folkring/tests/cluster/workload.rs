@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use folkring_client::v1::{self, Outcome};
 use folkring_client::{Client, ClientOptions, Operation};
-use folkring_server::directory::ClusterDirectory;
+use folkring_deployment::directory::ClusterDirectory;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;

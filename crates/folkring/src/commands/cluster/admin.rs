@@ -3,11 +3,10 @@
 use anyhow::{Result, ensure};
 use folkring_book::{SLOT_COUNT, Slot};
 use folkring_client::v1;
+use folkring_deployment::check_addresses;
+use folkring_deployment::local::{LocalCluster, LocalClusterOptions, allocate_addresses};
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::{MachineId, ShardId};
-use folkring_server::deployment::check_addresses;
-use folkring_server::local::{LocalCluster, LocalClusterOptions, allocate_addresses};
-use folkring_server::operator::Operator;
 use serde_json::json;
 
 use super::init::HostOptions;
@@ -65,7 +64,7 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         (&command, globals.require_cluster_directory())
     {
         // Later commands must not authenticate with that machine's certificate.
-        Operator::open(&directory)?.refresh_map()?;
+        directory.open_operator()?.refresh_map()?;
     }
     globals.print_result(&json!({ "map_version": map_version }), || {
         format!("Accepted in map version {map_version}. `folkring cluster status` shows the progress.")
@@ -84,7 +83,7 @@ fn submit_command(command: &AdminCommand, globals: &Globals) -> Result<u64> {
 
 fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
-    let mut operator = Operator::open(&directory)?;
+    let mut operator = directory.open_operator()?;
     operator.refresh_map()?;
     let is_local = operator.map().is_local;
     let existing: Vec<_> = operator.map().machines.values().map(|machine| machine.address.clone()).collect();

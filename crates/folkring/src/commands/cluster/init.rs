@@ -4,11 +4,11 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use folkring_deployment::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
+use folkring_host::bundle::ClusterConfig;
+use folkring_host::files::read_text;
 use folkring_protocol::map::{Load, MachineAddress, Plan};
 use folkring_protocol::topology::{TopologyOptions, estimate_capacity, plan_cluster};
-use folkring_server::bundle::ClusterConfig;
-use folkring_server::deployment::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
-use folkring_server::files::read_text;
 use serde_json::json;
 
 use super::ArchiveOption;

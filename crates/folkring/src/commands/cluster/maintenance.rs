@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::setting_limits::check_settings;
+use folkring_deployment::{RotationStep, restart_machines, rotate_keys};
 use folkring_protocol::MachineId;
-use folkring_server::deployment::{RotationStep, restart_machines, rotate_keys};
-use folkring_server::directory::ClusterDirectory;
-use folkring_server::operator::Operator;
-use folkring_server::setting_limits::check_settings;
 use serde_json::json;
 
 use super::ArchiveOption;
@@ -90,7 +89,7 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
                 "unacknowledged writes that no running node has are dropped, and feed positions can expire; add --confirm"
             );
             let (node_id, generation) =
-                Operator::open(&directory)?.with_long_timeout().accept_surviving_disks()?;
+                directory.open_operator()?.with_long_timeout().accept_surviving_disks()?;
             let result = json!({ "node_ids": [node_id], "log_generation": generation });
             globals.print_result(&result, || {
                 format!("Sequencer {node_id} continues the log in generation {generation}.")

@@ -1,7 +1,9 @@
 //! `folkring cluster start` and `stop`.
 
 use anyhow::{Result, ensure};
-use folkring_server::local::{DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions};
+use folkring_deployment::local::{
+    DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions,
+};
 use serde_json::json;
 
 use super::ArchiveOption;

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use folkring_server::status::{
-    ClusterState, ClusterStatus, MachineStatus, SlotStatus, fetch_cluster_status, format_bytes,
-};
+use folkring_deployment::fetch_cluster_status;
+use folkring_host::status::{ClusterState, ClusterStatus, MachineStatus, SlotStatus, format_bytes};
 
 use crate::connection::run_with_client;
 use crate::display::format_table;

@@ -1,0 +1,39 @@
+//! The explicit first start of a machine.
+//!
+//! A sequencer with an empty disk is either new or has lost its votes and its log. Only the operator knows
+//! which, so founding a cluster is a command that runs once and exits. A flag on the supervisor would stay
+//! in a service file, and a marker in the bundle would be copied again to a replacement disk.
+//!
+//! If the command runs on a replacement disk while no other sequencer answers, the sequencer resumes its old
+//! Raft id with an empty log. That is a rollback to the first start, which the old-disk rule covers.
+
+use anyhow::Result;
+use folkring_book::Revision;
+use folkring_host::bundle::SavedMap;
+use folkring_host::machine::Machine;
+use folkring_host::operator::Operator;
+use folkring_protocol::Role;
+
+/// Lets the sequencer of `machine`, if it has one, found the cluster. Returns false and changes nothing if
+/// the machine has run before or a reachable sequencer shows that the cluster already has state.
+pub fn initialize_machine(machine: &Machine) -> Result<bool> {
+    let map = machine.read_map()?.map;
+    machine.check_membership(&map)?;
+    if map.version > 1 || SavedMap::read(&machine.data_directory).is_ok() || machine.log_directory().exists()
+    {
+        return Ok(false);
+    }
+    if machine.list_nodes(&map).any(|(_, role)| role == Role::Sequencer) {
+        let operator = Operator::new(&machine.bundle, map.clone())?.with_long_timeout();
+        let reports = operator.fetch_reports(map.list_nodes(Role::Sequencer))?;
+        let first_revision = Revision::from_epoch(map.epoch);
+        if reports
+            .values()
+            .any(|report| report.status.role.revision > first_revision || report.status.map_version > 1)
+        {
+            return Ok(false);
+        }
+    }
+    machine.mark_first_start(&map)?;
+    Ok(true)
+}

@@ -1,0 +1,61 @@
+//! Replacing the certificate authority, the machines' certificates and the token key without an outage.
+//!
+//! Every machine must trust a new key before any machine or client uses it, and the old key must be out of
+//! use before it loses trust. Hence three steps; after each, the operator copies the bundle to the hosts
+//! and restarts the cluster. Each step can be repeated after an interruption.
+
+use anyhow::{Result, ensure};
+use folkring_host::files::{read_text, remove_file, write_file};
+use folkring_host::tls::CertificateAuthority;
+use folkring_host::token::generate_key_pair;
+
+use crate::directory::ClusterDirectory;
+
+#[derive(Clone, Copy, Debug)]
+pub enum RotationStep {
+    /// Creates new keys and trusts them beside the old ones.
+    Prepare,
+    /// Signs with the new keys, and reissues the machines' certificates and the admin token.
+    Activate,
+    /// Stops trusting the old keys.
+    Finish,
+}
+
+pub fn rotate_keys(directory: &ClusterDirectory, step: RotationStep) -> Result<()> {
+    let current_authority = CertificateAuthority::from_key_pem(&directory.read_secret("ca.key")?)?;
+    let _lock = directory.acquire_lock()?;
+    let (bundle, mut config) = (directory.get_bundle(), directory.read_config()?);
+    let is_prepared = directory.secret_file("ca.next.key").exists();
+    match step {
+        RotationStep::Prepare if is_prepared => Ok(()),
+        RotationStep::Prepare => {
+            let (authority, token_keys) = (CertificateAuthority::generate()?, generate_key_pair()?);
+            let roots = read_text(&bundle.ca_certificate_file())? + &authority.issue_root_certificate()?;
+            write_file(&bundle.ca_certificate_file(), roots)?;
+            config.token_public_keys.push(token_keys.public_key);
+            bundle.write_config(&config)?;
+            write_file(&directory.secret_file("token.next.key"), token_keys.secret_key)?;
+            write_file(&directory.secret_file("ca.next.key"), authority.to_key_pem())
+        }
+        RotationStep::Activate => {
+            ensure!(is_prepared, "no new keys exist; run `folkring cluster rotate-keys prepare` first");
+            write_file(&directory.secret_file("ca.key"), directory.read_secret("ca.next.key")?)?;
+            write_file(&directory.secret_file("token.key"), directory.read_secret("token.next.key")?)?;
+            let mut operator = directory.open_operator()?;
+            operator.refresh_map()?;
+            directory.issue_certificates(operator.map(), |_| true)?;
+            directory.write_admin_token(operator.map())?;
+            remove_file(&directory.secret_file("ca.next.key"))?;
+            remove_file(&directory.secret_file("token.next.key"))
+        }
+        RotationStep::Finish => {
+            ensure!(
+                !is_prepared,
+                "the new keys are not in use; run `folkring cluster rotate-keys activate` first"
+            );
+            write_file(&bundle.ca_certificate_file(), current_authority.issue_root_certificate()?)?;
+            config.token_public_keys = config.token_public_keys.pop().into_iter().collect();
+            bundle.write_config(&config)
+        }
+    }
+}

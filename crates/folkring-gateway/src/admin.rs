@@ -1,0 +1,94 @@
+//! Calls about the cluster and its callers rather than the book.
+
+use folkring_api::v1;
+use folkring_host::addresses::{format_endpoint, list_endpoints};
+use folkring_host::token::{MAX_SUBJECT_BYTES, decode_expiry};
+use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+
+use crate::Service;
+use crate::auth::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::reads::read_core;
+
+const TOKEN_ID_LENGTH: usize = 32;
+const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+impl Service {
+    pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
+        let map = self.core.view.borrow().map.clone();
+        let [write_endpoints, read_endpoints] =
+            [map.list_write_gateways(), map.list_feed_gateways()].map(|gateways| {
+                gateways.into_iter().map(|gateway| format_endpoint(&self.cluster, &map, gateway)).collect()
+            });
+        Ok(v1::GatewayList {
+            write_endpoints,
+            read_endpoints,
+            endpoints: list_endpoints(&self.cluster, &map),
+            cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
+        })
+    }
+
+    pub async fn get_identity(&self, caller: &Caller, _: v1::GetIdentityRequest) -> ApiResult<v1::Identity> {
+        Ok(caller.describe_identity())
+    }
+
+    pub async fn run_admin_command(
+        &self,
+        caller: &Caller,
+        request: v1::AdminCommand,
+    ) -> ApiResult<v1::AdminResult> {
+        caller.check_admin_access()?;
+        let command = serde_json::from_str(&request.command_json).map_err(|error| {
+            ApiError::invalid_argument(format!(
+                "command_json `{:.80}` is invalid: {error}",
+                request.command_json
+            ))
+        })?;
+        // That command has an effect only while there is no leader to confirm the caller.
+        if command != AdminCommand::AcceptSurvivingDisks {
+            self.confirm_caller(caller).await?;
+        }
+        self.execute_command(command).await
+    }
+
+    pub async fn revoke_token(
+        &self,
+        caller: &Caller,
+        request: v1::RevokeTokenRequest,
+    ) -> ApiResult<v1::AdminResult> {
+        caller.check_admin_access()?;
+        self.confirm_caller(caller).await?;
+        let v1::RevokeTokenRequest { token_id, subject, expires_at } = request;
+        let command = match (token_id.len(), subject.len()) {
+            (TOKEN_ID_LENGTH, 0) if token_id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+                let stated_expiry = expires_at.and_then(|time| time.to_unix_ms()).filter(|time| *time > 0);
+                AdminCommand::RevokeToken {
+                    token_id: token_id.to_ascii_lowercase(),
+                    expires_at: decode_expiry(&token_id).or(stated_expiry).unwrap_or(u64::MAX),
+                }
+            }
+            (0, 1..=MAX_SUBJECT_BYTES) => {
+                let max_revocation_version = self.core.view.borrow().map.get_revocation_version();
+                AdminCommand::RevokeIssuedTokens { subject: subject.into(), max_revocation_version }
+            }
+            _ => {
+                return Err(ApiError::invalid_argument(format!(
+                    "expected either a token_id of {TOKEN_ID_LENGTH} hexadecimal digits or a subject of 1 to \
+                     {MAX_SUBJECT_BYTES} bytes, found token_id \"{token_id:.40}\" and subject \"{subject:.80}\""
+                )));
+            }
+        };
+        self.execute_command(command).await
+    }
+
+    async fn execute_command(&self, command: AdminCommand) -> ApiResult<v1::AdminResult> {
+        read_core!(let ReadResponse::Admin { map_version } = self, ReadRequest::Admin(command));
+        // The command has committed either way. Waiting lets the caller's next request here see its effect.
+        let mut view = self.core.view.clone();
+        let _ =
+            tokio::time::timeout(MAP_ARRIVAL_TIMEOUT, view.wait_for(|view| view.map.version >= map_version))
+                .await;
+        Ok(v1::AdminResult { map_version })
+    }
+}

@@ -1,0 +1,228 @@
+//! Keeps downloads, feed catch-up and large responses from delaying writes and live feeds.
+//!
+//! Both forms of such work pause after each step, as a [`BackgroundBudget`] prescribes:
+//!
+//! - A stream already consists of small steps, and calls [`Background::pace_stream`] between them.
+//! - A large response is converted and serialized by code that cannot await. It runs on a thread of its own, which
+//!   sleeps between steps.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use folkring_api::v1::Reason;
+use folkring_book::Revision;
+use folkring_protocol::background::{BackgroundBudget, OVERDUE_SHARE_FACTOR};
+use folkring_protocol::batch::CommittedBatch;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::Service;
+use crate::error::{ApiError, ApiResult};
+
+/// A response of this size takes well under a millisecond to encode.
+pub const STEP_BYTES: usize = 128 << 10;
+/// The same for the records that are converted to the schema's types, counting each leg and each want.
+const STEP_ROW_COUNT: usize = 2048;
+/// To encrypt and send a byte, and for most bytes to receive it first. The budget corrects an error by the load.
+const CPU_TIME_PER_BYTE: Duration = Duration::from_nanos(5);
+const MAX_THREAD_COUNT: usize = 16;
+/// A third of an ordinary thread's share.
+const THREAD_NICENESS: i32 = 5;
+
+/// A [`BackgroundBudget`] with a real clock.
+struct SharedBudget {
+    budget: Mutex<BackgroundBudget>,
+    load_percent: AtomicU8,
+    origin: Instant,
+}
+
+impl SharedBudget {
+    fn new() -> Self {
+        Self { budget: Mutex::default(), load_percent: AtomicU8::new(0), origin: Instant::now() }
+    }
+
+    fn read_clock(&self) -> folkring_protocol::Instant {
+        folkring_protocol::Instant::default() + self.origin.elapsed()
+    }
+
+    /// Returns the end of the step's pause. A step that cannot have its pause before `deadline` is not charged.
+    fn charge_step(&self, cpu_time: Duration, deadline: Option<Instant>) -> Instant {
+        let mut budget = self.budget.lock();
+        let get_end =
+            |budget: &BackgroundBudget| self.origin + Duration::from_micros(budget.get_next_step_time().0);
+        if deadline.is_none_or(|deadline| get_end(&budget) <= deadline) {
+            budget.charge_step(self.read_clock(), self.load_percent.load(Relaxed), cpu_time);
+        }
+        deadline.into_iter().fold(get_end(&budget), Ord::min)
+    }
+}
+
+pub struct Background {
+    /// Hundreds of streams can wait for their budget, so the threads have another. The load limits their sum.
+    stream_budget: SharedBudget,
+    thread_budget: Arc<SharedBudget>,
+    /// The threads among which the streams are spread.
+    runtime_thread_count: u32,
+    step_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    thread_permits: Arc<Semaphore>,
+}
+
+impl Background {
+    /// Also returns the task that releases one stream's step per scheduler round, so that the event loop never waits
+    /// behind hundreds of them. It is a task rather than a lock, which a stalled stream could hold.
+    pub fn new(worker_thread_count: usize) -> (Self, impl Future<Output = ()>) {
+        let (step_requests, mut receiver) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
+        let release_steps = async move {
+            while let Some(request) = receiver.recv().await {
+                let _ = request.send(());
+                tokio::task::yield_now().await;
+            }
+        };
+        let background = Self {
+            stream_budget: SharedBudget::new(),
+            thread_budget: Arc::new(SharedBudget::new()),
+            runtime_thread_count: worker_thread_count.max(1) as u32,
+            step_requests,
+            thread_permits: Arc::new(Semaphore::new(MAX_THREAD_COUNT)),
+        };
+        (background, release_steps)
+    }
+
+    pub fn observe_batch(&self, batch: &CommittedBatch, load_percent: u8) {
+        for shared in [&self.stream_budget, &self.thread_budget] {
+            shared.load_percent.store(load_percent, Relaxed);
+            shared.budget.lock().observe_batch(shared.read_clock(), batch);
+        }
+    }
+
+    /// Waits until a stream may send `byte_count` bytes that took `encoding_time`, which is `deadline` at the latest.
+    pub async fn pace_stream(&self, byte_count: usize, encoding_time: Duration, deadline: Instant) {
+        let cpu_time = (encoding_time + CPU_TIME_PER_BYTE * byte_count as u32) / self.runtime_thread_count;
+        let end_time = self.stream_budget.charge_step(cpu_time, Some(deadline));
+        if end_time > Instant::now() {
+            sleep_until(end_time).await;
+        }
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.step_requests.send(sender);
+        let _ = receiver.await;
+    }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// Returns the result of `run_step` and its CPU time.
+pub fn measure_step<T>(run_step: impl FnOnce() -> T) -> (T, Duration) {
+    let start_time = read_thread_cpu_time();
+    (run_step(), read_thread_cpu_time().saturating_sub(start_time))
+}
+
+/// Divides the work of a background thread into steps.
+pub struct ThreadPacer {
+    budget: Arc<SharedBudget>,
+    share_factor: u32,
+    charged_cpu_time: Duration,
+}
+
+impl ThreadPacer {
+    fn finish_step(&mut self) {
+        let cpu_time = read_thread_cpu_time().saturating_sub(self.charged_cpu_time);
+        self.charged_cpu_time += cpu_time;
+        std::thread::sleep(self.budget.charge_step(cpu_time / self.share_factor, None) - Instant::now());
+    }
+}
+
+/// A buffer that takes [`STEP_BYTES`] per step. Without a pacer it fails after the first step.
+pub struct PacedBuffer<'a> {
+    pub bytes: Vec<u8>,
+    step_end: usize,
+    pacer: Option<&'a mut ThreadPacer>,
+}
+
+impl<'a> PacedBuffer<'a> {
+    pub fn new(pacer: Option<&'a mut ThreadPacer>) -> Self {
+        Self { bytes: Vec::with_capacity(1024), step_end: STEP_BYTES, pacer }
+    }
+}
+
+impl Write for PacedBuffer<'_> {
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        if self.bytes.len() >= self.step_end {
+            self.pacer.as_mut().ok_or(std::io::ErrorKind::WouldBlock)?.finish_step();
+            self.step_end = self.bytes.len() + STEP_BYTES;
+        }
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Service {
+    /// Runs `job` on a thread with a low priority. `revision` is that of a listing which expires with it.
+    pub async fn run_background_job<T: Send + 'static>(
+        &self,
+        revision: Option<Revision>,
+        job: impl FnOnce(&mut ThreadPacer) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = self.background.thread_permits.clone().acquire_owned().await;
+        let max_age = self.core.view.borrow().settings.revision_retention() / 4;
+        let is_overdue = revision.is_some_and(|revision| self.feed.find_age(revision) > max_age);
+        let mut pacer = ThreadPacer {
+            budget: self.background.thread_budget.clone(),
+            share_factor: if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
+            charged_cpu_time: Duration::ZERO,
+        };
+        let (sender, receiver) = oneshot::channel();
+        let run_thread = move || {
+            // On Linux this affects only the calling thread.
+            let _ = rustix::process::nice(THREAD_NICENESS);
+            let result = job(&mut pacer);
+            pacer.finish_step();
+            drop((sender.send(result), permit));
+        };
+        // A failure drops `sender`.
+        let _ = std::thread::Builder::new().name("gateway-response".into()).spawn(run_thread);
+        receiver
+            .await
+            .map_err(|_| ApiError::new(Reason::Unavailable, "the thread that encodes the response failed"))
+    }
+
+    /// Applies `convert` to each of `records`, in a background job if they have more rows than one step.
+    pub async fn convert_records<Record: Send + 'static, Converted: Send + 'static>(
+        &self,
+        revision: Option<Revision>,
+        records: Vec<Record>,
+        count_rows: fn(&Record) -> usize,
+        convert: impl Fn(Record) -> Converted + Send + 'static,
+    ) -> ApiResult<Vec<Converted>> {
+        if records.iter().map(count_rows).sum::<usize>() <= STEP_ROW_COUNT {
+            return Ok(records.into_iter().map(convert).collect());
+        }
+        let convert_all = move |pacer: &mut ThreadPacer| {
+            let mut row_count = 0;
+            let convert_record = |record| {
+                if row_count >= STEP_ROW_COUNT {
+                    row_count = 0;
+                    pacer.finish_step();
+                }
+                row_count += count_rows(&record);
+                convert(record)
+            };
+            records.into_iter().map(convert_record).collect()
+        };
+        self.run_background_job(revision, convert_all).await
+    }
+}

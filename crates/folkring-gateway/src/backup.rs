@@ -1,0 +1,51 @@
+//! The call through which `folkring backup` reads slots and the log.
+
+use folkring_api::v1;
+use folkring_host::token::get_unix_time_ms;
+use folkring_protocol::codec::encode_value;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanItems, ScanTable};
+use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart, wrap_chunk_in_format_2};
+
+use crate::Service;
+use crate::auth::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::reads::read_core;
+
+impl Service {
+    pub async fn read_backup(
+        &self,
+        caller: &Caller,
+        request: v1::ReadBackupRequest,
+    ) -> ApiResult<v1::BackupData> {
+        caller.check_admin_access()?;
+        let (request, format_version) = postcard::take_from_bytes(&request.request).map_err(|error| {
+            ApiError::invalid_argument(format!("request is not a backup request of this release: {error}"))
+        })?;
+        let data = match request {
+            BackupRequest::Start => {
+                let revision = self.read_revision().await?;
+                let shard_slots = self.core.view.borrow().map.list_representative_slots();
+                encode_value(&BackupStart { revision, shard_slots })
+            }
+            BackupRequest::Page { revision, cursor, end_slot, limit } => {
+                let scan = Scan { table: ScanTable::Backup, cursor, end_slot, limit };
+                let request = ReadRequest::Scan { scan, revision: Some(revision) };
+                read_core!(let ReadResponse::Scan { items: ScanItems::Backup(mut chunks), next_cursor, .. } = self, request);
+                if format_version.is_empty() {
+                    chunks.iter_mut().for_each(|(_, chunk)| *chunk = wrap_chunk_in_format_2(chunk));
+                }
+                encode_value(&BackupPage { chunks, next_cursor })
+            }
+            BackupRequest::Log { after_revision } => {
+                read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
+                encode_value(&batches)
+            }
+            BackupRequest::Completed { age_ms } => {
+                *self.fleets.backup_time.lock() = Some(get_unix_time_ms().saturating_sub(age_ms));
+                Vec::new()
+            }
+        };
+        Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })
+    }
+}

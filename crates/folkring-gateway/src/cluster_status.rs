@@ -1,0 +1,71 @@
+//! The cluster's status as a gateway reports it. Without a leader nobody collects the health reports, so the
+//! gateway then asks the nodes directly, as the command line does.
+
+use std::sync::Arc;
+
+use folkring_api::v1::{self, Reason};
+use folkring_host::machine::Machine;
+use folkring_host::operator::Operator;
+use folkring_host::status::Observation;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::Service;
+use crate::auth::Caller;
+use crate::error::{ApiError, ApiResult};
+
+pub struct StatusProbe {
+    machine: Machine,
+    /// The latest result, and when it was complete. It is locked during a probe, which concurrent requests share.
+    result: Arc<Mutex<Option<(Instant, v1::ClusterStatus)>>>,
+}
+
+impl StatusProbe {
+    pub fn new(machine: Machine) -> Self {
+        Self { machine, result: Arc::default() }
+    }
+}
+
+impl Service {
+    pub async fn get_cluster_status(
+        &self,
+        caller: &Caller,
+        _: v1::GetClusterStatusRequest,
+    ) -> ApiResult<v1::ClusterStatus> {
+        caller.check_monitor_access()?;
+        if let Ok(ReadResponse::ClusterStatus(view)) = self.core.submit_read(ReadRequest::ClusterStatus).await
+            && let Some(leader) = view.leader
+            // A follower can name a leader that this gateway does not reach. Its own view has no reports.
+            && !view.nodes.is_empty()
+        {
+            let map = self.core.view.borrow().map.clone();
+            return Ok(Observation::from_leader(leader, *view).build_status(&self.cluster, &map).into());
+        }
+        self.probe_cluster().await.map_err(|error| {
+            ApiError::new(
+                Reason::Unavailable,
+                format!("no leader answers, and asking the nodes failed: {error:#}"),
+            )
+        })
+    }
+
+    async fn probe_cluster(&self) -> anyhow::Result<v1::ClusterStatus> {
+        let requested_at = Instant::now();
+        let mut result = self.status_probe.result.clone().lock_owned().await;
+        if let Some((_, status)) = result.as_ref().filter(|(completed_at, _)| *completed_at >= requested_at) {
+            return Ok(status.clone());
+        }
+        let (machine, config) = (self.status_probe.machine.clone(), self.cluster.clone());
+        let map = self.core.view.borrow().map.clone();
+        tokio::task::spawn_blocking(move || {
+            let operator = Operator::new(&machine.bundle, map)?;
+            let views = operator.fetch_sequencer_views()?;
+            let observation = Observation::probe_nodes(&operator, views, Some(machine.machine_id))?;
+            let status = v1::ClusterStatus::from(observation.build_status(&config, operator.map()));
+            *result = Some((Instant::now(), status.clone()));
+            Ok(status)
+        })
+        .await?
+    }
+}

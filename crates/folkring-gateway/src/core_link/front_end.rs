@@ -1,0 +1,201 @@
+//! Passes submissions to the core in the node's event loop, and returns each result by its ticket.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use folkring_api::classify_result;
+use folkring_book::{UnixMillis, WriteResult};
+use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
+use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
+use slab::Slab;
+use tokio::sync::{mpsc, watch};
+
+use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
+use crate::feed::LogEvent;
+use crate::metrics::{Metrics, WriteRecorder};
+use crate::result_queue::TaggedResult;
+use crate::statistics::StatisticsLink;
+use crate::tick_feedback::{IntakeDelay, TickSchedule};
+use crate::timing::TimingSampler;
+
+/// The event loop's end of the link.
+pub struct FrontEnd {
+    /// Messages between gateways, which bypass the core.
+    pub statistics: Option<StatisticsLink>,
+    /// Cancels, and everything else.
+    channels: [mpsc::UnboundedReceiver<Submission>; 2],
+    /// Keyed by ticket, without a write's flag. The core answers each ticket exactly once, so keys can be reused.
+    writes: Slab<PendingWrite>,
+    reads: Slab<ReadSender>,
+    /// Consecutive results of one batch, which cross to its stream as one message.
+    unsent_results: Vec<TaggedResult>,
+    unsent_origin: Option<Arc<BatchOrigin>>,
+    log_events: mpsc::UnboundedSender<LogEvent>,
+    view: watch::Sender<CoreView>,
+    log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
+    recorder: WriteRecorder,
+    timing_sampler: TimingSampler,
+    ticks: Arc<TickSchedule>,
+    intake_delay: IntakeDelay,
+}
+
+pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
+    let ((submissions, submission_receiver), (cancels, cancel_receiver)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let (log_events, log_receiver) = mpsc::unbounded_channel();
+    let (view, log_time) = (watch::Sender::default(), watch::Sender::default());
+    let handle = CoreHandle {
+        submissions,
+        cancels,
+        view: view.subscribe(),
+        log_time: log_time.subscribe(),
+        ticks: Arc::default(),
+    };
+    let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
+    let front_end = FrontEnd {
+        statistics: None,
+        channels,
+        writes: Slab::new(),
+        reads: Slab::new(),
+        unsent_results: Vec::new(),
+        unsent_origin: None,
+        log_events,
+        view,
+        log_time,
+        recorder,
+        timing_sampler: TimingSampler::default(),
+        ticks: handle.ticks.clone(),
+        intake_delay: IntakeDelay::default(),
+    };
+    (front_end, handle, log_receiver)
+}
+
+impl FrontEnd {
+    /// Submits waiting requests to the core, and arranges for `task` to be woken when more arrive.
+    pub fn poll_input(
+        &mut self,
+        task: &mut std::task::Context<'_>,
+        core: &mut Gateway,
+        context: &mut Context,
+    ) {
+        self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
+        for channel_index in 0..self.channels.len() {
+            let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
+            while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
+                self.submit_to_core(submission, core, context);
+                if self.writes.len() + self.reads.len() >= max_pending_count {
+                    task.waker().wake_by_ref();
+                    break;
+                }
+            }
+        }
+    }
+
+    fn submit_to_core(&mut self, submission: Submission, core: &mut Gateway, context: &mut Context) {
+        match submission {
+            Submission::Write(write, pending) => {
+                core.submit_write(context, (self.writes.insert(pending) as u64) << 1, write)
+            }
+            Submission::Batch(writes, permit) => {
+                self.intake_delay.record_delay(permit.group.message.arrival_time.elapsed());
+                core.prefetch_batch(&writes);
+                for (write, pending) in writes.into_writes() {
+                    core.submit_write(
+                        context,
+                        (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG,
+                        write,
+                    );
+                }
+            }
+            Submission::Read(request, sender) => {
+                core.submit_read(context, self.reads.insert(sender) as u64, request)
+            }
+            Submission::PageRead { key, is_shared, sender } => {
+                core.submit_page_read(context, self.reads.insert(sender) as u64, key, is_shared)
+            }
+            Submission::Counters(sender) => {
+                core.publish_counters(context);
+                let _ = sender.send(context.counters().clone().into_iter().collect());
+            }
+        }
+    }
+
+    /// Call it after each poll of the core. A failed send means that the client has disconnected.
+    pub fn drain_output(&mut self, core: &mut Gateway, context: &mut Context) {
+        core.feed_count = self.recorder.metrics.feed_stream_count.get() as u64;
+        let is_ready = core.is_ready(context);
+        self.view.send_if_modified(|view| {
+            let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());
+            if has_changed {
+                *view = CoreView { map: context.map().clone(), settings: context.settings.clone(), is_ready };
+            }
+            has_changed
+        });
+        let now = Instant::now();
+        for output in core.drain_outputs() {
+            match output {
+                GatewayOutput::Write { ticket, result, stage_times } => {
+                    self.complete_write(ticket, result, stage_times, now)
+                }
+
+                GatewayOutput::Read { ticket, result } => {
+                    drop(self.reads.remove(ticket as usize).send(result))
+                }
+                GatewayOutput::Batch(batch, summary) => {
+                    self.log_time.send_replace((batch.log_time > 0).then_some((batch.log_time, now)));
+                    drop(self.log_events.send(LogEvent::Batch {
+                        batch,
+                        summary,
+                        load_percent: context.load_percent,
+                    }))
+                }
+                GatewayOutput::FeedStarted(revision) => {
+                    drop(self.log_events.send(LogEvent::Started(revision)))
+                }
+            }
+        }
+        self.send_results();
+    }
+
+    fn send_results(&mut self) {
+        if let Some(origin) = self.unsent_origin.take() {
+            // Another core has last read the new list's memory. One copy overlaps those cache misses, whereas each atomic
+            // counter in `complete_write` would wait for the stores before it.
+            let mut results = Vec::with_capacity(self.unsent_results.len());
+            results.append(&mut self.unsent_results);
+            origin.results.send_results(results);
+        }
+    }
+
+    fn complete_write(
+        &mut self,
+        ticket: u64,
+        result: WriteResult,
+        mut stage_times: StageTimes,
+        now: Instant,
+    ) {
+        let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize >> 1);
+        let (outcome, reason) = classify_result(&result);
+        let latency = now - arrival_time;
+        self.recorder.record_result(kind, outcome, reason, latency);
+        stage_times.assign_remainder(Stage::Admission, latency);
+        self.timing_sampler.log_if_slow(now, latency, (kind, outcome), &stage_times);
+        match reply {
+            Reply::Unary { fleet, result: sender } => {
+                fleet.record_result(kind, reason, &result, latency);
+                let _ = sender.send((result, stage_times));
+            }
+            Reply::Stream { origin, tag } => {
+                origin.fleet.record_result(kind, reason, &result, latency);
+                let stage_times = self.timing_sampler.select_result(&result).then(|| Box::new(stage_times));
+                if self.unsent_origin.as_ref().is_none_or(|other| !Arc::ptr_eq(other, &origin)) {
+                    self.send_results();
+                    self.unsent_origin = Some(origin);
+                }
+                self.unsent_results.push((tag, result, stage_times));
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The only path between connection tasks and the gateway core.
+//!
+//! Tasks send whole batches through one channel, and cancels through another. The node's event loop calls
+//! [`FrontEnd::poll_input`], polls the core, and calls [`FrontEnd::drain_output`], which
+//! routes each result back by its ticket.
+
+mod front_end;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use folkring_api::v1::Reason;
+use folkring_book::{UnixMillis, UnknownCause, WriteResult};
+use folkring_protocol::gateway::{
+    PageKey, PreparedBatch, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
+};
+use folkring_protocol::{ClusterMap, Settings, StageTimes};
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::front_end::{FrontEnd, create_link};
+use crate::error::{ApiError, ApiResult};
+use crate::fleets::Fleet;
+use crate::intake::{SubmissionPermit, WriteGroup};
+use crate::metrics::OperationKind;
+use crate::result_queue::ResultSender;
+use crate::tick_feedback::TickSchedule;
+
+/// What the core knows about the cluster.
+#[derive(Clone, Default)]
+pub struct CoreView {
+    pub map: Arc<ClusterMap>,
+    pub settings: Arc<Settings>,
+    pub is_ready: bool,
+}
+
+pub struct Write {
+    pub prepared: PreparedWrite,
+    pub kind: OperationKind,
+}
+
+type ReadSender = oneshot::Sender<Result<ReadResponse, ReadError>>;
+
+struct BatchOrigin {
+    fleet: Arc<Fleet>,
+    results: ResultSender,
+}
+
+enum Reply {
+    Unary { fleet: Arc<Fleet>, result: oneshot::Sender<(WriteResult, StageTimes)> },
+    Stream { origin: Arc<BatchOrigin>, tag: u64 },
+}
+
+struct PendingWrite {
+    reply: Reply,
+    kind: OperationKind,
+    arrival_time: Instant,
+}
+
+#[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
+enum Submission {
+    Write(PreparedWrite, PendingWrite),
+    Batch(PreparedBatch<PendingWrite>, SubmissionPermit),
+    Read(ReadRequest, ReadSender),
+    PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
+    Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
+}
+
+/// The tasks' end of the link.
+pub struct CoreHandle {
+    submissions: mpsc::UnboundedSender<Submission>,
+    cancels: mpsc::UnboundedSender<Submission>,
+    pub view: watch::Receiver<CoreView>,
+    /// The time of the last log entry, and when that entry arrived.
+    log_time: watch::Receiver<Option<(UnixMillis, Instant)>>,
+    pub ticks: Arc<TickSchedule>,
+}
+
+/// The valid writes of one [`WriteGroup`].
+pub struct Batch {
+    writes: PreparedBatch<PendingWrite>,
+    origin: Arc<BatchOrigin>,
+    arrival_time: Instant,
+}
+
+impl Batch {
+    pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
+        let origin = Arc::new(BatchOrigin { fleet, results });
+        Self {
+            writes: PreparedBatch::with_capacity(group.writes.len()),
+            origin,
+            arrival_time: group.message.arrival_time,
+        }
+    }
+
+    pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
+        let reply = Reply::Stream { origin: self.origin.clone(), tag };
+        self.writes.push_write(prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time });
+    }
+}
+
+impl CoreHandle {
+    /// Does not depend on this machine's wall clock. `None` before the first log entry.
+    pub fn estimate_log_time(&self) -> Option<UnixMillis> {
+        let (log_time, received_at) = (*self.log_time.borrow())?;
+        Some(log_time + received_at.elapsed().as_millis() as u64)
+    }
+
+    pub async fn submit_write(
+        &self,
+        fleet: Arc<Fleet>,
+        Write { prepared, kind }: Write,
+    ) -> (WriteResult, StageTimes) {
+        let channel = self.select_channel(prepared.get_class());
+        let create_submission = |result| {
+            let reply = Reply::Unary { fleet, result };
+            Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
+        };
+        call_core(channel, create_submission)
+            .await
+            .unwrap_or((WriteResult::Unknown(UnknownCause::Timeout), StageTimes::default()))
+    }
+
+    pub fn submit_batch(&self, batch: Batch, permit: SubmissionPermit) -> ApiResult<()> {
+        let channel = self.select_channel(permit.group.class);
+        channel.send(Submission::Batch(batch.writes, permit)).map_err(|_| ReadError::Unavailable.into())
+    }
+
+    pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {
+        let result = call_core(&self.submissions, |sender| Submission::Read(request, sender)).await;
+        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
+    }
+
+    pub async fn submit_page_read(&self, key: PageKey, is_shared: bool) -> ApiResult<ReadResponse> {
+        let result =
+            call_core(&self.submissions, |sender| Submission::PageRead { key, is_shared, sender }).await;
+        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
+    }
+
+    pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
+        call_core(&self.submissions, Submission::Counters).await.unwrap_or_default()
+    }
+
+    fn select_channel(&self, class: WriteClass) -> &mpsc::UnboundedSender<Submission> {
+        if class == WriteClass::Cancel { &self.cancels } else { &self.submissions }
+    }
+}
+
+/// The receiver fails if the node is stopping.
+fn call_core<T>(
+    channel: &mpsc::UnboundedSender<Submission>,
+    create_submission: impl FnOnce(oneshot::Sender<T>) -> Submission,
+) -> oneshot::Receiver<T> {
+    let (sender, receiver) = oneshot::channel();
+    let _ = channel.send(create_submission(sender));
+    receiver
+}
+
+impl From<ReadError> for ApiError {
+    fn from(error: ReadError) -> Self {
+        let reason = match error {
+            ReadError::RevisionExpired { .. } => Reason::RevisionExpired,
+            ReadError::FutureRevision { .. } => Reason::FutureVersion,
+            ReadError::Overloaded => Reason::Overloaded,
+            ReadError::Unavailable | ReadError::ArchiveUnavailable(_) => Reason::Unavailable,
+            ReadError::InvalidCommand(_) => Reason::InvalidArgument,
+        };
+        Self::new(reason, error.to_string())
+    }
+}

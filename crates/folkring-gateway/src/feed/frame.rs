@@ -1,0 +1,214 @@
+//! A run of whole transactions, encoded once for all subscribers, or never if there is none.
+
+use std::io::Write;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use folkring_api::columns::{Encoder, decode_changes};
+use folkring_api::{ChangeEvent, v1};
+use folkring_book::{OfferChange, Revision, UnixMillis};
+use folkring_protocol::batch::{CommittedBatch, Transaction};
+use prost::Message;
+
+use crate::error::ApiError;
+use crate::goods_filter::GoodsFilter;
+use crate::grpc_framing::{HEADER_BYTES, encode_message};
+use crate::visibility::{Encodings, Visibility};
+
+/// Keeps a frame below the 4 MiB that gRPC clients accept by default.
+const MAX_FRAME_ROW_COUNT: usize = 8192;
+/// The same for a frame whose encoding is deferred, measured in the log's encoding.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FeedFormat {
+    Grpc,
+    ServerSentEvents,
+}
+
+/// Framed `FeedFrame` messages.
+enum Messages {
+    Encoded(Encodings),
+    Deferred(Box<(CommittedBatch, OnceLock<Encodings>)>),
+}
+
+/// The changes in (`after_revision`, `last_revision`].
+pub struct Frame {
+    pub after_revision: Revision,
+    pub last_revision: Revision,
+    messages: Messages,
+}
+
+impl Frame {
+    fn new(after_revision: Revision, last_revision: Revision, messages: Messages) -> Self {
+        Self { after_revision, last_revision, messages }
+    }
+
+    /// Returns a frame that its first reader encodes, unless `batch` is empty or too large for one frame.
+    pub fn create_deferred(batch: &CommittedBatch) -> Option<Self> {
+        (1..=MAX_DEFERRED_BYTES).contains(&batch.transactions.len()).then(|| {
+            let messages = Messages::Deferred(Box::new((batch.clone(), OnceLock::new())));
+            Self::new(batch.previous.revision, batch.position.revision, messages)
+        })
+    }
+
+    fn get_message(&self, visibility: Visibility) -> Bytes {
+        let (batch, encodings) = match &self.messages {
+            Messages::Encoded(encodings) => return encodings.get(visibility),
+            Messages::Deferred(deferred) => &**deferred,
+        };
+        let encode_batch = || {
+            let mut builder = FrameBuilder::new(self.after_revision);
+            batch.visit_transactions(|transaction| builder.push_transaction(transaction, batch.log_time));
+            builder.take_messages()
+        };
+        encodings.get_or_init(encode_batch).get(visibility)
+    }
+
+    pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
+        match format {
+            FeedFormat::Grpc => self.get_message(visibility),
+            FeedFormat::ServerSentEvents => self.encode_events(visibility, true),
+        }
+    }
+
+    /// Constant, so it omits the later encoding of a deferred frame.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.messages {
+                Messages::Encoded(encodings) => encodings.count_bytes(),
+                Messages::Deferred(deferred) => size_of_val(&deferred.1) + deferred.0.count_bytes(),
+            }
+    }
+
+    /// Returns the frame's commit time and changes.
+    pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
+        let message = v1::FeedFrame::decode(self.get_message(visibility).slice(HEADER_BYTES..))
+            .expect("the builder encoded it");
+        (message.committed_at_ms, decode_changes(&message.columns).expect("the builder encoded it"))
+    }
+
+    /// Returns the part after `revision`, for a subscriber that starts inside this frame.
+    pub fn split_after(&self, revision: Revision) -> Self {
+        self.select_changes(revision, |change| get_version(change) > revision)
+    }
+
+    /// Like [`Self::encode`], but without the changes that `filter` excludes, and without events that this empties.
+    pub fn encode_filtered(&self, format: FeedFormat, visibility: Visibility, filter: &GoodsFilter) -> Bytes {
+        let frame = self.select_changes(self.after_revision, |change| filter.includes_change(change));
+        match format {
+            FeedFormat::Grpc => frame.get_message(visibility),
+            FeedFormat::ServerSentEvents => frame.encode_events(visibility, false),
+        }
+    }
+
+    /// Returns a frame that starts after `revision`.
+    fn select_changes(&self, revision: Revision, is_selected: impl Fn(&OfferChange) -> bool) -> Self {
+        let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
+        let mut builder = FrameBuilder {
+            last_revision: self.last_revision,
+            committed_at_ms,
+            ..FrameBuilder::new(revision)
+        };
+        changes
+            .iter()
+            .filter(|change| is_selected(change))
+            .for_each(|change| builder.encoder.push_change(change));
+        builder.take_frame()
+    }
+
+    /// Encodes one event per transaction, or a progress event if the frame has none. The last event is always included.
+    fn encode_events(&self, visibility: Visibility, includes_empty_events: bool) -> Bytes {
+        let (_, changes) = self.decode_changes(visibility);
+        let mut text = Vec::with_capacity(64 + 256 * changes.len());
+        let mut changes = changes.iter().peekable();
+        for revision in self.after_revision.next().min(self.last_revision).0..=self.last_revision.0 {
+            let offers = std::iter::from_fn(|| changes.next_if(|change| get_version(change).0 == revision));
+            let event = ChangeEvent { revision: Revision(revision), offers: offers.collect() };
+            if includes_empty_events || !event.offers.is_empty() || revision == self.last_revision.0 {
+                write_event(&mut text, format_args!("id: {revision}"), &event);
+            }
+        }
+        text.into_boxed_slice().into()
+    }
+}
+
+fn get_version(change: &OfferChange) -> Revision {
+    match change {
+        OfferChange::Whole(offer) => offer.version,
+        OfferChange::Progress { version, .. } => *version,
+    }
+}
+
+fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
+    write!(text, "{first_line}\ndata: ").expect("writing to a Vec cannot fail");
+    serde_json::to_writer(&mut *text, data).expect("events hold only valid enum values and times");
+    text.extend(b"\n\n");
+}
+
+pub fn encode_error_event(error: &ApiError) -> Bytes {
+    let mut text = Vec::new();
+    write_event(&mut text, format_args!("event: error"), &error.to_write_result());
+    text.into()
+}
+
+pub struct FrameBuilder {
+    after_revision: Revision,
+    last_revision: Revision,
+    committed_at_ms: UnixMillis,
+    encoder: Encoder,
+}
+
+impl FrameBuilder {
+    pub fn new(after_revision: Revision) -> Self {
+        Self {
+            after_revision,
+            last_revision: after_revision,
+            committed_at_ms: 0,
+            encoder: Encoder::default(),
+        }
+    }
+
+    pub fn has_transactions(&self) -> bool {
+        self.last_revision > self.after_revision
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.encoder.count_rows()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.count_rows() >= MAX_FRAME_ROW_COUNT
+    }
+
+    /// Ignores a transaction at or before the builder's position.
+    pub fn push_transaction(&mut self, transaction: &Transaction, log_time: UnixMillis) {
+        if transaction.revision <= self.last_revision {
+            return;
+        }
+        if !self.has_transactions() {
+            self.committed_at_ms = log_time;
+        }
+        self.last_revision = transaction.revision;
+        transaction.encode_changes(&mut self.encoder);
+    }
+
+    /// The builder continues after the returned frame.
+    pub fn take_frame(&mut self) -> Frame {
+        Frame::new(self.after_revision, self.last_revision, Messages::Encoded(self.take_messages()))
+    }
+
+    fn take_messages(&mut self) -> Encodings {
+        let after_revision = std::mem::replace(&mut self.after_revision, self.last_revision);
+        let header = v1::FeedFrame {
+            after_revision: after_revision.0,
+            last_revision: self.last_revision.0,
+            change_count: self.encoder.count_entries() as u32,
+            committed_at_ms: std::mem::take(&mut self.committed_at_ms),
+            columns: Bytes::new(),
+        };
+        Encodings::take_from(&mut self.encoder, |columns| {
+            encode_message(&v1::FeedFrame { columns, ..header })
+        })
+    }
+}

@@ -1,0 +1,234 @@
+//! One subscriber's position, and where its next frame comes from.
+//!
+//! Catching up is [background work](crate::background), but pacing never slows it below twice the rate
+//! of the log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use async_stream::try_stream;
+use bytes::Bytes;
+use folkring_api::v1::{self, Reason};
+use folkring_book::{Revision, UnixMillis};
+use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use futures::Stream;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::frame::{FeedFormat, Frame, FrameBuilder};
+use super::ring::{Lookup, Ring};
+use crate::Service;
+use crate::auth::Caller;
+use crate::background::measure_step;
+use crate::error::{ApiError, ApiResult};
+use crate::goods_filter::GoodsFilter;
+use crate::metrics::GaugeGuard;
+use crate::reads::read_core;
+use crate::visibility::Visibility;
+
+/// A subscriber that is further behind than this is catching up.
+const MAX_LIVE_LAG: Duration = Duration::from_secs(1);
+/// Encoding a frame of this size as server-sent events is one step.
+const MAX_BACKLOG_FRAME_ROW_COUNT: usize = 1024;
+
+struct Subscription {
+    service: Arc<Service>,
+    ring: watch::Receiver<Ring>,
+    position: Revision,
+    /// Frames read from the log that follow `position`, each with the log time of its last entry.
+    backlog: VecDeque<(Frame, UnixMillis)>,
+    /// The age of the last frame when it was read.
+    lag: Duration,
+    /// While the subscriber is catching up: the time by which pacing must have let it become current.
+    catch_up_deadline: Option<Instant>,
+    heartbeat_count: u64,
+    max_disconnected_heartbeat_count: u32,
+}
+
+impl Service {
+    /// Fails before the first frame if the position has expired or is in the future.
+    pub async fn stream_feed(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        request: v1::StreamFeedRequest,
+        format: FeedFormat,
+    ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
+        caller.check_book_access()?;
+        let filter = GoodsFilter::parse(&request.goods)?;
+        let guards =
+            (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.feed_stream_count));
+        let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        let mut subscription =
+            Subscription::open(self.clone(), request.after_revision.map(Revision), format).await?;
+        self.authenticator.check_validity(&caller)?;
+        let reported_position = caller.fleet.track_feed_position(subscription.position);
+        Ok(try_stream! {
+            let _guards = guards;
+            if format == FeedFormat::Grpc {
+                yield subscription.create_progress_frame().encode(format, visibility);
+            }
+            loop {
+                let frame = subscription.read_frame().await?;
+                let encode_frame = || match (&filter, format) {
+                    (Some(filter), _) => frame.encode_filtered(format, visibility, filter),
+                    (None, FeedFormat::Grpc) => frame.encode(format, visibility),
+                    (None, _) => self.feed.event_cache.lock().get_or_encode(&frame, visibility),
+                };
+                let bytes = subscription.pace_frame(encode_frame).await;
+                self.authenticator.check_validity(&caller)?;
+                reported_position.store(frame.last_revision.0, Relaxed);
+                yield bytes;
+            }
+        })
+    }
+}
+
+impl Subscription {
+    async fn open(
+        service: Arc<Service>,
+        after_revision: Option<Revision>,
+        format: FeedFormat,
+    ) -> ApiResult<Self> {
+        let position = match after_revision {
+            Some(revision) => revision,
+            None => service.read_revision().await?,
+        };
+        let ring = service.feed.ring.subscribe();
+        let heartbeat_count = ring.borrow().heartbeat_count;
+        // gRPC clients switch to another gateway. An event source can only wait for this one.
+        let max_disconnected_heartbeat_count = if format == FeedFormat::Grpc { 1 } else { 15 };
+        let mut subscription = Self {
+            service,
+            ring,
+            position,
+            backlog: VecDeque::new(),
+            lag: Duration::ZERO,
+            catch_up_deadline: None,
+            heartbeat_count,
+            max_disconnected_heartbeat_count,
+        };
+        let lookup = subscription.ring.borrow().find_frame_after(position);
+        if after_revision.is_some() && matches!(lookup, Lookup::TooOld | Lookup::TooNew) {
+            subscription.read_log().await?;
+        }
+        Ok(subscription)
+    }
+
+    /// Encodes the frame that was read last, and waits until it may be sent.
+    async fn pace_frame(&mut self, encode_frame: impl FnOnce() -> Bytes) -> Bytes {
+        if self.lag <= MAX_LIVE_LAG {
+            self.catch_up_deadline = None;
+            self.service.feed.write_count.fetch_add(1, Relaxed);
+            return encode_frame();
+        }
+        // At twice the rate of the log, catching up takes as long as the lag.
+        let (now, remaining_time) = (Instant::now(), self.lag);
+        // A subscriber that stops reading for a while gains no right to an unpaced burst.
+        let earliest_deadline = now + remaining_time.saturating_sub(MAX_LIVE_LAG);
+        let deadline =
+            self.catch_up_deadline.map_or(now + remaining_time, |time| time.max(earliest_deadline));
+        self.catch_up_deadline = Some(deadline);
+        let (bytes, encoding_time) = measure_step(encode_frame);
+        let frame_deadline = now + (deadline - now).saturating_sub(remaining_time).min(MAX_LIVE_LAG);
+        self.service.background.pace_stream(bytes.len(), encoding_time, frame_deadline).await;
+        bytes
+    }
+
+    async fn read_frame(&mut self) -> ApiResult<Arc<Frame>> {
+        self.lag = Duration::ZERO;
+        let frame = loop {
+            if let Some(frame) = self.find_frame().await? {
+                break frame;
+            }
+            if self.take_heartbeat()? {
+                break Arc::new(self.create_progress_frame());
+            }
+            self.ring.changed().await.expect("the service owns the sender");
+        };
+        assert_eq!(frame.after_revision, self.position, "the feed must have no gap");
+        self.position = frame.last_revision;
+        Ok(frame)
+    }
+
+    async fn find_frame(&mut self) -> ApiResult<Option<Arc<Frame>>> {
+        if self.backlog.is_empty() {
+            let lookup = self.ring.borrow_and_update().find_frame_after(self.position);
+            match lookup {
+                Lookup::Frame { frame, added_at } => {
+                    self.lag = added_at.elapsed();
+                    let is_whole = frame.after_revision == self.position;
+                    return Ok(Some(if is_whole {
+                        frame
+                    } else {
+                        Arc::new(frame.split_after(self.position))
+                    }));
+                }
+                Lookup::Current | Lookup::TooNew => return Ok(None),
+                Lookup::TooOld => self.read_log().await.map_err(describe_lag_error)?,
+            }
+        }
+        let Some((frame, log_time)) = self.backlog.pop_front() else { return Ok(None) };
+        let current_log_time = self.service.core.estimate_log_time().unwrap_or(log_time);
+        self.lag = Duration::from_millis(current_log_time.saturating_sub(log_time));
+        Ok(Some(Arc::new(frame)))
+    }
+
+    /// Returns whether a heartbeat has occurred since the last call.
+    fn take_heartbeat(&mut self) -> ApiResult<bool> {
+        let ring = self.ring.borrow();
+        let is_new =
+            std::mem::replace(&mut self.heartbeat_count, ring.heartbeat_count) != ring.heartbeat_count;
+        if is_new && ring.disconnected_heartbeat_count >= self.max_disconnected_heartbeat_count {
+            let message =
+                format!("the gateway does not receive the log; resume with after_revision {}", self.position);
+            return Err(ApiError::new(Reason::Unavailable, message));
+        }
+        Ok(is_new)
+    }
+
+    fn create_progress_frame(&self) -> Frame {
+        FrameBuilder::new(self.position).take_frame()
+    }
+
+    async fn read_log(&mut self) -> ApiResult<()> {
+        let _permit = self.service.feed.log_read_permits.acquire().await;
+        read_core!(let ReadResponse::Log(batches) = self.service, ReadRequest::Log { after_revision: self.position });
+        self.service.metrics.feed_log_read_count.inc();
+        self.backlog = build_frames(self.position, &batches).await;
+        Ok(())
+    }
+}
+
+async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> VecDeque<(Frame, UnixMillis)> {
+    assert!(
+        batches.first().is_none_or(|batch| batch.previous.revision <= after_revision),
+        "the log must have no gap"
+    );
+    let (mut builder, mut frames) = (FrameBuilder::new(after_revision), VecDeque::new());
+    for batch in batches {
+        for transaction in batch.decode_transactions() {
+            builder.push_transaction(&transaction, batch.log_time);
+            if builder.count_rows() >= MAX_BACKLOG_FRAME_ROW_COUNT {
+                frames.push_back((builder.take_frame(), batch.log_time));
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+    if let Some(batch) = batches.last().filter(|_| builder.has_transactions()) {
+        frames.push_back((builder.take_frame(), batch.log_time));
+    }
+    frames
+}
+
+fn describe_lag_error(error: ApiError) -> ApiError {
+    if error.reason != Reason::RevisionExpired {
+        return error;
+    }
+    ApiError::new(
+        Reason::RevisionExpired,
+        format!("the subscriber reads too slowly: {}; download a new snapshot", error.message),
+    )
+}

@@ -1,0 +1,169 @@
+//! Accepts client connections, bounds what each may hold, and routes each request to gRPC or HTTP/JSON.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header;
+use folkring_host::transport::shaping::shape_client_socket;
+use folkring_host::transport::{limit_unsent_bytes, select_congestion_control};
+use futures::FutureExt;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use rustls::ServerConnection;
+use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use crate::metrics::GaugeGuard;
+use crate::parse_errors::JsonErrorSocket;
+use crate::{Service, grpc, http};
+
+/// Further connections are closed at once.
+const MAX_CONNECTION_COUNT: usize = 10_000;
+const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+pub const MAX_HEADER_BYTES: u32 = 128 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that presents no valid token within this time is closed.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds an idle HTTP/1.1 connection together with the headers of its next request.
+const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Both the interval and the timeout of HTTP/2 pings, which detect a client that lost power.
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// The time for a client to read what remains in the pipe of a closed connection.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Each write ends in a short packet, so the frames of one log entry should need only one.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const PIPE_BYTES: usize = 256 << 10;
+
+struct Server {
+    service: Arc<Service>,
+    http_router: axum::Router,
+    grpc_router: Arc<grpc::Router>,
+    builder: auto::Builder<TokioExecutor>,
+}
+
+pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>, service: Arc<Service>) {
+    let server = Arc::new(Server {
+        http_router: http::create_router(service.clone()),
+        grpc_router: Arc::new(grpc::Router::new(service.clone())),
+        builder: create_connection_builder(),
+        service,
+    });
+    let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let Ok(permit) = connection_permits.clone().try_acquire_owned() else { continue };
+        if socket.set_nodelay(true).is_err() {
+            continue;
+        }
+        select_congestion_control(&socket);
+        limit_unsent_bytes(&socket);
+        let (server, tls) = (server.clone(), tls.clone());
+        tokio::spawn(async move {
+            let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));
+            let raise_limit =
+                |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+            match tls {
+                None => server.serve_connection(shape_client_socket(socket)).await,
+                Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await {
+                    Ok(Ok(socket)) => server.serve_with_merged_writes(socket).await,
+                    Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
+                    Err(_) => tracing::debug!("a client's TLS handshake timed out"),
+                },
+            }
+        });
+    }
+}
+
+fn create_connection_builder() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HTTP1_IDLE_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .auto_date_header(false)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_INTERVAL)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_frame_size(256 << 10)
+        .initial_stream_window_size(1 << 20)
+        .initial_connection_window_size(4 << 20);
+    builder
+}
+
+impl Server {
+    /// The HTTP/2 library writes each data frame of 256 bytes or more by itself, and a packet to another machine
+    /// costs far more than a copy. So it writes to a pipe, from which all that has accumulated is sent together.
+    async fn serve_with_merged_writes(self: &Arc<Self>, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
+        let (server_end, mut socket_end) = duplex(PIPE_BYTES);
+        let copy = copy_bidirectional_with_sizes(
+            &mut socket,
+            &mut socket_end,
+            READ_BUFFER_BYTES,
+            WRITE_BUFFER_BYTES,
+        );
+        let mut copy = pin!(copy);
+        tokio::select! {
+            biased;
+            () = self.serve_connection(server_end) => drop(timeout(CLOSE_TIMEOUT, copy).await),
+            _ = &mut copy => {}
+        }
+    }
+
+    async fn serve_connection(
+        self: &Arc<Self>,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) {
+        let is_authenticated = AtomicBool::new(false);
+        let handler = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
+            let mut request = request.map(Body::new);
+            let caller = self.service.authenticator.authenticate_request(request.headers());
+            if caller.is_ok() {
+                is_authenticated.store(true, Ordering::Relaxed);
+            }
+            let content_type = request.headers().get(header::CONTENT_TYPE);
+            if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc")) {
+                self.grpc_router.clone().route_call(request, caller).map(Ok::<_, Infallible>).left_future()
+            } else {
+                request.extensions_mut().insert(caller);
+                self.http_router.clone().oneshot(request).right_future()
+            }
+        });
+        let mut connection =
+            pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));
+        let result = match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
+            Ok(result) => result,
+            Err(_) if is_authenticated.load(Ordering::Relaxed) => connection.await,
+            Err(_) => {
+                connection.as_mut().graceful_shutdown();
+                timeout(HANDSHAKE_TIMEOUT, connection).await.unwrap_or(Ok(()))
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "a client connection failed");
+        }
+    }
+}

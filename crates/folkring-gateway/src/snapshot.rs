@@ -1,0 +1,222 @@
+//! Streams the book at one revision without disturbing clearing, also when every fleet asks at once.
+//!
+//! - Shards encode the chunks, and the core shares them between downloads at one revision, also across gateways.
+//! - Downloads that accept any recent revision therefore wait for a shared one. Every gateway derives the same
+//!   revisions from the log's timestamps, without a message.
+//! - Sending is [background work](crate::background), with a deadline.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_stream::try_stream;
+use bytes::Bytes;
+use folkring_api::v1;
+use folkring_book::{Revision, SLOT_COUNT, Slot};
+use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
+use folkring_protocol::query::{ColumnChunk, Scan, ScanItems, ScanTable};
+use futures::{Stream, StreamExt, stream};
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use crate::Service;
+use crate::auth::Caller;
+use crate::background::measure_step;
+use crate::error::{ApiError, ApiResult};
+use crate::goods_filter::GoodsFilter;
+use crate::grpc_framing::encode_header;
+use crate::metrics::GaugeGuard;
+use crate::visibility::Visibility;
+
+const SLOTS_PER_RANGE: u32 = 8;
+const RANGE_COUNT: u32 = SLOT_COUNT as u32 / SLOTS_PER_RANGE;
+/// Coprime to `RANGE_COUNT`. Consecutive reads are this far apart, so they go to different shards.
+const RANGE_STRIDE: u32 = 197;
+/// Each gateway starts up to this many ranges into the order. Otherwise all request a page from its owner at once,
+/// and with a high bound the pages in flight would wait at the shards until their requests time out.
+const MAX_RANGE_OFFSET: u32 = 16;
+const OFFERS_PER_PAGE: u32 = 16_384;
+const MAX_CONCURRENT_RANGES: usize = 6;
+const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
+/// An idle log yields no shared revision, so after this time a download reads the current one.
+const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
+/// Pacing never makes a download take longer than this, because its revision expires.
+const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
+const COLUMNS_FIELD_NUMBER: u32 = 3;
+
+pub struct Snapshots {
+    /// The newest shared revision, and the time until which downloads may start at it.
+    shared_revision: watch::Sender<(Revision, Instant)>,
+    /// The last batch's `log_time`, in units of `SHARED_REVISION_INTERVAL`.
+    interval_index: AtomicU64,
+    range_offset: u32,
+}
+
+impl Default for Snapshots {
+    fn default() -> Self {
+        Self {
+            shared_revision: watch::Sender::new((Revision(0), Instant::now())),
+            interval_index: AtomicU64::new(0),
+            range_offset: rand::random_range(0..MAX_RANGE_OFFSET),
+        }
+    }
+}
+
+impl Snapshots {
+    /// Shares the revision of the first batch of each interval.
+    pub fn observe_batch(&self, batch: &CommittedBatch) {
+        let interval_index = batch.log_time / SHARED_REVISION_INTERVAL.as_millis() as u64;
+        if self.interval_index.swap(interval_index, Relaxed) != interval_index {
+            self.share_revision(batch.position.revision);
+        }
+    }
+
+    fn share_revision(&self, revision: Revision) {
+        self.shared_revision.send_replace((revision, Instant::now() + SHARED_REVISION_INTERVAL));
+    }
+
+    async fn wait_for_shared_revision(&self, minimum_revision: Revision) -> Option<Revision> {
+        let mut receiver = self.shared_revision.subscribe();
+        let usable = receiver
+            .wait_for(|&(revision, end_time)| revision >= minimum_revision && Instant::now() < end_time);
+        Some(timeout(SHARED_REVISION_TIMEOUT, usable).await.ok()?.ok()?.0)
+    }
+}
+
+fn parse_slots(request: &v1::StreamSnapshotRequest) -> ApiResult<Range<u32>> {
+    let (first_slot, end_slot) = (request.first_slot, request.end_slot.unwrap_or(SLOT_COUNT as u32));
+    if first_slot > end_slot || end_slot > SLOT_COUNT as u32 {
+        let message =
+            format!("first_slot {first_slot} to end_slot {end_slot} is not a range within 0 to {SLOT_COUNT}");
+        return Err(ApiError::invalid_argument(message));
+    }
+    Ok(first_slot..end_slot)
+}
+
+/// Splits `slots` at the same boundaries for every download.
+fn list_ranges(slots: Range<u32>, offset: u32) -> impl Iterator<Item = Range<u32>> {
+    let starts =
+        (offset..offset + RANGE_COUNT).map(|index| index * RANGE_STRIDE % RANGE_COUNT * SLOTS_PER_RANGE);
+    let ranges = starts.map(move |start| start.max(slots.start)..(start + SLOTS_PER_RANGE).min(slots.end));
+    ranges.filter(|range| !range.is_empty())
+}
+
+impl Service {
+    /// Yields the bytes of framed `SnapshotChunk` messages.
+    pub async fn stream_snapshot(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        request: v1::StreamSnapshotRequest,
+    ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
+        caller.check_book_access()?;
+        let (slots, filter) = (parse_slots(&request)?, GoodsFilter::parse(&request.goods)?);
+        let guards =
+            (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
+        let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
+        let is_shared = request.minimum_revision.is_some();
+        let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
+        let service = self.clone();
+        let mut ranges = stream::iter(list_ranges(slots.clone(), self.snapshots.range_offset))
+            .map(move |range| service.clone().read_range(revision, range, is_shared))
+            .buffered(MAX_CONCURRENT_RANGES);
+        Ok(try_stream! {
+            let _guards = guards;
+            while let Some(range) = ranges.next().await {
+                self.authenticator.check_validity(&caller)?;
+                let (slot_count, chunks) = range?;
+                let chunk_count = chunks.len();
+                for (index, chunk) in chunks.into_iter().enumerate() {
+                    let slot_position = header.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
+                    let deadline = start_time + MAX_PACED_DURATION * slot_position / slots.len() as u32;
+                    let byte_count = chunk.columns.len();
+                    let (chunk, encoding_time) = match &filter {
+                        Some(filter) => measure_step(|| filter.filter_chunk(&chunk)),
+                        None => (chunk, Duration::ZERO),
+                    };
+                    self.background.pace_stream(byte_count, encoding_time, deadline).await;
+                    // One empty chunk per range reports the progress.
+                    if chunk.offer_count == 0 && index > 0 {
+                        continue;
+                    }
+                    header.offer_count = chunk.offer_count;
+                    self.metrics.snapshot_offer_count.inc_by(chunk.offer_count.into());
+                    let columns = visibility.select_columns(chunk);
+                    yield encode_chunk_prefix(&header, columns.len());
+                    yield columns;
+                }
+                header.completed_slot_count += slot_count;
+            }
+            header.offer_count = 0;
+            yield encode_chunk_prefix(&header, 0);
+        })
+    }
+
+    /// Returns a committed revision.
+    async fn select_revision(&self, request: &v1::StreamSnapshotRequest) -> ApiResult<Revision> {
+        // Without the log, only a revision read establishes that the token revocations are recent.
+        let is_ready = self.core.view.borrow().is_ready;
+        match (request.revision.map(Revision), request.minimum_revision.map(Revision)) {
+            (None, None) => self.read_revision().await,
+            (Some(revision), None) if is_ready && revision <= self.feed.get_last_revision() => Ok(revision),
+            (Some(revision), None) => self.read_revision_from(revision).await.map(|_| revision),
+            (None, Some(minimum_revision)) => self.select_shared_revision(minimum_revision).await,
+            (Some(revision), Some(minimum_revision)) => Err(ApiError::invalid_argument(format!(
+                "revision {revision} and minimum_revision {minimum_revision} exclude each other"
+            ))),
+        }
+    }
+
+    async fn select_shared_revision(&self, minimum_revision: Revision) -> ApiResult<Revision> {
+        let can_share =
+            self.metrics.snapshot_stream_count.get() > 1 || exchanges_pages(&self.core.view.borrow().map);
+        if can_share && let Some(revision) = self.snapshots.wait_for_shared_revision(minimum_revision).await {
+            return Ok(revision);
+        }
+        let revision = self.read_revision_from(minimum_revision).await?;
+        self.snapshots.share_revision(revision);
+        Ok(revision)
+    }
+
+    /// Returns the commit revision, or an error if it is below `revision`.
+    async fn read_revision_from(&self, revision: Revision) -> ApiResult<Revision> {
+        let commit_revision = self.read_revision().await?;
+        if commit_revision < revision {
+            return Err(ReadError::FutureRevision { revision, commit_revision }.into());
+        }
+        Ok(commit_revision)
+    }
+
+    /// Returns the number of `slots` and their chunks.
+    async fn read_range(
+        self: Arc<Self>,
+        revision: Revision,
+        slots: Range<u32>,
+        is_shared: bool,
+    ) -> ApiResult<(u32, Vec<ColumnChunk>)> {
+        let mut scan = Scan::new(ScanTable::OfferColumns, OFFERS_PER_PAGE);
+        (scan.cursor.slot, scan.end_slot) = (Slot(slots.start as u16), Slot(slots.end as u16));
+        let mut all_chunks = Vec::new();
+        loop {
+            let page = self.core.submit_page_read(PageKey { revision, scan }, is_shared).await?;
+            let ReadResponse::Scan { items: ScanItems::OfferColumns(chunks), next_cursor, .. } = page else {
+                unreachable!("a scan of OfferColumns returns column chunks")
+            };
+            all_chunks.extend(chunks);
+            let Some(cursor) = next_cursor else { return Ok((slots.len() as u32, all_chunks)) };
+            scan.cursor = cursor;
+        }
+    }
+}
+
+/// Encodes everything of a framed chunk but the content of `columns`, which is shared between downloads.
+fn encode_chunk_prefix(header: &v1::SnapshotChunk, columns_length: usize) -> Bytes {
+    let mut fields = header.encode_to_vec();
+    encode_key(COLUMNS_FIELD_NUMBER, WireType::LengthDelimited, &mut fields);
+    encode_varint(columns_length as u64, &mut fields);
+    [&encode_header(fields.len() + columns_length)[..], &fields].concat().into()
+}

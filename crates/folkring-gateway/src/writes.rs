@@ -1,0 +1,228 @@
+//! Authorizes and prepares writes, one at a time or as a stream of batches.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_stream::try_stream;
+use bytes::Bytes;
+use folkring_api::v1::tagged_write::Operation as ApiOperation;
+use folkring_api::v1::{self, Outcome};
+use folkring_api::{decode_write, encode_compact_result};
+use folkring_book::{Refusal, Rejection, WriteRequest, WriteResult};
+use folkring_protocol::StageTimes;
+use folkring_protocol::gateway::{PreparedWrite, WriteClass};
+use futures::Stream;
+use prost::Message;
+use tokio::sync::Notify;
+
+use crate::Service;
+use crate::auth::Caller;
+use crate::core_link::{Batch, Write};
+use crate::error::{ApiError, ApiResult};
+use crate::grpc_framing::{MessageReader, RepeatedFieldWriter};
+use crate::intake::{
+    BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup, add_arrived_messages, list_writes,
+};
+use crate::metrics::OperationKind;
+use crate::result_queue::{ResultSender, create_result_queue};
+use crate::timing::encode_stage_times;
+
+/// The number of `WriteResultBatch.tick_feedback`.
+const TICK_FEEDBACK_FIELD_NUMBER: u32 = 2;
+
+/// Has the encoding of a `TaggedResult`.
+#[derive(Message)]
+struct EncodedTaggedResult {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+    #[prost(bytes = "vec", tag = "2")]
+    result: Vec<u8>,
+}
+
+/// With retries, an overloaded gateway refuses ten times as many writes as it serves, so the result is encoded once.
+fn push_overload_refusals(writer: &mut RepeatedFieldWriter, tags: impl Iterator<Item = u64>) {
+    let result = encode_compact_result(&WriteResult::Refused(Refusal::Overloaded)).encode_to_vec();
+    let mut refusal = EncodedTaggedResult { tag: 0, result };
+    for tag in tags {
+        refusal.tag = tag;
+        writer.push_element(&refusal);
+    }
+}
+
+impl Service {
+    pub async fn submit_write(
+        &self,
+        caller: &Caller,
+        operation: ApiOperation,
+    ) -> ApiResult<(v1::WriteResult, StageTimes)> {
+        let (result, stage_times) =
+            match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
+                Ok(write) => self.core.submit_write(caller.fleet.clone(), write).await,
+                Err(rejection) => (WriteResult::Rejected(rejection), StageTimes::default()),
+            };
+        Ok(((&result).into(), stage_times))
+    }
+
+    /// The outer error denies access. The inner one is the write's result. `buffer` is scratch space.
+    fn prepare_write(
+        &self,
+        caller: &Caller,
+        operation: ApiOperation,
+        buffer: &mut Vec<u8>,
+    ) -> ApiResult<Result<Write, Rejection>> {
+        let (request_id, operation) =
+            decode_write(operation).map_err(|error| ApiError::invalid_argument(error.0))?;
+        match operation.member_id() {
+            Some(member_id) => caller.check_member_access(member_id)?,
+            None => caller.check_proposal_access()?,
+        }
+        let kind = OperationKind::from(&operation);
+        let request = WriteRequest { subject: caller.subject.clone(), request_id, operation };
+        let prepared = PreparedWrite::new(request, buffer)
+            .map(|write| write.with_authorization(caller.get_authorization()));
+        Ok(prepared.map(|prepared| Write { prepared, kind }).inspect_err(|rejection| {
+            let reason = rejection.reason().into();
+            caller.fleet.count_result(kind, reason);
+            self.metrics.get_write_counter(kind, Outcome::Rejected, reason).inc();
+        }))
+    }
+
+    /// Yields framed `WriteResultBatch` messages. Requests are read only while this stream is polled, so a client
+    /// that does not read its results cannot accumulate more of them.
+    pub fn stream_writes(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        mut reader: MessageReader,
+    ) -> impl Stream<Item = ApiResult<Bytes>> {
+        try_stream! {
+            let (sender, mut receiver) = create_result_queue(caller.fleet.clone());
+            // Dropped after the last submission, so that the channel closes after the last pending result.
+            let mut sender = Some(sender);
+            // `None` until the input ends.
+            let mut input_status = None;
+            let (permit_released, mut results) = (Arc::new(Notify::new()), Vec::new());
+            let notifier = permit_released.clone();
+            let mut intake = Intake::new(self.submitted_weights.clone(), move || notifier.notify_one());
+            let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
+            let mut tick_feedback = None;
+            loop {
+                tokio::select! {
+                    biased;
+                    is_open = receiver.receive_results(&mut results) => {
+                        if !is_open {
+                            break;
+                        }
+                        for (tag, result, stage_times) in results.iter().flatten() {
+                            let result = Some(encode_compact_result(result));
+                            let stage_times = stage_times.as_deref().map(encode_stage_times).unwrap_or_default();
+                            writer.push_element(&v1::TaggedResult { tag: *tag, result, stage_times });
+                        }
+                        results.clear();
+                    }
+                    message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
+                        if let Ok(Some(batch)) = &message {
+                            tick_feedback = self.core.ticks.compute_feedback(batch, Instant::now());
+                        }
+                        input_status = match message {
+                            Ok(Some(message)) => match self.check_stream_access(&caller) {
+                                Ok(()) => add_arrived_messages(&mut intake, message, &mut reader, &caller.fleet),
+                                denial => Some(denial),
+                            },
+                            end => Some(end.map(drop)),
+                        };
+                    }
+                    () = permit_released.notified(), if !intake.is_empty() => {}
+                }
+                while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
+                    self.submit_group(&caller, permit, sender, &mut writer)?;
+                }
+                if input_status.is_some() && intake.is_empty() {
+                    sender = None;
+                }
+                // The feedback waits for a result, so that it needs no packet of its own.
+                if let Some(feedback) = tick_feedback.take_if(|_| !writer.is_empty()) {
+                    writer.append_field(TICK_FEEDBACK_FIELD_NUMBER, &feedback);
+                }
+                if let Some(messages) = writer.take_messages() {
+                    yield receiver.track_messages(messages);
+                }
+            }
+            input_status.transpose()?;
+        }
+    }
+
+    fn check_stream_access(&self, caller: &Caller) -> ApiResult<()> {
+        self.authenticator.check_validity(caller)?;
+        caller.fleet.check_unread_results()
+    }
+
+    fn must_refuse(&self, group: &WriteGroup) -> bool {
+        let view = self.core.view.borrow();
+        group.must_refuse(&view.settings, group.message.arrival_time.elapsed(), view.is_ready)
+    }
+
+    fn refuse_group(&self, caller: &Caller, group: &WriteGroup, writer: &mut RepeatedFieldWriter) {
+        push_overload_refusals(writer, list_writes(group).map(|(tag, _)| tag));
+        let write_count = group.writes.len() as u64;
+        self.metrics.undecoded_refusal_count.inc_by(write_count);
+        if group.class == WriteClass::Proposal {
+            caller.fleet.count_proposals(v1::Reason::Overloaded, write_count);
+        }
+    }
+
+    /// Results that need no core go straight to `writer`.
+    fn submit_group(
+        &self,
+        caller: &Caller,
+        permit: SubmissionPermit,
+        sender: &ResultSender,
+        writer: &mut RepeatedFieldWriter,
+    ) -> ApiResult<()> {
+        let group = &permit.group;
+        if self.must_refuse(group) {
+            self.refuse_group(caller, group, writer);
+            return Ok(());
+        }
+        let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), group);
+        let mut buffer = Vec::with_capacity(256);
+        for (tag, encoded_write) in list_writes(group) {
+            let operation =
+                v1::TaggedWrite::decode(encoded_write).map_err(ApiError::from).and_then(|write| {
+                    write.operation.ok_or_else(|| {
+                        ApiError::invalid_argument(format!("the write with tag {tag} has no operation"))
+                    })
+                });
+            let result =
+                match operation.and_then(|operation| self.prepare_write(caller, operation, &mut buffer)) {
+                    Ok(Ok(write)) => {
+                        batch.push_write(tag, write);
+                        continue;
+                    }
+                    Ok(Err(rejection)) => (&WriteResult::Rejected(rejection)).into(),
+                    Err(error) => error.to_write_result(),
+                };
+            writer.push_element(&v1::TaggedResult { tag, result: Some(result), ..Default::default() });
+        }
+        self.core.submit_batch(batch, permit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::grpc_framing::encode_message;
+
+    #[test]
+    fn overload_refusals_are_a_result_batch_without_messages() {
+        let (mut writer, tags) = (RepeatedFieldWriter::new(BATCH_FIELD_NUMBER), [0, 300, u64::MAX]);
+        push_overload_refusals(&mut writer, tags.into_iter());
+        let (outcome, reason) = (Outcome::Refused.into(), v1::Reason::Overloaded.into());
+        let result = Some(v1::WriteResult { outcome, reason, ..Default::default() });
+        let results =
+            tags.map(|tag| v1::TaggedResult { tag, result: result.clone(), ..Default::default() }).into();
+        assert_eq!(
+            writer.take_messages().unwrap(),
+            encode_message(&v1::WriteResultBatch { results, tick_feedback: None })
+        );
+    }
+}

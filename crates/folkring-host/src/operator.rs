@@ -1,0 +1,237 @@
+//! Requests from the command line directly to nodes.
+//!
+//! They use the node transport rather than a gateway, because they must work while the cluster has no
+//! leader or no gateway. The functions block, and each uses new connections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::batch::LogGeneration;
+use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
+use folkring_protocol::status::{ClusterStatus, NodeStatus};
+use folkring_protocol::{Channel, ClusterMap, Message, NodeId, Role};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::addresses::resolve_node_address;
+use crate::bundle::{Bundle, ClusterConfig, SavedMap};
+use crate::host_usage::HostUsage;
+use crate::tls::MachineCredentials;
+use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
+
+/// Short enough for `cluster status` with a silent machine.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
+const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Nodes besides the sequencers that are asked for the map, in case that all sequencers have moved.
+const MAP_SAMPLE_SIZE: usize = 8;
+
+/// Everything that travels on a link. Append new variants at the end: the encoding is positional.
+/// `S` is the message between gateways, which an operator never receives.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every envelope is `Protocol`")]
+pub enum Envelope<S = ()> {
+    Protocol(Message),
+    GetMap {
+        known_version: u64,
+    },
+    /// `None` if the node has no map newer than `known_version`.
+    Map(Option<Arc<ClusterMap>>),
+    GetReport,
+    Report(Box<NodeReport>),
+    /// Restarts the supervisor and all nodes of the recipient's machine. It has no reply.
+    RestartMachine,
+    /// Between gateways.
+    Statistics(Box<S>),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct NodeReport {
+    pub incarnation: u64,
+    pub status: NodeStatus,
+    pub host: Option<HostUsage>,
+}
+
+pub struct Operator {
+    bundle: Bundle,
+    config: ClusterConfig,
+    map: Arc<ClusterMap>,
+    credentials: Option<MachineCredentials>,
+    reply_timeout: Duration,
+}
+
+/// The sequencer whose own view names it as the leader.
+pub fn find_leader(views: &BTreeMap<NodeId, ClusterStatus>) -> Option<NodeId> {
+    views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender))
+}
+
+impl Operator {
+    /// Authenticates with a machine certificate in `bundle`. The choice is random, because nodes refuse that of
+    /// a machine that was removed after `map`.
+    pub fn new(bundle: &Bundle, map: Arc<ClusterMap>) -> Result<Self> {
+        let read_credentials = || {
+            let machine_id = (map.machines.keys())
+                .filter(|&&machine_id| bundle.machine_certificate_file(machine_id).exists())
+                .min_by_key(|machine_id| {
+                    (map.retired_machines.contains_key(machine_id), rand::random::<u32>())
+                })
+                .with_context(|| format!("no machine certificate in {}", bundle.path.display()))?;
+            bundle.read_credentials(*machine_id)
+        };
+        let credentials = (!map.is_local).then(read_credentials).transpose()?;
+        crate::process_usage::raise_descriptor_limit();
+        Ok(Self {
+            bundle: bundle.clone(),
+            config: bundle.read_config()?,
+            map,
+            credentials,
+            reply_timeout: REPLY_TIMEOUT,
+        })
+    }
+
+    /// For a command that must not mistake a busy node for a stopped one.
+    pub fn with_long_timeout(self) -> Self {
+        Self { reply_timeout: LONG_REPLY_TIMEOUT, ..self }
+    }
+
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    pub fn config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Adopts the newest map of the reachable nodes. Returns whether it is newer than the known one.
+    pub fn refresh_map(&mut self) -> Result<bool> {
+        let sample = self.map.nodes.keys().copied().sample(&mut rand::rng(), MAP_SAMPLE_SIZE);
+        self.fetch_map(self.map.list_nodes(Role::Sequencer).chain(sample).collect())
+    }
+
+    /// Like [`Self::refresh_map`], but asks only `recipients`.
+    pub fn fetch_map(&mut self, recipients: Vec<NodeId>) -> Result<bool> {
+        let request = Envelope::GetMap { known_version: self.map.version };
+        let replies = self.exchange_messages(recipients, &request, |_, _| false)?;
+        let maps =
+            replies.into_values().filter_map(|reply| if let Envelope::Map(map) = reply { map } else { None });
+        let Some(newest) = maps.max_by_key(|map| map.version) else { return Ok(false) };
+        self.map = newest.clone();
+        // The bundle's map is only a hint for the next command, and the bundle may be read-only.
+        let _ =
+            SavedMap { cluster_id: self.config.cluster_id, map: newest }.write_to_bundle(&self.bundle.path);
+        Ok(true)
+    }
+
+    /// The views of the sequencers that answer no later than the leader.
+    pub fn fetch_sequencer_views(&self) -> Result<BTreeMap<NodeId, ClusterStatus>> {
+        let is_from_leader = |sender, reply: &Envelope| matches!(reply, Envelope::Protocol(Message::Status { status, .. }) if status.leader == Some(sender));
+        let request = Envelope::Protocol(Message::GetStatus { tag: 0 });
+        let replies =
+            self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, is_from_leader)?;
+        let views = replies.into_iter().filter_map(|(sender, reply)| match reply {
+            Envelope::Protocol(Message::Status { status, .. }) => Some((sender, *status)),
+            _ => None,
+        });
+        Ok(views.collect())
+    }
+
+    pub fn fetch_reports(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<BTreeMap<NodeId, NodeReport>> {
+        let replies = self.exchange_messages(nodes, &Envelope::GetReport, |_, _| false)?;
+        let reports = replies.into_iter().filter_map(|(sender, reply)| match reply {
+            Envelope::Report(report) => Some((sender, *report)),
+            _ => None,
+        });
+        Ok(reports.collect())
+    }
+
+    /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer. Returns the one that executed it, and the
+    /// generation in which the log continues.
+    pub fn accept_surviving_disks(mut self) -> Result<(NodeId, LogGeneration)> {
+        self.refresh_map()?;
+        let views = self.fetch_sequencer_views()?;
+        if let Some(leader) = find_leader(&views) {
+            bail!("sequencer {leader} is the leader, so no disk has to be accepted");
+        }
+        self.reply_timeout = LOG_RECOVERY_TIMEOUT + LONG_REPLY_TIMEOUT;
+        let request =
+            Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
+        let is_success = |_, reply: &Envelope| {
+            matches!(reply, Envelope::Protocol(Message::AdminReply { result: Ok(_), .. }))
+        };
+        let mut reasons = Vec::new();
+        for (sender, reply) in self.exchange_messages(views.into_keys(), &request, is_success)? {
+            let Envelope::Protocol(Message::AdminReply { result, .. }) = reply else { continue };
+            match result {
+                Ok(map_version) => return Ok((sender, LogGeneration::from_map_version(map_version))),
+                Err(reason) => reasons.push(format!("sequencer {sender} has changed nothing: {reason}")),
+            }
+        }
+        if reasons.is_empty() {
+            bail!(
+                "no sequencer gave a result; run `folkring cluster status`, and repeat the command if none leads"
+            );
+        }
+        Err(anyhow!(reasons.join("\n")))
+    }
+
+    /// Restarts the machine of `node_id`.
+    pub fn request_restart(&self, node_id: NodeId) -> Result<()> {
+        self.exchange_messages([node_id], &Envelope::RestartMachine, |_, _| false).map(drop)
+    }
+
+    /// Sends `request` to `recipients`, and collects one reply from each that is reachable, until a reply
+    /// satisfies `is_final` or `reply_timeout` passes.
+    fn exchange_messages(
+        &self,
+        recipients: impl IntoIterator<Item = NodeId>,
+        request: &Envelope,
+        is_final: impl Fn(NodeId, &Envelope) -> bool + Sync,
+    ) -> Result<BTreeMap<NodeId, Envelope>> {
+        let cluster_id = self.config.cluster_id.as_u128();
+        let node_id = NodeId(rand::random_range(FIRST_OPERATOR_ID.0..u32::MAX));
+        let identity = Identity { cluster_id, epoch: self.map.epoch, node_id, incarnation: rand::random() };
+        let mut pending: BTreeSet<NodeId> = recipients.into_iter().collect();
+        let mut replies = BTreeMap::new();
+        let exchange = async {
+            let mut transport = Transport::start(identity, self.credentials.clone(), Vec::new());
+            pending.iter().for_each(|&recipient| transport.send_message(recipient, Channel::Bulk, request));
+            let completion = poll_fn(|task| {
+                let has_more_input = transport.poll_receive(task, Instant::now(), |event| match event {
+                    Event::LinkDown { peer } => drop(pending.remove(&peer)),
+                    Event::Message { from, message } => {
+                        pending.remove(&from);
+                        if is_final(from, &message) {
+                            pending.clear();
+                        }
+                        replies.insert(from, message);
+                    }
+                });
+                let deadline = transport
+                    .poll_flush(task, |peer| resolve_node_address(cluster_id, &self.map, None, peer));
+                if has_more_input || deadline.is_some() {
+                    task.waker().wake_by_ref();
+                }
+                if pending.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+            });
+            let _ = tokio::time::timeout(self.reply_timeout, completion).await;
+        };
+        // The caller may be on a thread of another runtime, where `block_on` panics.
+        let run_exchange = || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map(|runtime| {
+                runtime.block_on(exchange);
+                // A name lookup cannot be cancelled, and must not extend the timeout.
+                runtime.shutdown_background();
+            })
+        };
+        std::thread::scope(|scope| scope.spawn(run_exchange).join())
+            .map_err(|_| anyhow!("the request panicked"))??;
+        Ok(replies)
+    }
+}

@@ -1,0 +1,259 @@
+//! Runs the nodes that the newest saved cluster map assigns to one machine.
+//!
+//! Nodes are crash-only: the supervisor always stops them with SIGKILL, and they die with it, so the
+//! recovery path runs on every start. The supervisor carries no traffic and sleeps between events.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use folkring_host::files::{
+    create_private_directory, open_private_file, remove_directory, write_unsynced_file,
+};
+use folkring_host::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
+use folkring_host::process_usage::raise_descriptor_limit;
+use folkring_host::transport::frame::WIRE_VERSION;
+use folkring_protocol::{NodeId, Role};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use uuid::Uuid;
+
+use crate::logging::start_logging;
+use crate::mark_file::create_mark_file;
+
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
+/// A process that ran for this long resets its node's restart backoff.
+const STABLE_RUN_DURATION: Duration = Duration::from_secs(5);
+/// How long a new supervisor waits for a killed one to release the locks.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the map is reread without a signal.
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How long the data of a node outlives the node's removal from the map.
+const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
+const MAX_ERROR_BYTES: u64 = 16 << 10;
+
+/// Supervises `machine` until SIGTERM or SIGINT.
+pub fn run_supervisor(machine: &Machine) -> Result<()> {
+    let executable = std::env::current_exe()?;
+    let saved = machine.read_map()?;
+    machine.check_membership(&saved.map)?;
+    create_private_directory(&machine.run_directory)?;
+    create_private_directory(&machine.log_directory())?;
+    let _locks = lock_machine(machine, saved.cluster_id)?;
+    machine.bundle.read_config()?.build_settings(&saved.map)?;
+    start_logging(&machine.log_directory().join("supervisor.log"))?;
+    if let Err(error) = saved.write_if_newer(&machine.data_directory) {
+        tracing::warn!(error = format!("{error:#}"), "cannot save the cluster map");
+    }
+    raise_descriptor_limit();
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if runtime.block_on(supervise_machine(machine, saved.map.is_local))? == Shutdown::Restart {
+        let error = std::process::Command::new(&executable).args(std::env::args_os().skip(1)).exec();
+        bail!("cannot execute {}: {error}", executable.display());
+    }
+    Ok(())
+}
+
+/// Excludes other supervisors of the same data directory or of a copy of it, and then publishes the process
+/// id through a record lock.
+fn lock_machine(machine: &Machine, cluster_id: Uuid) -> Result<(File, UnixListener, File)> {
+    let Machine { machine_id, data_directory, .. } = machine;
+    let (directory, lock_file) = (File::open(data_directory)?, open_private_file(&machine.lock_file())?);
+    retry_lock(|| directory.try_lock())
+        .with_context(|| format!("another supervisor is using {}", data_directory.display()))?;
+    let address =
+        SocketAddr::from_abstract_name(format!("folkring/{}/machine-{machine_id}", cluster_id.simple()))?;
+    let name_reservation = retry_lock(|| UnixListener::bind_addr(&address))
+        .with_context(|| format!("machine {machine_id} of this cluster is running from another directory"))?;
+    retry_lock(|| fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive))?;
+    Ok((directory, name_reservation, lock_file))
+}
+
+fn retry_lock<T, E>(try_lock: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match try_lock() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(LOCK_TIMEOUT / 50),
+            result => return result,
+        }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Shutdown {
+    Exit,
+    Restart,
+}
+
+async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut reload = signal(RELOAD_SIGNAL.as_raw().into())?;
+    let mut restart = signal(RESTART_SIGNAL.as_raw().into())?;
+    let (state_sender, mut state_updates) = mpsc::unbounded_channel();
+    let mut supervisor =
+        Supervisor { machine, nodes: BTreeMap::new(), removed_at: BTreeMap::new(), state_sender };
+    let mut map_poll = tokio::time::interval(MAP_POLL_INTERVAL);
+    map_poll.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut updates = Vec::new();
+    tracing::info!(
+        machine_id = machine.machine_id.0,
+        version = env!("CARGO_PKG_VERSION"),
+        "supervisor started"
+    );
+    let shutdown = loop {
+        tokio::select! {
+            _ = terminate.recv() => break Shutdown::Exit,
+            _ = interrupt.recv() => break Shutdown::Exit,
+            _ = restart.recv() => break Shutdown::Restart,
+            _ = reload.recv() => map_poll.reset_immediately(),
+            _ = map_poll.tick() => if is_local && !machine.bundle.exists() {
+                // The cluster's directory was deleted, so `cluster stop` can no longer find this process.
+                break Shutdown::Exit;
+            } else if let Err(error) = supervisor.apply_map().await {
+                tracing::warn!(error = format!("{error:#}"), "cannot apply the cluster map");
+            },
+            _ = state_updates.recv_many(&mut updates, usize::MAX) => supervisor.record_states(updates.drain(..)),
+        }
+    };
+    supervisor.stop_nodes(|_| true).await;
+    tracing::info!(?shutdown, "supervisor stopped");
+    Ok(shutdown)
+}
+
+type StateSender = mpsc::UnboundedSender<(NodeId, ProcessState)>;
+
+struct Supervisor<'a> {
+    machine: &'a Machine,
+    nodes: BTreeMap<NodeId, SupervisedNode>,
+    /// When each node directory was first seen without its node in the map.
+    removed_at: BTreeMap<NodeId, Instant>,
+    state_sender: StateSender,
+}
+
+struct SupervisedNode {
+    state: ProcessState,
+    cancellation: CancellationToken,
+    task: JoinHandle<()>,
+}
+
+impl Supervisor<'_> {
+    async fn apply_map(&mut self) -> Result<()> {
+        let map = self.machine.read_map()?.map;
+        self.stop_nodes(|node_id| !map.nodes.contains_key(&node_id)).await;
+        for (node_id, role) in self.machine.list_nodes(&map) {
+            if let Entry::Vacant(entry) = self.nodes.entry(node_id) {
+                let command = build_node_command(self.machine, node_id, role)?;
+                let cancellation = CancellationToken::new();
+                let task = supervise_node(node_id, command, cancellation.clone(), self.state_sender.clone());
+                let task = tokio::spawn(task);
+                entry.insert(SupervisedNode { state: ProcessState::default(), cancellation, task });
+            }
+        }
+        // Node ids are never reused, and an outdated map lacks only ids from its `next_node_id` upward.
+        self.delete_removed_data(|node_id| node_id < map.next_node_id && !map.nodes.contains_key(&node_id))
+    }
+
+    async fn stop_nodes(&mut self, is_selected: impl Fn(NodeId) -> bool) {
+        let stopped: Vec<_> = self.nodes.extract_if(.., |&node_id, _| is_selected(node_id)).collect();
+        stopped.iter().for_each(|(_, node)| node.cancellation.cancel());
+        for (node_id, node) in stopped {
+            let _ = node.task.await;
+            tracing::info!(node_id = node_id.0, "node stopped");
+        }
+    }
+
+    fn delete_removed_data(&mut self, is_removed: impl Fn(NodeId) -> bool) -> Result<()> {
+        let entries = self.machine.data_directory.read_dir()?.flatten();
+        let indexes =
+            entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("node-")?.parse().ok());
+        for node_id in indexes.map(NodeId).filter(|&node_id| is_removed(node_id)) {
+            if self.removed_at.entry(node_id).or_insert_with(Instant::now).elapsed() > REMOVED_NODE_RETENTION
+            {
+                remove_directory(&self.machine.node_directory(node_id))?;
+                self.removed_at.remove(&node_id);
+                tracing::info!(node_id = node_id.0, "deleted the data of a removed node");
+            }
+        }
+        Ok(())
+    }
+
+    fn record_states(&mut self, updates: impl Iterator<Item = (NodeId, ProcessState)>) {
+        for (node_id, state) in updates {
+            self.nodes.entry(node_id).and_modify(|node| node.state = state);
+        }
+        let nodes = self.nodes.iter().map(|(&node_id, node)| (node_id, node.state.clone())).collect();
+        let (supervisor_pid, wire_version) = (std::process::id(), Some(WIRE_VERSION));
+        let table = serde_json::json!(ProcessTable { supervisor_pid, wire_version, nodes });
+        if let Err(error) = write_unsynced_file(&self.machine.processes_file(), table.to_string()) {
+            tracing::warn!(error = format!("{error:#}"), "cannot record the node processes");
+        }
+    }
+}
+
+fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Result<Command> {
+    // This path names the supervisor's own binary even after an upgrade has replaced the file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("folkring").args(["node", role.as_str(), &node_id.to_string()]);
+    command.args(["--supervisor-pid", &std::process::id().to_string()]).args(machine.to_arguments());
+    let input = if role == Role::Sequencer { create_mark_file()?.into() } else { Stdio::null() };
+    command.stdin(input).stdout(Stdio::null()).stderr(Stdio::piped());
+    Ok(command)
+}
+
+/// Restarts one node with exponential backoff until `cancellation`.
+async fn supervise_node(
+    node_id: NodeId,
+    mut command: Command,
+    cancellation: CancellationToken,
+    states: StateSender,
+) {
+    let mut state = ProcessState::default();
+    loop {
+        let started_at = Instant::now();
+        let error = match command.spawn() {
+            Err(error) => format!("cannot start the process: {error}"),
+            Ok(mut child) => {
+                tracing::info!(node_id = node_id.0, pid = child.id(), "node started");
+                let _ = states.send((node_id, ProcessState { pid: child.id(), ..state.clone() }));
+                match cancellation.run_until_cancelled(wait_for_exit(&mut child)).await {
+                    Some(description) => description.unwrap_or_else(|error| error.to_string()),
+                    None => return drop(child.kill().await),
+                }
+            }
+        };
+        tracing::error!(node_id = node_id.0, error, "node exited");
+        let failure_count =
+            if started_at.elapsed() > STABLE_RUN_DURATION { 1 } else { state.failure_count + 1 };
+        state = ProcessState { pid: None, failure_count, last_error: Some(error) };
+        let _ = states.send((node_id, state.clone()));
+        let delay = MAX_RESTART_DELAY.min(MIN_RESTART_DELAY * (1 << (failure_count - 1).min(16)));
+        if cancellation.run_until_cancelled(sleep(delay)).await.is_none() {
+            return;
+        }
+    }
+}
+
+/// Returns the exit status, followed by the start of the process's standard error.
+async fn wait_for_exit(child: &mut Child) -> Result<String> {
+    let mut stderr = child.stderr.take().context("standard error is not piped")?;
+    let mut output = Vec::new();
+    (&mut stderr).take(MAX_ERROR_BYTES).read_to_end(&mut output).await?;
+    tokio::io::copy(&mut stderr, &mut tokio::io::sink()).await?;
+    let status = child.wait().await?;
+    let output = String::from_utf8_lossy(&output);
+    Ok(if output.is_empty() { status.to_string() } else { format!("{status}: {}", output.trim()) })
+}
