@@ -19,11 +19,17 @@ use rand::{RngExt, SeedableRng};
 
 /// The mean time between two trials while latency is steady.
 const TRIAL_INTERVAL_US: u64 = 8_000_000;
+/// The same before the first trial, which measures the usual latency.
+const FIRST_TRIAL_INTERVAL_US: u64 = 2_000_000;
 const MIN_TRIAL_INTERVAL_US: u64 = 1_000_000;
 /// A trial ends without a result if the standby has not accepted a stream within this time.
 const TRIAL_CONNECT_TIMEOUT_US: u64 = 2_000_000;
 /// A gateway that failed is drawn as the standby only after this time, or if all others have failed too.
 const FAILURE_RETENTION_US: u64 = 10_000_000;
+
+/// A gateway whose latency falls below this share of that in the previous trial is working off its queue. If more clients
+/// left it, they would overload other gateways.
+const RECOVERY_FACTOR: f64 = 0.9;
 
 /// When one latency is clearly higher than another.
 struct Threshold {
@@ -65,8 +71,8 @@ struct Trial {
     active: Samples,
     standby: Samples,
     was_standby_selected: bool,
-    /// Whether the active gateway has lost the previous trial. One stall can cause that.
-    is_repetition: bool,
+    /// The active gateway's latency in the previous trial, if it has lost that. One stall can cause a loss.
+    lost_latency_us: Option<f64>,
 }
 
 /// The state of the client's write stream to the standby gateway.
@@ -93,8 +99,6 @@ pub struct GatewaySelector {
     earliest_trial_us: u64,
     /// `None` before the first batch.
     periodic_trial_us: Option<u64>,
-    /// Doubles the time until the next periodic trial, up to `TRIAL_INTERVAL_US`.
-    trial_count_since_move: u32,
     /// A moving average of the active gateway's latest samples.
     recent_latency_us: Option<f64>,
     /// The active gateway's latency in the last trial. It also follows `recent_latency_us` downward.
@@ -118,7 +122,6 @@ impl GatewaySelector {
             trial: None,
             earliest_trial_us: 0,
             periodic_trial_us: None,
-            trial_count_since_move: 0,
             recent_latency_us: None,
             usual_latency_us: f64::INFINITY,
             move_count: 0,
@@ -239,7 +242,7 @@ impl GatewaySelector {
         if now_us < due_us || self.standby == self.active {
             return;
         }
-        if now_us >= periodic_trial_us && self.active != self.get_assigned_gateway() {
+        if self.active != self.get_assigned_gateway() {
             self.standby = self.get_assigned_gateway();
         } else if self.preferred.contains(&self.active) && !self.preferred.contains(&self.standby) {
             return self.schedule_trial(now_us);
@@ -248,7 +251,7 @@ impl GatewaySelector {
     }
 
     fn evaluate_trial(&mut self, now_us: u64) {
-        let Some(Trial { active, standby, is_repetition, .. }) = self.trial else { return };
+        let Some(Trial { active, standby, lost_latency_us, .. }) = self.trial else { return };
         let (active_us, standby_us) = (active.get_latency_us(), standby.get_latency_us());
         let sample_count = active.count.min(standby.count);
         let is_slower = |latency_us, reference_us| {
@@ -265,8 +268,11 @@ impl GatewaySelector {
             gateway != self.standby && now_us < *failed_us + FAILURE_RETENTION_US
         });
         let can_return = !is_standby_slower && self.standby == self.get_assigned_gateway();
-        if is_active_slower && !is_repetition && !can_return {
-            self.trial = Some(Trial { started_us: now_us, is_repetition: true, ..Trial::default() });
+        let is_still_slow =
+            lost_latency_us.is_some_and(|previous_us| active_us >= previous_us * RECOVERY_FACTOR);
+        if is_active_slower && !is_still_slow && !can_return {
+            self.trial =
+                Some(Trial { started_us: now_us, lost_latency_us: Some(active_us), ..Trial::default() });
             return;
         }
         if is_active_slower || can_return {
@@ -282,14 +288,14 @@ impl GatewaySelector {
 
     fn move_to_standby(&mut self, now_us: u64) {
         self.move_count += u64::from(self.active != self.standby);
-        (self.active, self.trial_count_since_move) = (self.standby, 0);
+        self.active = self.standby;
         self.draw_standby();
         self.schedule_trial(now_us);
     }
 
     fn schedule_trial(&mut self, now_us: u64) {
-        self.trial_count_since_move = (self.trial_count_since_move + 1).min(16);
-        let interval_us = (MIN_TRIAL_INTERVAL_US << self.trial_count_since_move).min(TRIAL_INTERVAL_US);
+        let interval_us =
+            if self.usual_latency_us.is_finite() { TRIAL_INTERVAL_US } else { FIRST_TRIAL_INTERVAL_US };
         self.earliest_trial_us = now_us + MIN_TRIAL_INTERVAL_US;
         self.periodic_trial_us = Some(now_us + interval_us / 2 + self.random.random_range(0..interval_us));
     }

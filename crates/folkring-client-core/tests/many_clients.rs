@@ -10,7 +10,12 @@ use rand::{RngExt, SeedableRng};
 
 const GATEWAY_COUNT: usize = 16;
 const CLIENTS_PER_GATEWAY: usize = 6;
+const CLIENT_COUNT: usize = GATEWAY_COUNT * CLIENTS_PER_GATEWAY;
 const TICK_MS: u64 = 5;
+/// A batch is late if it waits longer than this in its gateway's queue.
+const MAX_QUEUE_DELAY_MS: u64 = 50;
+/// The load of a slow gateway with its assigned clients.
+const SLOW_BUSY_PERCENT: u64 = 220;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Condition {
@@ -27,12 +32,17 @@ const HEALTHY: Condition = Condition::Delayed(0);
 #[derive(Default)]
 struct Observations {
     message_counts: [u64; GATEWAY_COUNT],
+    late_count: u64,
     submitted_count: u64,
     transmitted_count: u64,
     latencies_ms: Vec<u64>,
 }
 
 impl Observations {
+    fn get_late_percent(&self) -> f64 {
+        100.0 * self.late_count as f64 / self.message_counts.iter().sum::<u64>() as f64
+    }
+
     fn get_latency_ms(&self, quantile: f64) -> u64 {
         self.latencies_ms[((self.latencies_ms.len() - 1) as f64 * quantile) as usize]
     }
@@ -46,6 +56,11 @@ struct Model {
     results: BTreeMap<u64, Vec<ModelResult>>,
     /// Whether each gateway stalls for 80 ms every 3 s, at a time of its own.
     has_stalls: bool,
+    /// Each gateway's load if each of its assigned clients sends it one batch per tick.
+    busy_percents: [u64; GATEWAY_COUNT],
+    busy_until_us: [u64; GATEWAY_COUNT],
+    /// A saturated leader delays the gateways' commits unequally, by these means, which change every 500 ms.
+    leader_delays_ms: Option<[f64; GATEWAY_COUNT]>,
     now_ms: u64,
     random: SmallRng,
 }
@@ -60,13 +75,15 @@ fn create_client<W>(index: usize, policy: RetryPolicy) -> WriteScheduler<W> {
 impl Model {
     /// Returns a model that has run for 5 s without a fault.
     fn start() -> Self {
-        let clients = (0..GATEWAY_COUNT * CLIENTS_PER_GATEWAY)
-            .map(|index| create_client(index, RetryPolicy::default()));
+        let clients = (0..CLIENT_COUNT).map(|index| create_client(index, RetryPolicy::default()));
         let mut model = Self {
             clients: clients.collect(),
             conditions: [HEALTHY; GATEWAY_COUNT],
             results: BTreeMap::new(),
             has_stalls: false,
+            busy_percents: [0; GATEWAY_COUNT],
+            busy_until_us: [0; GATEWAY_COUNT],
+            leader_delays_ms: None,
             now_ms: 0,
             random: SmallRng::seed_from_u64(1),
         };
@@ -74,9 +91,18 @@ impl Model {
         model
     }
 
+    fn start_loaded(busy_percent: u64) -> Self {
+        Self { busy_percents: [busy_percent; GATEWAY_COUNT], ..Self::start() }
+    }
+
     fn run_for(&mut self, duration_s: u64) -> Observations {
         let mut observations = Observations::default();
         for _ in 0..duration_s * 1_000 {
+            if let Some(delays_ms) =
+                self.leader_delays_ms.as_mut().filter(|_| self.now_ms.is_multiple_of(500))
+            {
+                delays_ms.fill_with(|| self.random.random_range(20.0..400.0));
+            }
             self.now_ms += 1;
             let now_us = self.now_ms * 1_000;
             for (index, gateway, tag, is_commit) in self.results.remove(&self.now_ms).unwrap_or_default() {
@@ -111,7 +137,21 @@ impl Model {
             observations.transmitted_count += batch.tags.len() as u64;
             client.pacer.handle_feedback(TICK_MS * 1_000, now_us.next_multiple_of(TICK_MS * 1_000));
             let stall_ms = 80_u64.saturating_sub((self.now_ms + 187 * batch.gateway as u64) % 3_000);
-            let commit_latency_ms = self.random.random_range(15..35) + stall_ms * u64::from(self.has_stalls);
+            let service_us = self.busy_percents[batch.gateway] * TICK_MS * 10 / CLIENTS_PER_GATEWAY as u64;
+            let served_us = self.busy_until_us[batch.gateway].max(now_us) + service_us;
+            let queue_delay_ms = (served_us - now_us) / 1_000;
+            observations.late_count += u64::from(queue_delay_ms > MAX_QUEUE_DELAY_MS);
+            if queue_delay_ms >= 1_000 {
+                continue;
+            }
+            self.busy_until_us[batch.gateway] = served_us;
+            let leader_delay_ms = self.leader_delays_ms.map_or(0.0, |means_ms| {
+                -self.random.random_range(1e-9..1.0_f64).ln() * means_ms[batch.gateway]
+            });
+            let commit_latency_ms = self.random.random_range(15..35)
+                + stall_ms * u64::from(self.has_stalls)
+                + queue_delay_ms
+                + leader_delay_ms as u64;
             for tag in batch.tags {
                 let (latency_ms, is_commit) =
                     match (self.conditions[batch.gateway], client.get_payload(tag).unwrap()) {
@@ -137,6 +177,24 @@ impl Model {
 
     fn count_clients(&self, gateway: usize) -> usize {
         self.clients.iter().filter(|client| client.selector.active() == gateway).count()
+    }
+
+    /// The batches of the busiest gateway in the next second, in percent of one per tick from each assigned client.
+    fn measure_max_load_percent(&mut self) -> u64 {
+        self.run_for(1).message_counts.into_iter().max().unwrap() * TICK_MS / 10 / CLIENTS_PER_GATEWAY as u64
+    }
+
+    fn count_moves(&self) -> usize {
+        self.clients.iter().map(|client| client.selector.move_count() as usize).sum()
+    }
+
+    /// A quarter of the gateways are slow for 3 s. Returns the late batches of 25 s.
+    fn run_disturbance(&mut self) -> u64 {
+        let busy_percents = self.busy_percents;
+        self.busy_percents.iter_mut().step_by(4).for_each(|percent| *percent = SLOW_BUSY_PERCENT);
+        let late_count = self.run_for(3).late_count;
+        self.busy_percents = busy_percents;
+        late_count + self.run_for(22).late_count
     }
 
     #[track_caller]
@@ -189,8 +247,67 @@ fn short_stalls_of_all_gateways_move_few_clients() {
     let mut model = Model::start();
     model.has_stalls = true;
     model.run_for(40);
-    let move_count: u64 = model.clients.iter().map(|client| client.selector.move_count()).sum();
-    assert!(move_count <= 10, "{move_count} moves");
+    assert!(model.count_moves() <= 10, "{} moves", model.count_moves());
+}
+
+#[test]
+fn slow_gateway_delays_few_batches_and_overloads_no_other() {
+    for (busy_percent, duration_s, max_busy_percent) in [(55, 20, 100), (80, 40, 105)] {
+        let mut model = Model::start_loaded(busy_percent);
+        model.busy_percents[3] = SLOW_BUSY_PERCENT;
+        let late_percent = model.run_for(duration_s).get_late_percent();
+        assert!(late_percent < 0.5, "{late_percent}% are late at busy_percent {busy_percent}");
+        assert!(model.measure_max_load_percent() * busy_percent < 100 * max_busy_percent);
+    }
+}
+
+#[test]
+fn moving_among_busy_gateways_costs_less_than_staying_and_ends_evenly() {
+    for (busy_percent, max_move_count) in [(55, CLIENT_COUNT), (80, CLIENT_COUNT), (90, 2 * CLIENT_COUNT)] {
+        let [mut moving, mut staying] = [busy_percent; 2].map(Model::start_loaded);
+        for (index, client) in staying.clients.iter_mut().enumerate() {
+            client.selector = GatewaySelector::new(0, vec![index % GATEWAY_COUNT], Vec::new(), 0);
+        }
+        let late_counts = [moving.run_disturbance(), staying.run_disturbance()];
+        let (move_count, load_percent) = (moving.count_moves(), moving.measure_max_load_percent());
+        assert!(
+            late_counts[0] < late_counts[1] && move_count < max_move_count && load_percent < 110,
+            "busy_percent {busy_percent}: late_counts {late_counts:?}, move_count {move_count}, load_percent {load_percent}"
+        );
+    }
+}
+
+#[test]
+fn saturated_leader_moves_few_clients() {
+    let mut model = Model::start_loaded(80);
+    model.leader_delays_ms = Some([0.0; GATEWAY_COUNT]);
+    assert!(model.run_for(20).get_late_percent() < 0.1);
+    assert!(model.count_moves() < CLIENT_COUNT, "{} moves", model.count_moves());
+}
+
+#[test]
+fn earlier_saturation_does_not_delay_leaving_a_slow_gateway() {
+    let [late_count, expected_count] = [true, false].map(|is_saturated| {
+        let mut model = Model::start_loaded(55);
+        model.leader_delays_ms = is_saturated.then_some([0.0; GATEWAY_COUNT]);
+        model.run_for(30);
+        model.leader_delays_ms = None;
+        model.run_for(5);
+        model.busy_percents[3] = SLOW_BUSY_PERCENT;
+        model.run_for(5).late_count
+    });
+    assert!(late_count < expected_count * 5 / 4, "{late_count} batches are late instead of {expected_count}");
+}
+
+#[test]
+fn new_gateway_does_not_attract_all_clients() {
+    let mut model = Model::start_loaded(55);
+    for gateway_count in GATEWAY_COUNT - 3..=GATEWAY_COUNT {
+        for client in &mut model.clients {
+            client.selector.set_gateways((0..gateway_count).collect(), Vec::new(), model.now_ms * 1_000);
+        }
+        assert_eq!(model.run_for(3).late_count, 0);
+    }
 }
 
 #[test]
