@@ -22,8 +22,8 @@ const MAX_LATE_TICKS: u64 = 8;
 /// A barrier waits half a tick only for a source that has delivered this many consecutive ticks, and a
 /// quarter of it for another recent one. Among many sources that send now and then, one is missing in nearly every tick.
 const MIN_CONSECUTIVE_TICKS: u64 = 10;
-/// A source's `miss_count` rises with each release that it misses, and falls with each other. From this value on,
-/// the barrier does not wait for it.
+/// A source's `miss_count` rises with each tick that it does not deliver within the gather timeout, and falls with each
+/// other. From this value on, the barrier does not wait for it.
 const LATE_SOURCE_MISS_COUNT: u8 = 8;
 /// A gateway follows the ticks for this many after a log entry with several transactions.
 const BUSY_TICK_COUNT: u32 = 8;
@@ -90,6 +90,8 @@ pub struct TickBarrier {
     /// When the first source advanced after the last release.
     opened_at: Option<Instant>,
     released_tick: u64,
+    /// The end of the gather timeout of `released_tick`.
+    released_deadline: Instant,
     /// Bounds the rate while the sources' clocks disagree.
     tick_pacer: Pacer,
     late_pacer: Pacer,
@@ -118,6 +120,10 @@ impl TickBarrier {
         let previous_count =
             if source.last_tick.wrapping_add(1) == tick { source.consecutive_count } else { 0 };
         (source.last_tick, source.consecutive_count) = (tick, previous_count + 1);
+        // The release counted a miss only because it did not wait, which would otherwise keep the source excluded.
+        if tick == self.released_tick && context.now < self.released_deadline {
+            source.miss_count = source.miss_count.saturating_sub(2);
+        }
         if is_collecting && self.is_late(tick) {
             return;
         }
@@ -164,6 +170,7 @@ impl TickBarrier {
         let is_acquired = self.tick_pacer.try_acquire(context, interval / 2);
         if is_acquired {
             self.released_tick = self.tick;
+            self.released_deadline = self.opened_at.unwrap_or_default() + context.get_gather_timeout();
             for TickSource { last_tick, miss_count, .. } in self.sources.values_mut() {
                 let change = if *last_tick == self.tick { -1 } else { 1 };
                 *miss_count = miss_count.saturating_add_signed(change).min(2 * LATE_SOURCE_MISS_COUNT);
@@ -210,7 +217,7 @@ mod tests {
             has_work &= !is_released;
             is_released
         };
-        (0..100).filter(is_release_time).collect()
+        (0..300).filter(is_release_time).collect()
     }
 
     #[test]
@@ -244,6 +251,15 @@ mod tests {
         let list_arrivals = |index: u64| [(8 * index, 1, 100 + index), (8 * index + 6, 2, 100 + index)];
         let release_times = list_release_times(&Vec::from_iter((0..12).flat_map(list_arrivals)));
         assert!([12, 20, 80, 88].iter().all(|time_ms| release_times.contains(time_ms)), "{release_times:?}");
+    }
+
+    #[test]
+    fn barrier_waits_again_for_a_source_that_is_no_longer_late() {
+        let list_arrivals = |index: u64| {
+            [(8 * index, 1, 100 + index), (8 * index + if index < 20 { 6 } else { 1 }, 2, 100 + index)]
+        };
+        let release_times = list_release_times(&Vec::from_iter((0..35).flat_map(list_arrivals)));
+        assert!(release_times.ends_with(&[249, 257, 265, 273]), "{release_times:?}");
     }
 
     #[test]
