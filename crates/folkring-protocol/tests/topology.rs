@@ -79,7 +79,12 @@ fn fan_out_does_not_grow_with_the_cluster() {
         for gateway in map.list_write_gateways() {
             *submitters.entry(map.nodes[&gateway].request_targets[0]).or_default() += 1;
         }
-        assert!(subscribers.get("Leader").is_none_or(|&count| count <= 6), "{machine_count} machines");
+        // Without relays, the gateways and proxies are divided among the followers.
+        let sequencer_counts =
+            subscribers.iter().filter(|(source, _)| !source.starts_with("Relay")).map(|(_, &count)| count);
+        let direct_count =
+            if machine_count < 50 { sequencer_counts.max().unwrap() } else { sequencer_counts.sum() };
+        assert!(direct_count <= 9 && subscribers["Leader"] <= 3, "{machine_count} machines: {subscribers:?}");
         assert!(
             subscribers.values().chain(submitters.values()).all(|&count| count <= 18),
             "{machine_count} machines"

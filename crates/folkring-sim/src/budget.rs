@@ -53,7 +53,7 @@ impl BudgetRun {
         topology.plan.load = Load::from_scale(if machine_count < 300 { 1 } else { 10 });
         SimulationConfig {
             topology,
-            // The simulator has no CPU load, from which the leader would derive a tick of about this length.
+            // The nodes have no CPU load from which to derive a tick. Latency limits must hold at these long ones.
             settings: Settings {
                 stale_filter_entries: 0,
                 batch_interval_us: if machine_count < 300 { 10_000 } else { 14_000 },

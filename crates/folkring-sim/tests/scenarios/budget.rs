@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkring_protocol::{Role, ShardId, map::RelayTier, topology::RoleCounts};
-use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, TrafficReport};
+use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, Simulation, SimulationConfig, TrafficReport};
 
 const MESSAGE_BUDGET: u64 = 4_000;
 const BYTE_BUDGET: u64 = 100_000_000;
@@ -15,8 +15,8 @@ fn verify_report(report: &TrafficReport) {
     }
 }
 
-fn run_with_failures(machine_count: usize, scale: f64) {
-    let mut run = BudgetRun::new(machine_count, scale);
+fn run_with_failures(config: SimulationConfig, scale: f64) {
+    let mut run = BudgetRun::from_simulation(Simulation::new(config), scale);
     let report = run.measure_traffic(250 * MILLISECOND);
     assert!(report.transactions_per_second as f64 > 25_000.0 * scale, "{report}");
     verify_report(&report);
@@ -27,18 +27,21 @@ fn run_with_failures(machine_count: usize, scale: f64) {
 
 #[test]
 fn traffic_is_bounded_on_a_hundred_machines() {
-    run_with_failures(100, 1.0);
+    let mut config = BudgetRun::build_config(100);
+    // The leader of 100 one-core servers derives about this tick.
+    config.settings.batch_interval_us = 5_000;
+    run_with_failures(config, 1.0);
 }
 
 #[test]
 #[ignore = "takes several minutes"]
 fn traffic_is_bounded_on_a_thousand_machines_at_scale_ten() {
-    run_with_failures(1_000, 10.0);
+    run_with_failures(BudgetRun::build_config(1_000), 10.0);
 }
 
 #[test]
 fn traffic_is_bounded_on_a_thousand_machines() {
-    run_with_failures(1_000, 0.1);
+    run_with_failures(BudgetRun::build_config(1_000), 0.1);
 }
 
 #[test]

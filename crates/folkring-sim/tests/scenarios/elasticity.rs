@@ -1,6 +1,7 @@
 //! Changes of machines and slot owners under load, with a crash during each change.
 
 use folkring_book::{MemberId, Operation, SLOT_COUNT};
+use folkring_protocol::map::RelayTier;
 use folkring_protocol::{
     ClusterMap, MachineId, NodeId, Role, ShardId, admin::AdminCommand, gateway::ReadRequest,
 };
@@ -129,11 +130,19 @@ fn all_original_machines_are_removed_at_once() {
 
 #[test]
 fn dead_sequencer_storage_relay_and_proxy_machines_are_replaced() {
-    let machine_ids = [0, 6, 8, 14].map(MachineId);
-    run_change(
-        24,
-        |fixture| machine_ids.iter().for_each(|&machine_id| stop_machine(fixture, machine_id)),
-        |map| machine_ids.iter().all(|&machine_id| has_only_gateway(map, machine_id)),
+    let machine_ids = std::cell::Cell::new([MachineId(0); 4]);
+    run_configured_change(
+        |config| {
+            config.machine_count = 28;
+            (config.topology.plan.write_gateway_count, config.topology.plan.load.feed_count) = (Some(4), 0);
+        },
+        |fixture| {
+            let map = &fixture.cluster.map;
+            let roles = [Role::Sequencer, Role::Shard(ShardId(0)), Role::Relay(RelayTier::Zone), Role::Proxy];
+            machine_ids.set(roles.map(|role| fixture.get_machine(map.list_nodes(role).next().unwrap())));
+            machine_ids.get().into_iter().for_each(|machine_id| stop_machine(fixture, machine_id))
+        },
+        |map| machine_ids.get().into_iter().all(|machine_id| has_only_gateway(map, machine_id)),
     );
 }
 
@@ -149,7 +158,17 @@ fn zone_is_replaced_after_a_long_outage_but_not_after_a_short_one() {
     fixture.wait_until_healthy();
     fixture.run_workload(5, SECOND);
     assert!(fixture.cluster.map.nodes.keys().eq(first_map.nodes.keys()));
-    assert_eq!(fixture.cluster.map.next_node_id, first_map.next_node_id);
+    let map = &fixture.cluster.map;
+    assert_eq!(
+        (map.next_node_id, &map.machines, &map.shards, &map.slot_owners, &map.slot_moves),
+        (
+            first_map.next_node_id,
+            &first_map.machines,
+            &first_map.shards,
+            &first_map.slot_owners,
+            &first_map.slot_moves
+        )
+    );
 
     zone.iter().for_each(|&machine_id| stop_machine(&mut fixture, machine_id));
     fixture.run_workload(100, SECOND);

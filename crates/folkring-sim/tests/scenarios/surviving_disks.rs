@@ -104,6 +104,22 @@ fn acknowledged_writes_that_only_the_shards_have_are_kept() {
 }
 
 #[test]
+fn one_or_two_erased_sequencers_elect_no_leader_until_the_disks_are_accepted() {
+    for erased_count in [1, 2] {
+        run_scenario(|fixture| {
+            let original = expect_commit(fixture.execute_proposal(None));
+            let sequencers = fixture.list_sequencers();
+            lose_log(fixture, &sequencers[..erased_count]);
+            fixture.run_for(SECOND);
+            assert_eq!(fixture.cluster.find_leader(), None);
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            assert!(fixture.wait_until_healthy() <= 5 * SECOND);
+            assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+        });
+    }
+}
+
+#[test]
 fn shards_reveal_that_a_majority_of_sequencers_lacks_acknowledged_writes() {
     run_scenario(|fixture| {
         let [missing, rolled_back] = stop_follower(fixture)[..] else { unreachable!() };

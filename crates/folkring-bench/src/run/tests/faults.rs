@@ -91,11 +91,16 @@ fn run_with_outage(overrides: &[&str], outage_s: Range<f64>, fault_times: Option
 
 #[test]
 fn outage_longer_than_its_deadline_fails_the_run() {
-    // With retries, the last window of the outage would clear afterwards, with an efficiency near the threshold.
+    verify_outage_of_two_seconds(&["retries.max_attempts=1"], &[2000.0]);
+    // Retries clear about 90% of the outage's last window afterwards, which is the threshold of a recovery.
+    verify_outage_of_two_seconds(&[], &[1750.0, 2000.0]);
+}
+
+fn verify_outage_of_two_seconds(retry_overrides: &[&str], expected_recoveries_ms: &[f64]) {
     let overrides =
-        ["name=<script>", "duration_s=5", PAUSE, "pass.cleared_p99_ms=50", "retries.max_attempts=1"];
+        [&["name=<script>", "duration_s=5", PAUSE, "pass.cleared_p99_ms=50"], retry_overrides].concat();
     let report = run_with_outage(&overrides, 1.0..3.0, None);
-    assert_eq!(report.faults[0].recovery_ms, Some(2000.0), "{report}");
+    assert!(expected_recoveries_ms.contains(&report.faults[0].recovery_ms.unwrap()), "{report}");
     assert!(matches!(report.clearing_gaps[..], [gap] if (2000..2100).contains(&gap.duration_ms)), "{report}");
     assert!(report.failures.contains(&"max_recovery_ms of pause at 1 s".to_owned()), "{report}");
     let page = report.render_html();

@@ -74,8 +74,23 @@ fn brief_outage_of_a_zone_and_any_outage_of_most_machines_move_no_node() {
         model.run_for(u64::from(model.down_machines.len().is_multiple_of(4)));
     }
     model.run_for(60);
-    assert!(model.state.map.nodes.keys().eq(build_map(100).nodes.keys()));
-    assert_eq!(model.state.map.next_node_id, build_map(100).next_node_id);
+    let (map, first_map) = (model.state.map.clone(), build_map(100));
+    assert!(map.nodes.keys().eq(first_map.nodes.keys()));
+    assert_eq!(
+        (map.next_node_id, &map.machines, &map.shards, &map.slot_owners, &map.slot_moves),
+        (
+            first_map.next_node_id,
+            &first_map.machines,
+            &first_map.shards,
+            &first_map.slot_owners,
+            &first_map.slot_moves
+        )
+    );
+    model.run_for(600);
+    assert_eq!(
+        model.state.map.version, 3,
+        "the jobs of gateways and proxies leave the zone once and return once"
+    );
 }
 
 #[test]
