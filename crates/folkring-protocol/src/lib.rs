@@ -1,6 +1,6 @@
 //! The cluster's roles as state machines without I/O, which the server and the simulator both drive.
 //!
-//! A write passes through [`gateway`], [`proxy`], [`shard`], [`sequencer`] and [`relay`];
+//! A write passes through [`gateway`], [`proxy`], [`sequencer`], [`machine_log`] and [`shard`];
 //! `docs/architecture.md` follows it. [`Node`] documents the calling sequence.
 
 pub mod admin;

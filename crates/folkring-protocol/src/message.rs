@@ -39,7 +39,7 @@ pub struct Origin {
 /// A reply repeats the `tag` of its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Gateway to proxy, possibly through a relay: encoded `proxy::Submission`s.
+    /// Gateway to proxy: encoded `task::Submission`s.
     Submit {
         origin: Origin,
         sequence: u64,
@@ -49,16 +49,16 @@ pub enum Message {
         demand: crate::flow::Demand,
         submissions: Bytes,
     },
-    /// The reply along the same path: encoded `(ticket, proxy::Response)` pairs.
+    /// Proxy to gateway: encoded `task::TimedResponse`s.
     Responses {
         origin: Origin,
-        /// Counts the messages of one proxy process on one path. It also skips a value after a missing `Submit`.
+        /// Counts the messages of one proxy process to one gateway. It also skips a value after a missing `Submit`.
         sequence: u64,
         /// `None` until a leader has granted this proxy credits.
         grant: Option<crate::flow::Grant>,
         responses: Bytes,
     },
-    /// Proxy to shard replicas, possibly through relays. A replica replies to the sender.
+    /// Proxy to shard replicas, possibly through their machine log. A replica replies to the sender.
     Validate {
         round: BatchName,
         parts: Vec<ValidationPart>,
@@ -73,7 +73,7 @@ pub enum Message {
         term: u64,
         tick: Tick,
         map_version: u64,
-        /// Of the replicas that validated `candidates`. The leader requires that they are on its log.
+        /// Of the cache and the replicas that validated `candidates`. The leader requires that they are on its log.
         positions: Vec<Position>,
         demand: crate::flow::Demand,
         candidates: Bytes,
@@ -154,7 +154,7 @@ pub enum Message {
         incarnation: u64,
     },
 
-    /// Gateway to proxy, on the path of a `Submit`. The proxy replies with `PathProbed`.
+    /// Gateway to proxy, which replies with `PathProbed`.
     ProbePath {
         origin: Origin,
         tag: u64,

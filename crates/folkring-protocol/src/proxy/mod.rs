@@ -22,22 +22,22 @@ mod submitter;
 #[cfg(test)]
 mod tests;
 mod validator;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Commit, Refusal, Revision, UnixMillis, WriteResult};
+use folkring_book::{Refusal, Revision, WriteResult};
 
 pub use self::cache::Cache;
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::follower::LogFollower;
 use self::lookup::LookupCounts;
-use self::request::{ReplyRoute, Request, RequestState};
+use self::request::{Request, RequestState};
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
 use crate::batch::{LogGeneration, Position};
-use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
 use crate::codec::decode_values;
 use crate::delay::estimate_own_delay;
 use crate::flow::Grant;
@@ -46,7 +46,7 @@ use crate::pacing::TickBarrier;
 use crate::status::RoleStatus;
 use crate::task::{Response, Submission, Task};
 use crate::validation::BatchName;
-use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, Stage};
+use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine};
 
 const MIN_LOAD_DELAY: std::time::Duration = std::time::Duration::from_micros(300);
 
@@ -144,22 +144,22 @@ impl Proxy {
         }
     }
 
-    fn handle_submit(&mut self, context: &mut Context, route: ReplyRoute, sequence: u64, submissions: &[u8]) {
-        match self.last_submits.get(&route.origin) {
+    fn handle_submit(&mut self, context: &mut Context, origin: Origin, sequence: u64, submissions: &[u8]) {
+        match self.last_submits.get(&origin) {
             Some(&(last_sequence, _)) if sequence <= last_sequence => {
                 return context.count_event("proxy_duplicate_submits");
             }
             Some(&(last_sequence, _)) if sequence > last_sequence + 1 => {
-                _ = self.responder.advance_sequence(route)
+                _ = self.responder.advance_sequence(origin)
             }
             Some(_) => {}
             None => self
                 .last_submits
                 .retain(|_, (_, time)| context.now < *time + context.settings.request_timeout() * 12),
         }
-        self.last_submits.insert(route.origin, (sequence, context.now));
+        self.last_submits.insert(origin, (sequence, context.now));
         for (ticket, task) in decode_values::<Submission>(submissions) {
-            self.admit_task(context, task, Some((route, ticket)));
+            self.admit_task(context, task, Some((origin, ticket)));
             if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {
                 self.look_up_requests(context);
             }
@@ -167,7 +167,7 @@ impl Proxy {
         self.look_up_requests(context);
     }
 
-    fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(ReplyRoute, u64)>) {
+    fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(Origin, u64)>) {
         // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
         let deadline = context.now + context.settings.request_timeout() / 2;
         let request =
@@ -242,99 +242,6 @@ impl Proxy {
         self.submitter.observe_leader(context, leader, term, leader);
         self.term_start_revision = self.term_start_revision.max(revision);
     }
-
-    fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
-        let generation = LogGeneration::from_map_version(reply.durability.map_version);
-        if generation < self.generation {
-            return;
-        }
-        let Some(batch) = self.submitter.take_batch(reply.name) else { return };
-        reply.assert_committed_durability();
-        self.submitter.observe_leader(context, from, reply.term, from);
-        self.grant = reply.grant.or(self.grant);
-        self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));
-        context.tick_clock.adopt_schedule(reply.clock);
-        let mut stage_times = reply.stage_times;
-        stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
-        self.commit_revision = self.commit_revision.max(reply.commit_revision);
-        if std::mem::replace(&mut self.generation, generation) < generation {
-            self.follower.observe_generation(context, generation);
-            for mut request in self.responder.take_held_requests() {
-                context.count_event("proxy_results_of_lost_log_revalidated");
-                request.may_have_committed = true;
-                self.revalidate_request(context, request, self.commit_revision);
-            }
-        }
-        self.responder.update_durability(context, reply.durability);
-        let mut verdicts = decode_verdicts(&reply.verdicts);
-        for mut request in batch.writers {
-            request.stage_times = stage_times;
-            request
-                .stage_times
-                .assign_remainder(Stage::Validation, context.now.duration_since(request.arrived_at));
-            let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
-            if let Verdict::Committed { revision, .. } = verdict {
-                assert!(
-                    revision <= reply.commit_revision,
-                    "a verdict's revision {revision} exceeds commit_revision {}",
-                    reply.commit_revision
-                );
-            }
-            self.handle_verdict(context, request, verdict, reply.log_time);
-        }
-        assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
-        let (commit_revision, durable_revision) =
-            (reply.commit_revision, self.responder.compute_durable_revision());
-        let revocation_version = batch.map.get_revocation_version();
-        for mut request in batch.readers {
-            if request.task == Task::ReadRevision {
-                self.responder.respond(
-                    context,
-                    request,
-                    Response::Revision { commit_revision, durable_revision, revocation_version },
-                );
-            } else {
-                request.read_revision = Some(commit_revision);
-                if std::mem::take(&mut request.has_stored_commit) {
-                    self.handle_validated(context, request);
-                } else {
-                    self.revalidate_request(context, request, commit_revision);
-                }
-            }
-        }
-    }
-
-    fn handle_verdict(
-        &mut self,
-        context: &mut Context,
-        mut request: Request,
-        verdict: Verdict,
-        log_time: UnixMillis,
-    ) {
-        let result = match (verdict, &request.task) {
-            (Verdict::Revalidate { min_revision }, _) => {
-                context.count_event("proxy_repeated_validations");
-                request.bypasses_cache = true;
-                return self.revalidate_request(context, request, min_revision);
-            }
-            (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
-            (Verdict::Rejected(rejection), _) => WriteResult::Rejected(rejection),
-            (Verdict::Committed { revision, .. }, Task::Write(_))
-                if request.is_partial_cancel(&context.settings) =>
-            {
-                context.count_event("proxy_cancel_all_parts");
-                request.may_have_committed = true;
-                return self.revalidate_request(context, request, revision);
-            }
-            (Verdict::Committed { revision, patch }, Task::Write(write)) => WriteResult::Committed(Commit {
-                revision,
-                effect: request.build_effect(&write.request, revision, log_time, patch),
-            }),
-            // An expiry has no caller.
-            (Verdict::Committed { .. }, _) => return,
-        };
-        self.responder.respond(context, request, Response::Write(result));
-    }
 }
 
 impl RoleMachine for Proxy {
@@ -352,7 +259,7 @@ impl RoleMachine for Proxy {
                 self.submitter.divider.record_demand(context.now, origin.gateway, demand);
                 self.barrier.record_arrival(context, from, tick);
                 (self.is_tick_unused, self.submitter.tick) = (false, self.barrier.get_tick(context));
-                self.handle_submit(context, ReplyRoute { hop: from, origin }, sequence, &submissions);
+                self.handle_submit(context, origin, sequence, &submissions);
             }
             Message::ProbePath { origin, tag } => {
                 // A standby proxy awaits no verdicts, so only its log shows that the leader is silent.

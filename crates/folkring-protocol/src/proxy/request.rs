@@ -9,14 +9,7 @@ use crate::batch::Position;
 use crate::message::Origin;
 use crate::task::{Response, Task};
 use crate::validation::{Answer, Check};
-use crate::{Instant, NodeId, Settings, StageTimes};
-
-/// Where responses go: to the node that delivered the submission, on behalf of `origin`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ReplyRoute {
-    pub(super) hop: NodeId,
-    pub(super) origin: Origin,
-}
+use crate::{Instant, Settings, StageTimes};
 
 /// The answer of a replica or of the cache to one check.
 pub(super) struct Observation {
@@ -37,7 +30,7 @@ impl Observation {
 pub(super) struct RequestState {
     pub(super) task: Task,
     /// `None` for an expiry.
-    pub(super) reply_to: Option<(ReplyRoute, u64)>,
+    pub(super) reply_to: Option<(Origin, u64)>,
     pub(super) deadline: Instant,
     pub(super) arrived_at: Instant,
     pub(super) stage_times: StageTimes,
@@ -62,7 +55,7 @@ pub(super) type Request = Box<RequestState>;
 
 impl RequestState {
     #[inline]
-    pub(super) fn new(task: Task, reply_to: Option<(ReplyRoute, u64)>, deadline: Instant) -> Self {
+    pub(super) fn new(task: Task, reply_to: Option<(Origin, u64)>, deadline: Instant) -> Self {
         Self {
             task,
             reply_to,

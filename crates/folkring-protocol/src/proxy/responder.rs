@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
 
-use super::request::{ReplyRoute, Request};
+use super::request::Request;
 use crate::certification::Durability;
 use crate::codec::append_value;
 use crate::flow::Grant;
+use crate::message::Origin;
 use crate::task::{Response, Task, TimedResponse};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Pacer, Stage, StageTimes};
 
@@ -26,9 +27,9 @@ pub(super) struct Responder {
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
     /// Encoded `TimedResponse`s, and the stage times of the last one.
-    buffers: BTreeMap<ReplyRoute, (Vec<u8>, StageTimes)>,
-    /// The last `sequence` by first hop and gateway.
-    sequences: BTreeMap<(NodeId, NodeId), u64>,
+    buffers: BTreeMap<Origin, (Vec<u8>, StageTimes)>,
+    /// The last `sequence` by gateway.
+    sequences: BTreeMap<NodeId, u64>,
     send_at: Option<Instant>,
     /// The grant for each gateway.
     pub(super) grant: Option<Grant>,
@@ -101,10 +102,10 @@ impl Responder {
         if matches!(response, Response::Write(WriteResult::Committed(_))) {
             (self.waiting_since, last_stage) = (None, Stage::Durability);
         }
-        let Some((route, ticket)) = request.reply_to else { return };
+        let Some((origin, ticket)) = request.reply_to else { return };
         self.send_at.get_or_insert(context.now + context.get_tick_length());
         let (buffer, last_times) =
-            self.buffers.entry(route).or_insert_with(|| (Vec::with_capacity(4096), StageTimes::default()));
+            self.buffers.entry(origin).or_insert_with(|| (Vec::with_capacity(4096), StageTimes::default()));
         let mut stage_times = request.stage_times;
         stage_times.assign_remainder(last_stage, context.now.duration_since(request.arrived_at));
         let is_repeated = std::mem::replace(last_times, stage_times) == stage_times;
@@ -114,24 +115,19 @@ impl Responder {
         }
     }
 
-    pub(super) fn advance_sequence(&mut self, route: ReplyRoute) -> u64 {
-        let sequence = self.sequences.entry((route.hop, route.origin.gateway)).or_default();
+    pub(super) fn advance_sequence(&mut self, origin: Origin) -> u64 {
+        let sequence = self.sequences.entry(origin.gateway).or_default();
         *sequence += 1;
         *sequence
     }
 
     fn send_buffers(&mut self, context: &mut Context) {
         self.send_at = None;
-        for (route, (buffer, _)) in std::mem::take(&mut self.buffers) {
-            let sequence = self.advance_sequence(route);
+        for (origin, (buffer, _)) in std::mem::take(&mut self.buffers) {
+            let sequence = self.advance_sequence(origin);
             context.send_message(
-                route.hop,
-                Message::Responses {
-                    origin: route.origin,
-                    sequence,
-                    grant: self.grant,
-                    responses: buffer.into(),
-                },
+                origin.gateway,
+                Message::Responses { origin, sequence, grant: self.grant, responses: buffer.into() },
             );
         }
     }

@@ -4,6 +4,7 @@ use super::request::Observation;
 use super::*;
 use crate::batch::{Detail, TransactionWriter, take_transaction};
 use crate::certification::{Durability, VerdictWriter};
+use crate::certification::{Verdict, decode_verdicts};
 use crate::gateway::tests::{build_context, prepare_proposal};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 use crate::task::PreparedWrite;

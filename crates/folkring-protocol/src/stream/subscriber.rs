@@ -4,13 +4,16 @@
 //! alternates, and drops it when the preferred source is current again. So the tree returns to its planned shape
 //! after every fault, a leader election included. A source that lags is replaced by the [`SourceMonitor`].
 
+mod fetch;
+
 use std::collections::VecDeque;
 
+use self::fetch::Fetch;
 use super::source_monitor::SourceMonitor;
-use super::{FetchReply, FetchRequest, LeaderTracker, PublisherMessage, SubscriberMessage, Tail};
+use super::{LeaderTracker, PublisherMessage, SubscriberMessage, Tail};
 use crate::batch::{CommittedBatch, Control, Position};
 use crate::map::{LogSource, SlotSet};
-use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
+use crate::{Context, Instant, Message, NodeId, Pacer, ShardId};
 
 const PREFERRED: usize = 0;
 const ALTERNATE: usize = 1;
@@ -40,13 +43,6 @@ struct Link {
     subscription_id: u64,
     subscribed_at: Instant,
     last_heard: Option<Instant>,
-}
-
-struct Fetch {
-    tag: u64,
-    deadline: Instant,
-    failure_count: usize,
-    is_truncated: bool,
 }
 
 /// Pass it the messages that the role does not handle, then drain [`Subscriber::take_event`]. It
@@ -165,10 +161,6 @@ impl Subscriber {
 
     pub fn get_index(&self) -> u64 {
         self.position.map_or(0, |position| position.index)
-    }
-
-    pub fn is_fetching(&self, tag: u64) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| fetch.tag == tag)
     }
 
     pub fn handle_link_down(&mut self, peer: NodeId) {
@@ -306,49 +298,6 @@ impl Subscriber {
         position.index
     }
 
-    fn handle_fetch_reply(&mut self, context: &mut Context, tag: u64, reply: FetchReply) {
-        let Some(fetch) = self.fetch.take_if(|fetch| fetch.tag == tag) else { return };
-        let previous_index = self.get_index();
-        match reply {
-            // After progress, the next poll subscribes again and returns here if the gap remains.
-            FetchReply::Batches(batches) => {
-                if self.accept_batches(context, batches) == previous_index {
-                    self.retry_fetch(context, &fetch);
-                }
-            }
-            FetchReply::Truncated { .. } => self.retry_fetch(context, &Fetch { is_truncated: true, ..fetch }),
-        }
-    }
-
-    fn retry_fetch(&mut self, context: &mut Context, failed: &Fetch) {
-        self.fetch_source_index += 1;
-        self.send_fetch(context, failed.failure_count + 1, failed.is_truncated);
-    }
-
-    fn send_fetch(&mut self, context: &mut Context, failure_count: usize, is_truncated: bool) {
-        let sequencers: Vec<_> = context.map().list_nodes(Role::Sequencer).collect();
-        let Some(position) = self.position.filter(|_| failure_count <= sequencers.len()) else { return };
-        let tag = self.allocate_id();
-        let mut timeout = context.settings.stream_timeout();
-        if failure_count < sequencers.len() {
-            context.count_event("stream_fetches");
-            let slice = self.shard_id.zip(self.slots.clone());
-            let request = FetchRequest::AfterIndex { index: position.index, slice };
-            // The leader has the least spare CPU, so each rotation ends with it.
-            let is_leader =
-                self.leader.leader() == Some(sequencers[self.fetch_source_index % sequencers.len()]);
-            self.fetch_source_index += usize::from(is_leader && failure_count == 0);
-            let source = sequencers[self.fetch_source_index % sequencers.len()];
-            context.send_message(source, Message::FetchLog { tag, request });
-            timeout *= 4;
-        } else if is_truncated {
-            context.count_event("stream_truncated");
-            self.events.push_back(StreamEvent::Truncated);
-        }
-        // Once every sequencer has failed, this entry only delays the next subscription.
-        self.fetch = Some(Fetch { tag, deadline: context.now + timeout, failure_count, is_truncated });
-    }
-
     fn allocate_id(&mut self) -> u64 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id
@@ -359,11 +308,9 @@ impl Subscriber {
         let position = self.position.filter(|_| matches!(self.links, [Some(_), None]));
         let revision = position.map(|position| position.revision);
         self.source_monitor.poll(context, self.leader.leader(), self.slots.is_some(), revision);
-        if let Some(fetch) = self.fetch.take_if(|fetch| context.now >= fetch.deadline) {
-            self.retry_fetch(context, &fetch);
-        }
-        if let Some(fetch) = &self.fetch {
-            return context.request_poll(fetch.deadline);
+        self.poll_fetch(context);
+        if self.fetch.is_some() {
+            return;
         }
         // A new subscription has a new window, so the consumer must first take what is queued.
         if self.events.is_empty() {
@@ -460,7 +407,7 @@ fn check_same_log(context: &mut Context, own: Position, source: Position) -> boo
 mod tests {
     use super::*;
     use crate::gateway::tests::build_context;
-    use crate::{Action, Settings};
+    use crate::{Action, Role, Settings};
 
     #[test]
     fn subscriber_is_current_only_at_the_exact_end_of_its_source() {

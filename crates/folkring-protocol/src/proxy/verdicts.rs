@@ -1,0 +1,105 @@
+//! Turns the leader's verdicts into responses, or into further validations.
+
+use folkring_book::{Commit, UnixMillis, WriteResult};
+
+use super::Proxy;
+use super::request::Request;
+use crate::batch::LogGeneration;
+use crate::certification::{Verdict, VerdictBatch, decode_verdicts};
+use crate::task::{Response, Task};
+use crate::{Context, NodeId, Stage};
+
+impl Proxy {
+    pub(super) fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
+        let generation = LogGeneration::from_map_version(reply.durability.map_version);
+        if generation < self.generation {
+            return;
+        }
+        let Some(batch) = self.submitter.take_batch(reply.name) else { return };
+        reply.assert_committed_durability();
+        self.submitter.observe_leader(context, from, reply.term, from);
+        self.grant = reply.grant.or(self.grant);
+        self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));
+        context.tick_clock.adopt_schedule(reply.clock);
+        let mut stage_times = reply.stage_times;
+        stage_times.assign_remainder(Stage::LeaderNetwork, context.now.duration_since(batch.time));
+        self.commit_revision = self.commit_revision.max(reply.commit_revision);
+        if std::mem::replace(&mut self.generation, generation) < generation {
+            self.follower.observe_generation(context, generation);
+            for mut request in self.responder.take_held_requests() {
+                context.count_event("proxy_results_of_lost_log_revalidated");
+                request.may_have_committed = true;
+                self.revalidate_request(context, request, self.commit_revision);
+            }
+        }
+        self.responder.update_durability(context, reply.durability);
+        let mut verdicts = decode_verdicts(&reply.verdicts);
+        for mut request in batch.writers {
+            request.stage_times = stage_times;
+            request
+                .stage_times
+                .assign_remainder(Stage::Validation, context.now.duration_since(request.arrived_at));
+            let verdict = verdicts.next().expect("a VerdictBatch has one verdict per candidate");
+            if let Verdict::Committed { revision, .. } = verdict {
+                assert!(
+                    revision <= reply.commit_revision,
+                    "a verdict's revision {revision} exceeds commit_revision {}",
+                    reply.commit_revision
+                );
+            }
+            self.handle_verdict(context, request, verdict, reply.log_time);
+        }
+        assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
+        let (commit_revision, durable_revision) =
+            (reply.commit_revision, self.responder.compute_durable_revision());
+        let revocation_version = batch.map.get_revocation_version();
+        for mut request in batch.readers {
+            if request.task == Task::ReadRevision {
+                self.responder.respond(
+                    context,
+                    request,
+                    Response::Revision { commit_revision, durable_revision, revocation_version },
+                );
+            } else {
+                request.read_revision = Some(commit_revision);
+                if std::mem::take(&mut request.has_stored_commit) {
+                    self.handle_validated(context, request);
+                } else {
+                    self.revalidate_request(context, request, commit_revision);
+                }
+            }
+        }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        context: &mut Context,
+        mut request: Request,
+        verdict: Verdict,
+        log_time: UnixMillis,
+    ) {
+        let result = match (verdict, &request.task) {
+            (Verdict::Revalidate { min_revision }, _) => {
+                context.count_event("proxy_repeated_validations");
+                request.bypasses_cache = true;
+                return self.revalidate_request(context, request, min_revision);
+            }
+            (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
+            (Verdict::Rejected(rejection), _) => WriteResult::Rejected(rejection),
+            (Verdict::Committed { revision, .. }, Task::Write(_))
+                if request.is_partial_cancel(&context.settings) =>
+            {
+                context.count_event("proxy_cancel_all_parts");
+                request.may_have_committed = true;
+                return self.revalidate_request(context, request, revision);
+            }
+            (Verdict::Committed { revision, patch }, Task::Write(write)) => WriteResult::Committed(Commit {
+                revision,
+                effect: request.build_effect(&write.request, revision, log_time, patch),
+            }),
+            // An expiry has no caller.
+            (Verdict::Committed { .. }, _) => return,
+        };
+        self.responder.respond(context, request, Response::Write(result));
+    }
+}
