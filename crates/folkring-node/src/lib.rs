@@ -27,7 +27,6 @@ use folkring_host::machine::Machine;
 use folkring_host::stop_record::StopRecord;
 use folkring_host::tls::MachineCredentials;
 use folkring_host::transport::{Identity, Listener, Transport};
-use folkring_protocol::machine_log::MACHINE_LOG_ROLE;
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::shard::Shard;
 use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
@@ -63,7 +62,7 @@ pub fn run_node(
     if std::thread::available_parallelism()?.get() == 1 {
         // Every write waits for the machine log, and none for the replicas beside it.
         match role {
-            MACHINE_LOG_ROLE => time_slice::set_short_time_slice(true),
+            Role::MACHINE_LOG => time_slice::set_short_time_slice(true),
             _ => disable_wakeup_preemption(),
         }
     }

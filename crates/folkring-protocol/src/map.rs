@@ -89,6 +89,9 @@ pub enum Role {
 }
 
 impl Role {
+    /// Stored maps encode a machine log as a tier of relay.
+    pub const MACHINE_LOG: Self = Self::Relay(RelayTier::Machine);
+
     /// Whether only gateways are below a node with this role.
     pub fn is_feed_relay(self) -> bool {
         matches!(
@@ -227,6 +230,17 @@ impl ClusterMap {
 
     pub fn get_zone(&self, node_id: NodeId) -> Option<u8> {
         Some(self.machines.get(&self.nodes.get(&node_id)?.machine_id)?.zone)
+    }
+
+    /// Whether `node_id` is the machine log on the machine of `replica`.
+    pub fn is_machine_log_of(&self, node_id: NodeId, replica: NodeId) -> bool {
+        (self.nodes.get(&node_id).zip(self.nodes.get(&replica))).is_some_and(|(spec, replica)| {
+            spec.role == Role::MACHINE_LOG && spec.machine_id == replica.machine_id
+        })
+    }
+
+    pub fn find_machine_log(&self, replica: NodeId) -> Option<NodeId> {
+        self.list_nodes(Role::MACHINE_LOG).find(|&node_id| self.is_machine_log_of(node_id, replica))
     }
 
     /// The node to which `sender` passes a validation request for `replica`.

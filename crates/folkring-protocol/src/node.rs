@@ -9,7 +9,7 @@ use thiserror::Error;
 use crate::delay::estimate_own_delay;
 use crate::gateway::Gateway;
 use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
-use crate::machine_log::{MACHINE_LOG_ROLE, MachineLog};
+use crate::machine_log::MachineLog;
 use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
@@ -81,7 +81,7 @@ impl Node {
         let role: Box<dyn RoleMachine> = match spec.role {
             Role::Gateway => Box::new(Gateway::new(&context)),
             Role::Proxy => Box::new(Proxy::new(&context)),
-            MACHINE_LOG_ROLE => Box::new(MachineLog::open(&mut context, &config)?),
+            Role::MACHINE_LOG => Box::new(MachineLog::open(&mut context, &config)?),
             Role::Relay(_) => Box::new(Relay::new(&context)),
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
             Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),

@@ -9,7 +9,7 @@ use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::{DEFAULT_BASE_PORT, parse_host_list};
 use folkring_host::bundle::{ClusterConfig, SavedMap};
 use folkring_host::files::{read_json, write_json};
-use folkring_protocol::map::{Load, MachineAddress, RelayTier};
+use folkring_protocol::map::{Load, MachineAddress};
 use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
@@ -112,7 +112,7 @@ fn format_role_name(map: &ClusterMap, node_id: NodeId) -> String {
     match map.nodes[&node_id].role {
         Role::Sequencer if map.list_nodes(Role::Sequencer).next() == Some(node_id) => LEADER.into(),
         Role::Sequencer => FOLLOWER.into(),
-        Role::Shard(_) | Role::Relay(RelayTier::Machine) => "storage".into(),
+        Role::Shard(_) | Role::MACHINE_LOG => "storage".into(),
         _ => map.describe_job(node_id).replace(' ', "-"),
     }
 }

@@ -1,6 +1,6 @@
 //! The random fault that destroys the sequencers' log under load, and the operator's response to it.
 
-use folkring_protocol::{Message, NodeId, Role, machine_log::MACHINE_LOG_ROLE};
+use folkring_protocol::{Message, NodeId, Role};
 use rand::{
     RngExt,
     seq::{IteratorRandom, SliceRandom},
@@ -36,7 +36,7 @@ impl Simulation {
         // Only the machine logs then have the last acknowledged writes.
         if self.cluster.random.random() {
             for node_id in Vec::from_iter(self.cluster.hosts.keys().copied()) {
-                if matches!(self.cluster.hosts[&node_id].role, Role::Shard(_) | MACHINE_LOG_ROLE) {
+                if matches!(self.cluster.hosts[&node_id].role, Role::Shard(_) | Role::MACHINE_LOG) {
                     self.cluster.crash_node(node_id, CrashKind::PowerLoss);
                 }
             }
@@ -64,7 +64,7 @@ impl Simulation {
         let (mut lagging, probability) = (Vec::new(), self.cluster.random.random_range(0.0..0.7));
         for _ in 0..3 {
             let replicas = self.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
-            let node_ids = replicas.chain(self.cluster.map.list_nodes(MACHINE_LOG_ROLE));
+            let node_ids = replicas.chain(self.cluster.map.list_nodes(Role::MACHINE_LOG));
             lagging.extend(node_ids.filter(|_| self.cluster.random.random_bool(probability)));
             let lagging = lagging.clone();
             self.cluster.network.intercept_messages(MessageFate::Drop, move |envelope| {

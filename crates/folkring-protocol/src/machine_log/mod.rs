@@ -27,26 +27,15 @@ use self::report_route::ReportRoute;
 use self::store::{Slice, SliceStore};
 pub use self::store::{Suffix, SuffixEntry};
 use crate::batch::{CommittedBatch, Control};
-use crate::map::RelayTier;
 use crate::relay::Relay;
 use crate::status::RoleStatus;
-use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeConfig, NodeId, Role, RoleMachine};
+use crate::{Context, DiskCompletion, Instant, Message, NodeConfig, NodeId, RoleMachine};
 
-pub const MACHINE_LOG_ROLE: Role = Role::Relay(RelayTier::Machine);
+pub const MACHINE_LOG_ROLE: crate::Role = crate::Role::MACHINE_LOG;
 /// How long a `RequestPromptDelivery` has effect.
 pub(crate) const PROMPT_DELIVERY_DURATION: Duration = Duration::from_millis(100);
 /// Under load, replicas receive their slices at this interval, or every second tick if that is longer.
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(4);
-
-/// Whether `node_id` is the machine log on the machine of `replica`.
-pub fn is_machine_log_of(map: &ClusterMap, node_id: NodeId, replica: NodeId) -> bool {
-    (map.nodes.get(&node_id).zip(map.nodes.get(&replica)))
-        .is_some_and(|(spec, replica)| spec.role == MACHINE_LOG_ROLE && spec.machine_id == replica.machine_id)
-}
-
-pub fn find_machine_log(map: &ClusterMap, replica: NodeId) -> Option<NodeId> {
-    map.list_nodes(MACHINE_LOG_ROLE).find(|&node_id| is_machine_log_of(map, node_id, replica))
-}
 
 pub struct MachineLog {
     relay: Relay,
@@ -128,7 +117,7 @@ impl MachineLog {
 impl RoleMachine for MachineLog {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Durable(reports) if is_machine_log_of(context.map(), context.node_id, from) => {
+            Message::Durable(reports) if context.map().is_machine_log_of(context.node_id, from) => {
                 for report in reports {
                     self.store.release_slices(report.replica, report.resume_index);
                     self.replicas.record_report(context, report);
@@ -136,7 +125,7 @@ impl RoleMachine for MachineLog {
             }
             // Without a leader, machine logs can follow each other. A report that returns would replace a newer one.
             Message::Durable(mut reports) => {
-                reports.retain(|report| !is_machine_log_of(context.map(), context.node_id, report.replica));
+                reports.retain(|report| !context.map().is_machine_log_of(context.node_id, report.replica));
                 self.relay.handle_message(context, from, Message::Durable(reports));
             }
             Message::RequestPromptDelivery => self.prompt_until = context.now + PROMPT_DELIVERY_DURATION,

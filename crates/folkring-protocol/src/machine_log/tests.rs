@@ -9,6 +9,7 @@ use crate::batch::Position;
 use crate::gateway::tests::build_context;
 use crate::stream::{CommittedTerms, DurableReport, PublisherMessage, ReportExpander, SubscriberMessage};
 use crate::{Action, Settings};
+use crate::{ClusterMap, Role};
 
 /// `previous_branch` and `branch` distinguish the hashes of conflicting logs.
 pub(crate) fn build_batch(index: u64, previous_branch: u64, branch: u64) -> CommittedBatch {
@@ -36,11 +37,11 @@ struct Fixture {
 impl Fixture {
     fn open(disk: Arc<MemoryFileSystem>) -> Self {
         let mut context = build_context(
-            MACHINE_LOG_ROLE,
+            Role::MACHINE_LOG,
             Settings { shard_segment_bytes: 16 << 10, ..Settings::default() },
         );
         let (node_id, map, settings) = (context.node_id, context.map().clone(), context.settings.clone());
-        let is_local = |replica: &NodeId| is_machine_log_of(&map, node_id, *replica);
+        let is_local = |replica: &NodeId| map.is_machine_log_of(node_id, *replica);
         let replicas = [0, 1].map(|index| map.shards[index].replicas.into_iter().find(is_local).unwrap());
         let leader = map.list_nodes(Role::Sequencer).next().unwrap();
         let file_system: Arc<dyn FileSystem> = disk.clone();

@@ -20,7 +20,7 @@ use super::Shard;
 use super::replica::JobOutcome;
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
 use crate::codec::{decode_value, encode_value};
-use crate::machine_log::{Suffix, find_machine_log};
+use crate::machine_log::Suffix;
 use crate::map::SlotSet;
 use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId};
 
@@ -218,7 +218,7 @@ impl Shard {
             InspectionRequest::Pause { map_version } => {
                 let (state, suffix) = (&self.replica.state, pause.suffix.clone());
                 if let Some(machine_log) =
-                    find_machine_log(context.map(), context.node_id).filter(|_| suffix.is_none())
+                    context.map().find_machine_log(context.node_id).filter(|_| suffix.is_none())
                 {
                     let (position, map_version) = (state.position(), state.slots().map_version);
                     context

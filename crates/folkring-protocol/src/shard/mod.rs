@@ -55,7 +55,7 @@ use self::rebuild::Rebuild;
 use self::replica::{Completion, Generation, JobOutcome, Replica};
 use self::validator::Validator;
 use crate::batch::{CommittedBatch, Control};
-use crate::machine_log::{PROMPT_DELIVERY_DURATION, is_machine_log_of};
+use crate::machine_log::PROMPT_DELIVERY_DURATION;
 use crate::status::RoleStatus;
 use crate::stream::{DurableReport, GapPolicy, ReportRepeater, StreamEvent, Subscriber};
 use crate::{Context, DiskCompletion, DiskLane, Message, NodeConfig, NodeId, Pacer, RoleMachine, ShardId};
@@ -206,7 +206,7 @@ impl Shard {
         self.importer.poll(context, &mut self.replica)?;
         let upstream = self.subscriber.get_upstream(context);
         let is_written_behind =
-            upstream.is_some_and(|source| is_machine_log_of(context.map(), source, context.node_id));
+            upstream.is_some_and(|source| context.map().is_machine_log_of(source, context.node_id));
         self.replica.log_writer.poll(
             context,
             self.replica.generation,

@@ -10,9 +10,8 @@ use std::time::Duration;
 use super::{PublisherMessage, SubscriberMessage, Tail};
 use crate::batch::{CommittedBatch, Control, Position, SliceIndex, project_for_gateways};
 use crate::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
-use crate::machine_log::MACHINE_LOG_ROLE;
 use crate::map::SlotSet;
-use crate::{Context, Instant, Message, NodeId};
+use crate::{Context, Instant, Message, NodeId, Role};
 
 /// Log bytes per subscriber and poll, which bounds the delay that one catching-up subscriber causes.
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
@@ -197,7 +196,7 @@ impl Publisher {
                         .map()
                         .nodes
                         .get(&from)
-                        .filter(|spec| spec.role == MACHINE_LOG_ROLE)
+                        .filter(|spec| spec.role == Role::MACHINE_LOG)
                         .map(|_| (0, 0)),
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Position;
 use crate::codec::append_value;
-use crate::machine_log::is_machine_log_of;
 use crate::{ClusterMap, Context, Instant, Message, NodeId};
 
 /// A report is repeated after one `shard_tick` in case it was lost, and then after this many.
@@ -91,7 +90,7 @@ impl ReportExpander {
     pub fn list_reports(&mut self, map: &ClusterMap, from: NodeId, message: &Message) -> Vec<DurableReport> {
         match (message, self.0.get(&from)) {
             (Message::Durable(reports), _) => {
-                if reports.iter().all(|report| is_machine_log_of(map, from, report.replica)) {
+                if reports.iter().all(|report| map.is_machine_log_of(from, report.replica)) {
                     self.0.insert(from, (ShortReport::hash_conditions(reports), reports.clone()));
                 }
                 reports.clone()

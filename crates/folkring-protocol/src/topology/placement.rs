@@ -9,8 +9,6 @@ use super::capacity::{RoleCounts, Sharing, count_relays};
 use crate::map::{REPLICA_COUNT, RelayTier, ShardSpec};
 use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
-pub(crate) const STORAGE_RELAY: Role = Role::Relay(RelayTier::Machine);
-
 pub(crate) fn group_nodes_by_machine(map: &ClusterMap) -> BTreeMap<MachineId, Vec<NodeId>> {
     let mut groups: BTreeMap<_, _> =
         map.machines.keys().map(|&machine_id| (machine_id, Vec::new())).collect();
@@ -157,7 +155,7 @@ impl<'a> Placement<'a> {
         self.map.joining_nodes.insert(node_id, predecessor);
     }
 
-    /// Adds a relay and `shard_count` new shards, without slots, on the best machine of each zone that has no shards
+    /// Adds a machine log and `shard_count` new shards, without slots, on the best machine of each zone that has no shards
     /// and is eligible. Returns `None` if a zone has no such machine.
     pub fn add_storage_group(
         &mut self,
@@ -169,7 +167,7 @@ impl<'a> Placement<'a> {
             let select_in_zone = |zone_index| {
                 let hosts = self.hosts.iter().filter(|&(host, roles)| {
                     self.get_zone_index(*host) == zone_index
-                        && !roles.contains(&STORAGE_RELAY)
+                        && !roles.contains(&Role::MACHINE_LOG)
                         && is_eligible(*host)
                 });
                 hosts.min_by_key(|&(&host, roles)| rank_host(host, roles)).map(|(&host, _)| host)
@@ -178,7 +176,7 @@ impl<'a> Placement<'a> {
         };
         self.map.extension.layout.storage_group_count += 1;
         for host in hosts {
-            self.add_node(host, STORAGE_RELAY);
+            self.add_node(host, Role::MACHINE_LOG);
         }
         for _ in 0..shard_count {
             let role = Role::Shard(ShardId(self.map.shards.len() as u16));

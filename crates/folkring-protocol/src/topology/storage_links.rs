@@ -1,8 +1,7 @@
-//! The links of a storage machine: from its replicas to its `Machine` relay, and from there to a sequencer.
+//! The links of a storage machine: from its replicas to its machine log, and from there to a sequencer.
 
 use super::links::{SPARE_RANK, get_spec, list_serving_nodes};
 use super::parents::compute_distance;
-use super::placement::STORAGE_RELAY;
 use crate::map::{LogSource, REPLICA_COUNT, SlotSet};
 use crate::{ClusterMap, NodeId, Role};
 
@@ -10,7 +9,7 @@ use crate::{ClusterMap, NodeId, Role};
 const MAX_LEADER_FED_MACHINE_COUNT: usize = REPLICA_COUNT;
 
 pub(super) fn assign_storage_links(map: &mut ClusterMap) {
-    let relays = list_serving_nodes(map, STORAGE_RELAY);
+    let relays = list_serving_nodes(map, Role::MACHINE_LOG);
     let uses_followers = list_serving_nodes(map, Role::Sequencer).len() > SPARE_RANK + 1
         && relays.len() > MAX_LEADER_FED_MACHINE_COUNT;
     for (node_id, role) in Vec::from_iter(map.nodes.iter().map(|(&node_id, spec)| (node_id, spec.role))) {
@@ -26,12 +25,12 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap) {
                 let last_resort = (parents.len() < 2).then_some(LogSource::Leader);
                 parents.into_iter().take(REPLICA_COUNT).map(LogSource::Relay).chain(last_resort).collect()
             }
-            STORAGE_RELAY if uses_followers => {
+            Role::MACHINE_LOG if uses_followers => {
                 let zone_index = usize::from(map.get_zone(node_id).expect("node_id is in the map"));
                 vec![LogSource::Follower(zone_index), LogSource::Follower(SPARE_RANK), LogSource::Leader]
             }
             // A relay that cannot reach the leader can still follow a peer.
-            STORAGE_RELAY => {
+            Role::MACHINE_LOG => {
                 let peers = relays.iter().copied().filter(|&peer| peer != node_id).take(REPLICA_COUNT - 1);
                 [LogSource::Leader].into_iter().chain(peers.map(LogSource::Relay)).collect()
             }
@@ -39,7 +38,7 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap) {
         };
         let spec = get_spec(map, node_id);
         spec.log_sources = log_sources;
-        spec.validation_relay = spec.log_sources[0].as_relay().filter(|_| role != STORAGE_RELAY);
+        spec.validation_relay = spec.log_sources[0].as_relay().filter(|_| role != Role::MACHINE_LOG);
     }
 }
 
@@ -47,7 +46,7 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap) {
 /// leader takes whole batches too, because cutting a slice costs the publisher's CPU.
 pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet> {
     let spec = map.nodes.get(&relay)?;
-    if spec.role != STORAGE_RELAY || spec.log_sources.first() == Some(&LogSource::Leader) {
+    if spec.role != Role::MACHINE_LOG || spec.log_sources.first() == Some(&LogSource::Leader) {
         return None;
     }
     let mut slots = SlotSet::default();

@@ -1,7 +1,7 @@
 //! Nodes that return with an empty, old, corrupt or failing disk.
 
 use folkring_book::WriteResult;
-use folkring_protocol::{Message, machine_log::find_machine_log};
+use folkring_protocol::Message;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 use folkring_storage::{FileSystem, MemoryDiskSnapshot};
 
@@ -67,7 +67,7 @@ fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
     run_scenario(|fixture| {
         let [wiped, slow, dead] = fixture.get_replicas();
         let [wiped, slow, dead] = [wiped, slow, dead]
-            .map(|replica| [replica, find_machine_log(&fixture.cluster.map, replica).unwrap()]);
+            .map(|replica| [replica, fixture.cluster.map.find_machine_log(replica).unwrap()]);
         dead.iter().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
         slow.iter().for_each(|&node_id| fixture.cluster.set_disk_stalled(node_id, true));
         let snapshots = wiped.map(|node_id| fixture.cluster.hosts[&node_id].disk.take_snapshot());

@@ -6,7 +6,6 @@ use folkring_book::{Commit, Effect, Offer, Operation, RejectionReason, Revision,
 use folkring_protocol::{
     MachineId, Message, NodeId, Role,
     gateway::{ReadRequest, ReadResponse},
-    machine_log::MACHINE_LOG_ROLE,
 };
 use folkring_sim::{
     CrashKind, Envelope, MessageFate, Microseconds, RequestIndex, Simulation, SimulationConfig, Workload,
@@ -135,7 +134,7 @@ impl Fixture {
     }
 
     pub fn list_machine_logs(&self) -> Vec<NodeId> {
-        self.cluster.list_nodes(MACHINE_LOG_ROLE)
+        self.cluster.list_nodes(Role::MACHINE_LOG)
     }
 
     /// Afterwards a replica counts only with its own disk, which it syncs within 200 ms.

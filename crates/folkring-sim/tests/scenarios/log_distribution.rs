@@ -1,4 +1,4 @@
-//! A cluster whose zones subscribe to followers, and whose storage relays receive slices.
+//! A cluster whose zones subscribe to followers, and whose machine logs receive slices.
 
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::ReadRequest;

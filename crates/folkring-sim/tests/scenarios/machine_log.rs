@@ -1,7 +1,6 @@
 //! Machine logs sync an entry while Raft commits it, and report for their replicas.
 
 use folkring_book::{Operation, WriteResult};
-use folkring_protocol::machine_log::find_machine_log;
 use folkring_protocol::{Message, Role};
 use folkring_sim::{BudgetRun, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
 
@@ -96,7 +95,7 @@ fn result_waits_at_most_one_tick_for_a_shard_that_it_does_not_touch() {
     run_configured_scenario(configure_two_groups, |fixture| {
         fixture.run_for(SECOND);
         for replica in fixture.get_replicas() {
-            let machine_log = find_machine_log(&fixture.cluster.map, replica).unwrap();
+            let machine_log = fixture.cluster.map.find_machine_log(replica).unwrap();
             fixture.cluster.set_disk_stalled(machine_log, true);
             fixture.cluster.set_disk_stalled(replica, true);
         }

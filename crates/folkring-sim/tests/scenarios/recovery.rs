@@ -1,7 +1,6 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
 use folkring_book::{Operation, WriteResult};
-use folkring_protocol::machine_log::find_machine_log;
 use folkring_protocol::{NodeId, Role};
 use folkring_sim::{CrashKind, MILLISECOND, Microseconds, SECOND, SimulationConfig, Workload};
 
@@ -92,7 +91,7 @@ fn machine_log_reports_for_a_dead_replica_for_at_most_a_second() {
 fn verify_shard_without_a_majority(kills_machine_logs: bool, write_delay: Microseconds) {
     run_scenario(|fixture| {
         for &replica in &fixture.get_replicas()[1..] {
-            let machine_log = find_machine_log(&fixture.cluster.map, replica).filter(|_| kills_machine_logs);
+            let machine_log = fixture.cluster.map.find_machine_log(replica).filter(|_| kills_machine_logs);
             machine_log
                 .into_iter()
                 .chain([replica])

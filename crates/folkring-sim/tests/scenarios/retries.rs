@@ -102,7 +102,7 @@ fn one_id_with_two_bodies_commits_once() {
 fn duplicate_and_lookup_are_unknown_until_a_majority_is_durable() {
     run_scenario(|fixture| {
         for &replica in &fixture.get_replicas()[1..] {
-            let machine_log = folkring_protocol::machine_log::find_machine_log(&fixture.cluster.map, replica);
+            let machine_log = fixture.cluster.map.find_machine_log(replica);
             fixture.cluster.set_disk_stalled(machine_log.unwrap(), true);
             fixture.cluster.set_disk_stalled(replica, true);
         }

@@ -1,25 +1,25 @@
-//! Nodes that follow from a machine's other roles: the relay above its shards, and its gateway.
+//! Nodes that follow from a machine's other roles: the machine log of its replicas, and its gateway.
 
 use super::Assessment;
 use crate::map::Retirement;
-use crate::topology::placement::{STORAGE_RELAY, group_nodes_by_machine};
+use crate::topology::placement::group_nodes_by_machine;
 use crate::topology::{Sharing, add_node};
 use crate::{ClusterMap, NodeId, Role};
 
 /// A machine with another role keeps its gateway unless this many healthy machines run only a gateway.
 const MIN_GATEWAY_MACHINE_COUNT: usize = 3;
 
-/// A machine has a storage relay exactly while it has a shard replica.
-pub(super) fn adjust_machine_relays(map: &mut ClusterMap) {
+/// A machine has a machine log exactly while it has a shard replica.
+pub(super) fn adjust_machine_logs(map: &mut ClusterMap) {
     for (machine_id, node_ids) in group_nodes_by_machine(map) {
         let has_shards = node_ids.iter().any(|node_id| matches!(map.nodes[node_id].role, Role::Shard(_)));
-        match node_ids.iter().find(|node_id| map.nodes[node_id].role == STORAGE_RELAY) {
+        match node_ids.iter().find(|node_id| map.nodes[node_id].role == Role::MACHINE_LOG) {
             Some(relay) if !has_shards => {
                 map.nodes.remove(relay);
                 map.joining_nodes.remove(relay);
             }
             None if has_shards => {
-                let relay = add_node(map, machine_id, STORAGE_RELAY);
+                let relay = add_node(map, machine_id, Role::MACHINE_LOG);
                 map.joining_nodes.insert(relay, None);
             }
             _ => {}

@@ -2,7 +2,7 @@
 
 use super::Assessment;
 use crate::Role;
-use crate::topology::placement::{Placement, STORAGE_RELAY};
+use crate::topology::placement::Placement;
 use crate::topology::{MAX_SHARD_COUNT, compute_voter_count};
 
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
@@ -39,7 +39,7 @@ pub(super) fn add_storage_groups(placement: &mut Placement, assessment: &Assessm
         return;
     }
     let is_low = |relay| low_machines.contains(&map.nodes[&relay].machine_id);
-    let needs_space = are_all_full || map.list_nodes(STORAGE_RELAY).any(is_low);
+    let needs_space = are_all_full || map.list_nodes(Role::MACHINE_LOG).any(is_low);
     let group_count = map.layout().storage_group_count;
     let is_ready = has_enough_hosts(placement);
     let planned_count = if is_ready { placement.counts.storage_group_count } else { 0 };

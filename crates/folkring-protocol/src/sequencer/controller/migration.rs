@@ -4,7 +4,6 @@
 
 use crate::map::{Load, REPLICA_COUNT, RelayTier};
 use crate::topology::assign_links;
-use crate::topology::placement::STORAGE_RELAY;
 use crate::{ClusterMap, Role};
 
 /// The sizing rule that was documented for such maps.
@@ -15,7 +14,7 @@ pub(super) fn migrate_map(map: &mut ClusterMap) {
     if map.layout().storage_group_count > 0 {
         return;
     }
-    let group_count = (map.list_nodes(STORAGE_RELAY).count() / REPLICA_COUNT).max(1);
+    let group_count = (map.list_nodes(Role::MACHINE_LOG).count() / REPLICA_COUNT).max(1);
     let layout = &mut map.extension.layout;
     layout.storage_group_count = group_count;
     layout.plan.load.requests_per_s =

@@ -122,7 +122,7 @@ impl ControllerRun {
             slow_machines::move_stateless_nodes(&mut placement, &assessment.slow_machines);
         }
         let counts = placement.counts;
-        companions::adjust_machine_relays(&mut map);
+        companions::adjust_machine_logs(&mut map);
         companions::adjust_gateways(&mut map, &assessment, counts.sharing);
         assign_jobs(&mut map, &counts, |node_id| assessment.get_fitness(&current, node_id));
         slots::finish_moves(&mut map, &assessment);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Assessment;
 use crate::map::REPLICA_COUNT;
-use crate::topology::placement::{Placement, STORAGE_RELAY};
+use crate::topology::placement::Placement;
 use crate::topology::{MIN_VOTER_COUNT, Sharing, compute_voter_count, transfer_links};
 use crate::{ClusterMap, NodeId, Role};
 
@@ -46,7 +46,7 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
 }
 
 fn is_movable(map: &ClusterMap, node_id: NodeId) -> bool {
-    ![Role::Gateway, STORAGE_RELAY].contains(&map.nodes[&node_id].role)
+    ![Role::Gateway, Role::MACHINE_LOG].contains(&map.nodes[&node_id].role)
         && map.is_node_in_service(node_id)
         && !map.joining_nodes.contains_key(&node_id)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
 use crate::topology::Sharing;
-use crate::topology::placement::{Placement, STORAGE_RELAY};
+use crate::topology::placement::Placement;
 use crate::{ClusterMap, Context, MachineId, Role};
 
 /// Processes move only this often, since each move ends a gateway, whose clients must reconnect.
@@ -72,7 +72,7 @@ pub(super) fn move_stateless_nodes(placement: &mut Placement, slow_machines: &BT
     if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
         return;
     }
-    let is_stateless = |role| matches!(role, Role::Proxy | Role::Relay(_)) && role != STORAGE_RELAY;
+    let is_stateless = |role| matches!(role, Role::Proxy | Role::Relay(_)) && role != Role::MACHINE_LOG;
     let mut nodes: Vec<_> = (map.nodes.iter())
         .filter(|(_, spec)| is_stateless(spec.role) && slow_machines.contains(&spec.machine_id))
         .map(|(&node_id, spec)| (node_id, spec.role, spec.machine_id))
