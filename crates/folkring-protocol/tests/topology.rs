@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::map::{Load, LogSource, MachineAddress, RelayTier};
+use folkring_protocol::map::{Load, LogSource, MachineAddress};
 use folkring_protocol::topology::{TopologyError, TopologyOptions, collect_relayed_slots, plan_cluster};
 use folkring_protocol::{ClusterMap, NodeId, Role};
 
