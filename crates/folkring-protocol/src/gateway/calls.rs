@@ -82,19 +82,22 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
 
 impl Calls {
     pub(super) fn start_call(&mut self, context: &mut Context, read_id: u64, request: CallRequest) {
-        self.dispatch_request(context, read_id, request, &[]);
+        self.dispatch_request(context, read_id, request, &[], None);
     }
 
     pub(super) fn has_calls(&self, read_id: u64) -> bool {
         self.call_counts.contains_key(&read_id)
     }
 
+    /// A repeated query keeps its `previous_tag`, so that the first reply of any node completes it. Otherwise a query that
+    /// takes longer than `read_attempt_timeout` everywhere, as in a busy archive, would only add load.
     fn dispatch_request(
         &mut self,
         context: &mut Context,
         read_id: u64,
         request: CallRequest,
         tried_nodes: &[NodeId],
+        previous_tag: Option<u64>,
     ) {
         let map = context.map().clone();
         let targeted_requests = match request {
@@ -106,12 +109,14 @@ impl Calls {
                 .collect(),
             request => vec![(map.list_nodes(Role::Sequencer).collect(), request)],
         };
+        let kept_tag =
+            previous_tag.filter(|_| matches!(targeted_requests[..], [(_, CallRequest::Query { .. })]));
         for (candidates, request) in targeted_requests {
             let candidate_count = candidates.len();
             let node_id = self.select_node(context, candidates, &request, tried_nodes);
             self.last_tag += 1;
             // Tags count down from the incarnation, because the log subscriber's count up from it.
-            let tag = context.incarnation.wrapping_sub(self.last_tag);
+            let tag = kept_tag.unwrap_or(context.incarnation.wrapping_sub(self.last_tag));
             let message = match request.clone() {
                 CallRequest::Query { revision, query } => Message::Query { tag, revision, query },
                 CallRequest::Log { after_revision } => {
@@ -204,7 +209,7 @@ impl Calls {
             self.avoided_until.extend(call.tried_nodes.last().map(|&node_id| (node_id, avoided_until)));
             if is_read_open(call.read_id) {
                 context.count_event("gateway_read_retries");
-                self.dispatch_request(context, call.read_id, call.request, &call.tried_nodes);
+                self.dispatch_request(context, call.read_id, call.request, &call.tried_nodes, Some(tag));
             }
         }
         self.next_retry_at = self.calls.values().map(|call| call.retry_at).min().unwrap_or(Instant::NEVER);

@@ -1,8 +1,9 @@
 //! History that has moved to the archive, through the whole write and read path.
 
 use folkring_book::{Refusal, Revision, WriteResult};
+use folkring_protocol::Message;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_sim::{MILLISECOND, SECOND, SimulationConfig};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use crate::fixture::{Fixture, run_configured_scenario};
 
@@ -55,5 +56,35 @@ fn outage_of_the_archive_refuses_an_old_retry_and_an_old_read_but_no_new_write()
         assert_eq!(fixture.execute_proposal(None), expected);
         let response = fixture.execute_read(read, None);
         assert!(matches!(response, Ok(ReadResponse::Receipts { receipts, .. }) if receipts.len() == 1));
+    });
+}
+
+#[test]
+fn reply_that_arrives_after_the_read_was_repeated_on_another_replica_completes_it() {
+    run_configured_scenario(configure_archive, |fixture| {
+        archive_loop(fixture);
+        fixture.intercept_messages(MessageFate::Hold, |envelope| {
+            matches!(envelope.message, Message::QueryReply { .. })
+        });
+        let read =
+            ReadRequest::Receipts { after_revision: Revision(0), limit: 1, includes_owner_fills: true };
+        let Simulation { clients, cluster, .. } = &mut **fixture;
+        let read_id = clients.submit_read(cluster, read, None);
+        let attempt_timeout = cluster.config.settings.read_attempt_timeout_ms * MILLISECOND;
+        fixture.run_for(attempt_timeout / 2);
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Query { .. })
+        });
+        fixture.run_for(attempt_timeout * 2);
+        fixture.cluster.release_held_messages();
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Query { .. })
+        });
+        fixture.run_for(attempt_timeout);
+        let result = fixture.clients.get_read_result(read_id);
+        assert!(
+            matches!(result, Some(Ok(ReadResponse::Receipts { receipts, .. })) if receipts.len() == 1),
+            "{result:?}"
+        );
     });
 }

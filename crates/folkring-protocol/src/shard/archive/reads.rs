@@ -1,5 +1,6 @@
 //! Repeats on the archive's lane the queries and loads that need the archive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::catalog::Archive;
@@ -44,6 +45,8 @@ impl ArchiveRead {
 pub struct ArchiveReads {
     pub archive: Option<Arc<Archive>>,
     pending_count: usize,
+    /// The sender and tag of each pending query. A gateway repeats a slow one under the same tag.
+    pending_queries: BTreeSet<(NodeId, u64)>,
 }
 
 impl ArchiveReads {
@@ -54,6 +57,10 @@ impl ArchiveReads {
         read: ArchiveRead,
         history: HistoryReader,
     ) {
+        if matches!(read, ArchiveRead::Query { sender, tag, .. } if !self.pending_queries.insert((sender, tag)))
+        {
+            return;
+        }
         self.pending_count += 1;
         if self.pending_count > MAX_PENDING_COUNT {
             return self.complete_read(context, Some(replica), read.execute(None));
@@ -82,6 +89,7 @@ impl ArchiveReads {
         };
         match result {
             ArchiveReadResult::Query { sender, tag, reply } => {
+                self.pending_queries.remove(&(sender, tag));
                 let build_reply = |failure| {
                     describe_failure(failure).map_or(ShardReply::Unavailable, ShardReply::ArchiveUnavailable)
                 };
