@@ -231,8 +231,9 @@ impl CreditController {
             self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
         if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
-        } else if limited_duration >= Some(4 * SAMPLE_PERIOD)
-            && peak_weight_per_s > OVERLOAD_RATE_FACTOR * self.ordinary_weight_per_s
+        } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 4 * SAMPLE_PERIOD)
+            // The backlog of a stall raises the latest throughput, but not the mean since before the stall.
+            && self.measure_results(duration + self.estimate.latency).0 > OVERLOAD_RATE_FACTOR * self.ordinary_weight_per_s
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
