@@ -43,6 +43,9 @@ pub struct TickPacer {
     blocked_tick: Option<u64>,
     is_waiting: bool,
     busy_until: Instant,
+    /// The number of consecutive ticks with a batch, and the last of them.
+    consecutive_count: u64,
+    last_tick: u64,
 }
 
 impl TickPacer {
@@ -68,8 +71,17 @@ impl TickPacer {
         self.is_waiting = self.blocked_tick.replace(number) == Some(number);
         if self.is_waiting {
             context.request_poll(context.now + wait);
+            return None;
         }
-        (!self.is_waiting).then_some(Tick { number, load_percent: context.load_percent })
+        let previous_count =
+            if self.last_tick.wrapping_add(1) == number { self.consecutive_count } else { 0 };
+        (self.last_tick, self.consecutive_count) = (number, previous_count + 1);
+        Some(Tick { number, load_percent: context.load_percent })
+    }
+
+    /// Whether the proxy's barrier would wait its whole timeout for the next batch.
+    pub fn is_awaited(&self) -> bool {
+        self.consecutive_count >= MIN_CONSECUTIVE_TICKS
     }
 }
 

@@ -74,6 +74,9 @@ pub(super) struct ProxyLink {
     pub(super) send_pacer: TickPacer,
     /// The tick of the last paced batch.
     tick: crate::Tick,
+    /// Whether the next tick gets a batch even without a task. The proxy would otherwise wait for it, and miss the
+    /// leader's entry for that tick.
+    needs_empty_batch: bool,
     timeout_pacer: Pacer,
 }
 
@@ -279,13 +282,19 @@ impl ProxyLink {
 
     /// Returns whether it has sent a batch.
     pub(super) fn send_due_batch(&mut self, context: &mut Context) -> bool {
-        if self.unsent.is_empty() {
+        if self.unsent.is_empty() && !self.needs_empty_batch {
             return false;
         }
         let Some(tick) = self.send_pacer.try_acquire(context) else { return false };
-        self.tick = tick;
+        let next_tick = self
+            .send_pacer
+            .find_next_tick(context)
+            .filter(|_| !self.unsent.is_empty() && self.send_pacer.is_awaited());
+        (self.tick, self.needs_empty_batch) = (tick, next_tick.is_some());
         self.send_batch(context);
-        context.request_poll(context.now + context.settings.proxy_timeout() / 2);
+        context.request_poll(
+            context.now + next_tick.map_or(context.settings.proxy_timeout() / 2, |(wait, _)| wait),
+        );
         true
     }
 }
