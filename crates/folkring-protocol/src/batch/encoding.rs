@@ -132,8 +132,8 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
-    /// Appends a sequence of only this record. It begins with the revision as a varint.
-    #[inline]
+    /// Appends a sequence of only this record, as in the history of storage format 2. It begins with the revision.
+    #[cfg(test)]
     pub fn append_as_sequence(&self, buffer: &mut Vec<u8>) {
         append_header(buffer, self.revision, self.base_time_s);
         buffer.extend_from_slice(self.bytes);
