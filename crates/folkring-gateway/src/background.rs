@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use folkring_api::v1::Reason;
 use folkring_book::Revision;
+use folkring_host::process_usage::read_thread_cpu_time;
 use folkring_protocol::background::{BackgroundBudget, OVERDUE_SHARE_FACTOR};
 use folkring_protocol::batch::CommittedBatch;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -110,10 +110,6 @@ impl Background {
         let _ = self.step_requests.send(sender);
         let _ = receiver.await;
     }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// Returns the result of `run_step` and its CPU time.

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::getppid;
 use rustix::thread::{CpuSet, sched_getaffinity};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+
+use crate::process_usage::read_thread_cpu_time;
 
 const AVERAGING_TIME_S: f64 = 2.0;
 /// Assumed uncontended ticks, so that a few stolen ticks do not make an idle machine look contended.
@@ -118,7 +119,7 @@ impl LoadMeter {
     pub fn add_sample(&mut self, now: Instant, times: CpuTimes) -> u8 {
         // `/proc/stat` counts in steps of 10 ms.
         const MIN_INTERVAL: Duration = Duration::from_millis(400);
-        let thread_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let thread_time = read_thread_cpu_time();
         let (previous_time, previous_thread_time, previous) =
             *self.previous.get_or_insert((now, thread_time, times));
         if now - previous_time >= MIN_INTERVAL {

@@ -2,8 +2,10 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 
 pub struct ProcessUsage {
     /// User and system time since the process started.
@@ -22,6 +24,10 @@ pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     };
     let (resident_bytes, peak_resident_bytes) = (parse_size("VmRSS:")?, parse_size("VmHWM:")?);
     Some(ProcessUsage { cpu_us: read_cpu_us(pid)?, resident_bytes, peak_resident_bytes })
+}
+
+pub fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// The usual soft limit of 1,024 descriptors is too low for a gateway's clients.

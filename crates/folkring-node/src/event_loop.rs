@@ -7,7 +7,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use folkring_gateway::FrontEnd;
@@ -17,6 +17,7 @@ use folkring_host::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter,
 use folkring_host::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use folkring_host::operator::NodeReport;
 use folkring_host::process_usage::read_process_usage;
+use folkring_host::token::get_unix_time_ms;
 use folkring_host::transport::{Event, Transport};
 use folkring_protocol::sequencer::Sequencer;
 use folkring_protocol::status::CONTENTION_GAUGE;
@@ -126,7 +127,7 @@ impl EventLoop {
 
     fn update_clock(&mut self) -> Instant {
         let now = Instant::now();
-        let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let wall_clock = get_unix_time_ms();
         self.node
             .set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
         let boot_time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);

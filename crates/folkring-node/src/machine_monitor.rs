@@ -50,8 +50,6 @@ impl MachineMonitor {
     }
 }
 
-/// The defaults depend on the cluster's size, so a node that started before the cluster grew can have overrides
-/// that no operator has set.
 fn list_overrides(settings: &Settings, map: &ClusterMap) -> BTreeMap<String, String> {
     let defaults = json!(ClusterConfig::default().build_settings(map).expect("the defaults are valid"));
     let values = json!(settings);
