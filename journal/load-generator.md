@@ -16,7 +16,7 @@ offers. A 4-leg loop with two hot legs and a recent one has one free leg for thr
 | Two hub goods, one on a side of every offer | Chosen. Constant time. The price is that only one side follows `goods_zipf_exponent`. The servers never index by good, so this changes no server work. |
 
 Against the serial reference in virtual time (`--reference`), `folkring.toml` at scale 1 gives 60.0% hot and 79.9%
-recent proposals (specified: 60% and 80%), 8,400 cleared loops/s and 66,500 feed records/s. The design's estimate
+recent proposals (specified: 60% and 80%), 8,400 cleared loops/s and 66,500 feed records/s. The initial estimate
 was about 6,000 loops/s, so this load writes more than was planned for. At scale 0.001 the shares are still 58% and
 75%. After 1,700 s at scale 0.01 they are 62% and 79% with 84 loops/s, so the book does not run out of loops. At scale
 0.0001 (600 offers) it does, and the run is reported as invalid.

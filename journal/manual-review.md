@@ -46,3 +46,31 @@ one model's judgment. No person has reviewed it.
 | Failures | When is a sequencer "certain of its log"? Why 4 of 5 and not a majority? |
 | Wrong clocks | The cluster's time is undefined. "Ids and fills age only by running time, until the new time has lasted for their retention" was not understood. |
 | Lost sequencer disks | The section is filed under "Wrong clocks". "A loop that spent an offer version which no disk has" was not understood. |
+
+## What changed
+
+Nearly every entry has one of two causes: a term was used before its definition, or a mechanism was stated without the problem that it solves.
+
+| Option | Judgment |
+|---|---|
+| Add a glossary page | It fixes only the first cause, and sends the reader away in every sentence. |
+| Move the mechanisms to the journal | The pages become short, but limits that operators need would sit among outdated runs. |
+| Define each term at its first use, and begin each section with its reason | Chosen. It makes both pages longer. |
+
+The architecture page also gained two examples. The ids, revisions and results of the first come from a run on a new local cluster, in which
+the second proposal was sent after the first. The race between the two, and the crash, are derived from the source.
+
+## Statements that had become false
+
+| Page | Statement | Truth |
+|---|---|---|
+| Architecture | A tick is `batch_interval_us` long, and a stage waits for `gather_timeout_us`. | The leader derives the tick, and the second setting is gone. |
+| API | A streamed rejection never waits for a commit. | It can wait for up to a tick, as the monitoring page said. |
+| Sequencer | Role counts follow from the cluster's size, and only that of the sequencers can fall. | They follow from the planned load, and surplus proxies and relays are removed. |
+| Formats | The only version between nodes is 2. | That is the frame's version. The hello also has a wire version, which is 3. |
+| Changelog | Four settings were removed. | Nine were. |
+
+A script compared every link, anchor, option and identifier in the manual with the tracked files. It found none of these five: even the
+removed setting still occurs in the source, in the list of names that an old bundle may contain. Only reading found them.
+
+The same model wrote the new text after it had read the source, so no second newcomer has tested it.

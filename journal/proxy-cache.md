@@ -56,7 +56,7 @@ load can cause the same pause.
 
 ## Ids from before the cache started
 
-A client with a fast clock can commit an id whose time lies after the cache's start. The design proposed to replicate time ranges
+A client with a fast clock can commit an id whose time lies after the cache's start. The first plan was to replicate time ranges
 of such ids in the sequencers' state. That would have needed a new stored record, and would have known nothing about the log of release
 0.1.0 or about a restored backup. The history files already record the times of their ids, to skip their filters. So each page carries
 the replica's ranges, and the cache treats them as unknown. Only the memtables needed a new field.
@@ -82,7 +82,7 @@ committed write used to be validated again after its round trip to the leader; i
 
 **A cancel-all never uses the cache.** It checks two ids, a reservation and a completion, which one replica answered at one revision.
 With the reservation from a shard and an older absence of the completion from the cache, a retry would have closed offers that were
-posted after its result. We found this by reading; the design's list of traps does not have it.
+posted after its result. We found this by reading; it was not among the hazards that we had listed beforehand.
 
 ## Checks
 

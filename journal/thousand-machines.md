@@ -36,7 +36,7 @@ relay moved 79 MB/s at 41%, so relays are next. Storage machines were 37% busy a
 history had no violation.
 
 So the design has the serial bottleneck that it predicted, at about half the predicted scale. Certification is not the cause. The
-log has 3.1 MB/s per unit of scale, twice the design's estimate, and the leader sends it three times.
+log has 3.1 MB/s per unit of scale, twice the initial estimate, and the leader sends it three times.
 
 ## Faults
 

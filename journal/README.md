@@ -1,0 +1,114 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their measurements, the choice, and the wrong guesses. An entry describes the
+code of its time, and the [manual](../README.md#manual) describes the present. The first working version is commit `44807c0`, and release 0.1.0
+is commit `40315b4`. Begin with [commit-design](commit-design.md).
+
+## The write path
+
+| Entry | Decision or finding |
+|---|---|
+| [commit-design](commit-design.md) | Validate in parallel and order the valid requests in one log, instead of using two-phase commit. |
+| [rival-designs](rival-designs.md) | A serial executor is faster on one large machine, but the book and the rejections do not fit a small one. |
+| [arrival-order](arrival-order.md) | Certify in arrival order, because the best reordering would clear under 0.1% more loops. |
+| [certifier](certifier.md) | Reduce the cost of a candidate until certification needs only a small share of one core. |
+| [proxy-cache](proxy-cache.md) | Validate from a cache in each proxy that follows the log, and ask the shards only on a miss. |
+| [machine-log](machine-log.md) | Sync each entry once per storage machine, while Raft commits it. |
+| [reads-through-the-log](reads-through-the-log.md) | Confirm leadership for reads and rejections with a log entry instead of ReadIndex. |
+| [gateway-write-path](gateway-write-path.md) | Decode and pass on whole batches, because the cost of a stale rejection sets a gateway's capacity. |
+| [batch-ticks](batch-ticks.md) | Let a request wait once, for a tick that all gateways share, instead of for a timer at every stage. |
+| [derived-tick](derived-tick.md) | Let the leader derive the tick's length from entry latency and CPU load. |
+| [wire-encoding](wire-encoding.md) | Shorten the log, candidates and verdicts, because bytes limited the leader. |
+| [log-distribution](log-distribution.md) | Let followers publish the log, and send each subscriber only its part. |
+| [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
+
+## Overload and slow machines
+
+| Entry | Decision or finding |
+|---|---|
+| [flow-control](flow-control.md) | Admit writes with leased credits from the leader. |
+| [admission-window](admission-window.md) | Each gateway once adjusted its own window by latency. Credits have replaced that. |
+| [overload](overload.md) | Let cancels overtake other writes before a saturated gateway decodes them. |
+| [slow-machines](slow-machines.md) | Judge every role by one rule, which compares a node's delay with that of an alternative. |
+| [slow-nodes](slow-nodes.md) | Clients that all chose the same gateways caused a p99 of a second, so their choice must spread. |
+| [clearing-first](clearing-first.md) | Run reads and catch-up in short steps, under a budget that follows the CPU load. |
+| [background-work](background-work.md) | Pace flushes and checkpoints, and sync the log with direct I/O, because they share one disk. |
+| [mass-expiry](mass-expiry.md) | Close expired offers at a bounded rate, from both ends of the backlog. |
+| [follower-catch-up](follower-catch-up.md) | Pace a returning follower unless commits depend on it. |
+| [core-affinity](core-affinity.md) | Pin the nodes of a local cluster to cores on a large host. |
+
+## Failures and recovery
+
+| Entry | Decision or finding |
+|---|---|
+| [old-disk-model](old-disk-model.md) | A model showed that one extra voter is not enough for a rolled-back disk: a restarted candidate also needs a new term. |
+| [old-disk-rule](old-disk-rule.md) | Enforce that rule by inspecting raft-rs after each step. |
+| [restart-evidence](restart-evidence.md) | Keep a sequencer's last synced state in its supervisor's memory, so that a restarted process votes at once. |
+| [log-recovery](log-recovery.md) | Recover a lost log by rolling the slower shards forward into a new log generation. |
+| [leader-failover](leader-failover.md) | Measure and shorten each stage of the pause after the leader's loss. |
+| [stalled-recovery](stalled-recovery.md) | Nineteen stalled simulator seeds were five defects, not effects of extreme settings. |
+| [shard-recovery](shard-recovery.md) | Use one scan of a pinned revision for checkpoints, rebuilds, slot moves and backups. |
+| [clock-steps](clock-steps.md) | Bound the cluster's time by monotonic time, and undo a jump, because all clocks can step together. |
+
+## Storage and backups
+
+| Entry | Decision or finding |
+|---|---|
+| [offer-store](offer-store.md) | Hold an offer with its old versions in under 128 bytes. The CPU goal was missed, but does not limit a cluster. |
+| [storage](storage.md) | Flag each synced group in the write-ahead log to tell a torn tail from corruption, and keep history in sorted runs. |
+| [history-archive](history-archive.md) | Store history in bit-packed columns, scrub it, and move the old part to an archive. |
+| [closed-offer-retention](closed-offer-retention.md) | Delete closed offers behind a horizon that the leader logs, unless a stored result refers to them. |
+| [long-backups](long-backups.md) | Continue a snapshot at a newer revision when its first one expires. |
+| [restore-epochs](restore-epochs.md) | Give each restore its own epoch and a random start, so that two restores share no revision. |
+| [upgrade](upgrade.md) | Restart all machines together for the upgrade from 0.1.0, and keep its client commands working. |
+
+## Operating a cluster
+
+| Entry | Decision or finding |
+|---|---|
+| [capacity-model](capacity-model.md) | Size every job from the planned load with a cost model, instead of from the number of machines. |
+| [controller](controller.md) | Remove a node only after its successor has caught up. |
+| [status-and-capacity](status-and-capacity.md) | Derive the problems for status, console and metrics in one function. |
+| [fleet-statistics](fleet-statistics.md) | Let one gateway collect and save the fleets' statistics for the whole cluster. |
+| [revocation](revocation.md) | Order tokens and revocations by versions instead of clocks, and refuse requests at a gateway that is behind. |
+
+## API and clients
+
+| Entry | Decision or finding |
+|---|---|
+| [one-client](one-client.md) | Use one client, with one paced write stream, for users and for the benchmark. |
+| [request-id-generation](request-id-generation.md) | Build ids from system randomness and the cluster's time, so that forks and wrong clocks are safe. |
+| [credential-files](credential-files.md) | Read token and CA files at each use. |
+| [python-binding](python-binding.md) | Bind the Rust client instead of writing a second one in Python. |
+| [feed-and-snapshot-fan-out](feed-and-snapshot-fan-out.md) | Encode each frame and page once, and send the same bytes to every fleet. |
+| [goods-filter](goods-filter.md) | Filter by good in the gateways, without changing the log. |
+| [member-queries](member-queries.md) | Index only owners' fills by revision, and merge them with the receipts into one stream. |
+| [csv-import](csv-import.md) | Validate the whole file first, and derive request ids from references and terms, so that an import can be repeated. |
+| [solver-search](solver-search.md) | Rank edges by estimated prices, with a beam search on a live book and an exhaustive one on a quiet book. |
+
+## Measurements
+
+| Entry | Decision or finding |
+|---|---|
+| [load-generator](load-generator.md) | Put one of two common goods in every offer, so that a valid loop is built in constant time. |
+| [hundreds-of-generators](hundreds-of-generators.md) | Let each generator download some slots, and exchange offers in a logarithmic number of rounds. |
+| [role-limits](role-limits.md) | Find each role's limit on a few machines, with the rest of the cluster in one process. |
+| [one-large-machine](one-large-machine.md) | The runs on 32 cores since commit `44807c0`, and what each change gained. |
+| [scale-five](scale-five.md) | Why an early version missed scale 5 on 32 cores, and where its disk space went. |
+| [hundred-machines](hundred-machines.md) | The first runs on up to 100 one-core servers, with the figures that the manual once had. |
+| [thousand-machines](thousand-machines.md) | On 1,000 machines the leader's traffic was the limit, not certification. |
+| [peers](peers.md) | Compare with PostgreSQL, Redis and etcd under one generator and one checker. |
+| [feature-timings](feature-timings.md) | Time every feature through every interface, because the workloads cover only writes and the feed. |
+
+## Checks and reviews
+
+| Entry | Decision or finding |
+|---|---|
+| [simulator](simulator.md) | Choose tiny limits by seed, so that a few hundred requests reach truncation, compaction and rebuilds. |
+| [history-checker](history-checker.md) | Test the order that the feed claims, instead of searching for a linearization. |
+| [promise-check](promise-check.md) | Check the promises from outside, with a verifier that was written without the server's code. |
+| [wrong-answer-audit](wrong-answer-audit.md) | A model's audit of the fixes for recovery, restores, clocks, revocation, forks, imports and status. |
+| [library-assumptions](library-assumptions.md) | Check each assumption about a library or the kernel against its source, because the simulator cannot. |
+| [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |
+| [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
+| [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
