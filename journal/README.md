@@ -105,6 +105,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | Entry | Decision or finding |
 |---|---|
 | [simulator](simulator.md) | Choose tiny limits by seed, so that a few hundred requests reach truncation, compaction and rebuilds. |
+| [local-faults](local-faults.md) | Emulate faults on one host so that they are as hard to survive as real ones, without root. |
 | [history-checker](history-checker.md) | Test the order that the feed claims, instead of searching for a linearization. |
 | [promise-check](promise-check.md) | Check the promises from outside, with a verifier that was written without the server's code. |
 | [wrong-answer-audit](wrong-answer-audit.md) | A model's audit of the fixes for recovery, restores, clocks, revocation, forks, imports and status. |

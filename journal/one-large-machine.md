@@ -12,7 +12,7 @@ benchmark found it independently.
 
 That run was also invalid: one generator worker needed 8.8 us per request, and its p99 send delay was 15 ms.
 
-## Baseline: commit 44807c0, tag `baseline`
+## The first working version: commit 44807c0
 
 `folkring bench benchmarks/workloads/WORKLOAD.toml --duration-s 30 --worker-count 4`, warmup 5 s and 10 s, 8 shards:
 
@@ -54,10 +54,10 @@ Filling with 4 KiB to 1 MiB writes gave the same 6 KB and 0.14-0.20 ms per sync,
 cores at scale 1, and server CPU did not change at scale 5. Its huge pages doubled a replica's resident memory with the small
 book (35 to 70 MiB), so they are off.
 
-## Against the baseline, and beyond scale 1
+## Against commit 44807c0, and beyond scale 1
 
 `benchmarks/single_machine.py`; the tables are in `docs/performance.md`. Scale 1, overload and the idle request ran
-on commit 7498335, and the rest on 0512cf5. The baseline had `--bench-options='--worker-count 4'`.
+on commit 7498335, and the rest on 0512cf5. Commit 44807c0 had `--bench-options='--worker-count 4'`.
 
 **The tuning saved CPU, but hardly any latency.** In alternation, with the full book and 8 shards:
 
@@ -214,7 +214,7 @@ presumably for the data, the inode and the flush.
   about 65 s after the cluster's start, when the first checkpoints commit and the log of the bulk load is truncated, but we had no samples to
   confirm it. An earlier run had a similar episode, so the pacing of `background-work.md` may not have removed its cause. One burst
   of four also reached 365 ms; the others reached 39 to 73 ms.
-- **An idle request is no faster than in `baseline`**: 3.22, 2.43 and 2.87 ms against 2.58, 2.84 and 2.50, with the same client.
+- **An idle request is no faster than at commit 44807c0**: 3.22, 2.43 and 2.87 ms against 2.58, 2.84 and 2.50, with the same client.
 - **Cancel p99 in the overload on 2 cores rose from 207 to 268 ms.** The search now finds a sustainable scale of 0.84 instead
   of 0.5, so the overload is 68% larger. The old load was not repeated.
 - **Memory per offer rose** from 127 to 136 bytes with 3 million offers, and from 111 to 117 with 6 million. Both are about 30 to 35 MB,
