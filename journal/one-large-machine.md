@@ -61,7 +61,7 @@ on commit 7498335, and the rest on 0512cf5. Commit 44807c0 had `--bench-options=
 
 **The tuning saved CPU, but hardly any latency.** In alternation, with the full book and 8 shards:
 
-| Round | Baseline: cleared p99, server cores | 7498335: the same |
+| Round | 44807c0: cleared p99, server cores | 7498335: the same |
 |---|---|---|
 | 1 | 18.6 ms, 15.1 | 16.0 ms, 10.7 |
 | 2 | 19.1 ms, 13.6 (invalid: send delay 2.2 ms) | 18.3 ms, 11.6 |
