@@ -171,8 +171,13 @@ impl GatewaySelector {
     }
 
     /// Returns the gateway for a write that should avoid the active one, unless the standby has just failed.
-    pub fn select_alternate(&self) -> usize {
-        if self.failure_times_us.contains_key(&self.standby) { self.active } else { self.standby }
+    pub fn select_alternate(&self, now_us: u64) -> usize {
+        let failed_us = self.failure_times_us.get(&self.standby);
+        if failed_us.is_some_and(|failed_us| now_us < failed_us + MIN_TRIAL_INTERVAL_US) {
+            self.active
+        } else {
+            self.standby
+        }
     }
 
     /// Returns the gateway for the next batch. A trial has one batch in flight at most, which bounds the harm that

@@ -20,6 +20,8 @@ pub const SILENCE_TIMEOUT_US: u64 = 250_000;
 const LATENCIES_PER_SILENCE_TIMEOUT: u64 = 3;
 /// Timeouts are checked this often while a write is in flight.
 const CHECK_INTERVAL_US: u64 = 25_000;
+/// A write that has failed this often tries a third gateway, because one partition can cut off the first two.
+const STANDBY_REPLACEMENT_FAILURE_COUNT: u32 = 4;
 /// A tag is the write's sequence number followed by this many bits of its transmission count.
 const TRANSMISSION_BITS: u32 = 16;
 
@@ -207,7 +209,7 @@ impl<W> WriteScheduler<W> {
         };
         let gateway = match route {
             Route::Usual => self.select_gateway(now_us),
-            Route::Alternate => self.selector.select_alternate(),
+            Route::Alternate => self.selector.select_alternate(now_us),
         };
         // With the capacity of an earlier burst, every access to `pending` would miss the CPU's cache.
         if self.pending.capacity() > 8 * self.pending.len().max(16) {
@@ -280,6 +282,11 @@ impl<W> WriteScheduler<W> {
         let (gateway, sent_us) = (write.gateway.take()?, write.sent_us);
         let has_timed_out = write.deadline_us.take() <= Some(now_us);
         let decision = write.retry.handle_failure(&self.policy, failure, now_us, self.random.random());
+        if write.retry.failure_count() >= STANDBY_REPLACEMENT_FAILURE_COUNT
+            && gateway == self.selector.standby()
+        {
+            self.selector.handle_failure(gateway, now_us);
+        }
         if let Some(stream) = self.find_stream(gateway) {
             stream.in_flight_count -= 1;
         }
@@ -330,7 +337,7 @@ impl<W> WriteScheduler<W> {
             self.get_or_add_stream(self.selector.standby());
         }
         // A bulk writer can exceed one gateway's capacity, and its messages are full on any number of streams.
-        let (alternate, limit) = (self.selector.select_alternate(), 2 * self.max_batch_write_count);
+        let (alternate, limit) = (self.selector.select_alternate(now_us), 2 * self.max_batch_write_count);
         let [count, alternate_count] = [gateway, alternate]
             .map(|gateway| self.find_stream(gateway).map_or(0, |stream| stream.in_flight_count));
         if count >= limit && alternate_count < count { alternate } else { gateway }

@@ -372,3 +372,28 @@ fn refusal_of_a_retransmission_leaves_the_write_unknown() {
     });
     assert_eq!(decisions, [None, Some(RetryDecision::ReportUnknown)]);
 }
+
+#[test]
+fn lone_write_finds_the_only_gateway_that_does_not_refuse_it() {
+    for (serving_gateway, have_all_failed) in
+        (0..GATEWAY_COUNT).flat_map(|gateway| [(gateway, false), (gateway, true)])
+    {
+        let mut client = create_client(0, RetryPolicy::default());
+        (0..GATEWAY_COUNT)
+            .filter(|_| have_all_failed)
+            .for_each(|gateway| drop(client.handle_close(gateway, 0)));
+        client.submit_write((), Route::Usual, 0);
+        loop {
+            let now_us =
+                client.get_deadline_us().expect("the write is retried until it reaches serving_gateway");
+            assert_eq!(client.poll_timeouts(now_us), []);
+            let batch = client.poll_batch(now_us).unwrap();
+            assert!(client.poll_batch(now_us).is_none());
+            if batch.gateway == serving_gateway {
+                break;
+            }
+            client.handle_open(batch.gateway);
+            client.handle_failure(batch.tags[0], AttemptFailure::Refused, now_us);
+        }
+    }
+}
