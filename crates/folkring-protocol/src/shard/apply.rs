@@ -14,6 +14,8 @@ use crate::map::SlotSet;
 
 /// Transactions whose offers are prefetched together.
 const PREFETCH_GROUP_SIZE: usize = 16;
+/// About half a second of the busiest log.
+const RECENT_POSITION_COUNT: usize = 1_024;
 
 fn build_record(
     revision: Revision,
@@ -35,6 +37,10 @@ impl ShardState {
             self.metadata.horizons.record_time_boundary(self.metadata.position.revision);
         }
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
+        if self.recent_positions.len() == RECENT_POSITION_COUNT {
+            self.recent_positions.pop_front();
+        }
+        self.recent_positions.push_back(batch.position);
         match &batch.control {
             Some(Control::Map(map)) => {
                 let dropped_slots = self.metadata.slots.apply_map(map, self.shard_id);

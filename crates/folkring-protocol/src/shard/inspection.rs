@@ -56,6 +56,8 @@ pub enum InspectionReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaState {
     pub position: Position,
+    /// Earlier committed positions, possibly with gaps.
+    pub recent_positions: Vec<Position>,
     pub map_version: u64,
     pub log_time: UnixMillis,
     pub id_horizon: UnixMillis,
@@ -266,6 +268,7 @@ impl Shard {
         }
         Some(ReplicaState {
             position: state.position(),
+            recent_positions: state.recent_positions.iter().copied().collect(),
             map_version: state.slots().map_version,
             log_time: state.metadata.log_time,
             id_horizon: state.metadata.horizons.id_time,

@@ -1,6 +1,6 @@
 //! The replicated state of one shard at one log position.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use folkring_book::store::OfferStore;
 use folkring_book::{Revision, Slot, UnixMillis};
@@ -108,6 +108,8 @@ pub struct ShardState {
     pub has_dropped_slots: bool,
     /// The newest log time of a replica from which slots were copied.
     pub imported_log_time: UnixMillis,
+    /// Of the last slices that were applied or replayed. They show a log recovery which entries have committed.
+    pub recent_positions: VecDeque<Position>,
 }
 
 impl ShardState {
@@ -127,6 +129,7 @@ impl ShardState {
             history,
             ledger,
             added_permanent_id_count: 0,
+            recent_positions: VecDeque::new(),
             loader: HistoryLoader::default(),
             has_dropped_slots: false,
             imported_log_time: 0,

@@ -358,18 +358,40 @@ fn command_is_refused_while_the_only_intact_machine_log_is_silent() {
     });
 }
 
+/// Cancels an offer whose shard has that write only as an unconfirmed entry of its machine logs. The other shards then
+/// continue beyond every machine log's disk.
+fn cancel_without_confirmation(fixture: &mut Fixture) -> Effect {
+    let replicas = fixture.get_replicas();
+    fixture.run_for(SECOND);
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        carries_log(&envelope.message) && replicas.contains(&envelope.to)
+    });
+    let effect = fixture.cancel_first_offer();
+    fixture.stall_machine_logs();
+    fixture.run_for(SECOND);
+    effect
+}
+
+#[test]
+fn replica_that_is_ahead_of_every_machine_log_proves_that_an_unconfirmed_write_has_committed() {
+    run_scenario(|fixture| {
+        let sequencers = fixture.list_sequencers();
+        let expected = cancel_without_confirmation(fixture);
+        lose_log(fixture, &sequencers);
+        recover_from_shards(fixture);
+        assert_eq!(fixture.cancel_first_offer(), expected);
+    });
+}
+
 #[test]
 fn command_is_refused_if_a_later_term_may_have_replaced_an_unconfirmed_write() {
     run_scenario(|fixture| {
-        let (sequencers, replicas) = (fixture.list_sequencers(), fixture.get_replicas());
-        fixture.run_for(SECOND);
-        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-            carries_log(&envelope.message) && replicas.contains(&envelope.to)
-        });
-        fixture.cancel_first_offer();
-        // The other shards continue beyond every machine log's disk.
-        fixture.stall_machine_logs();
-        fixture.run_for(SECOND);
+        let sequencers = fixture.list_sequencers();
+        cancel_without_confirmation(fixture);
+        // Each read adds an entry, until no replica remembers the position of the cancel.
+        for _ in 0..1_100 {
+            fixture.execute_read(ReadRequest::Revision, None).unwrap();
+        }
         let disks: Vec<_> =
             sequencers.iter().map(|id| fixture.cluster.hosts[id].disk.take_snapshot()).collect();
         lose_log(fixture, &sequencers);

@@ -30,8 +30,8 @@ pub(super) fn remove_replaced_entries(
         .filter(|terms| LogGeneration::from_index(terms.last_index) == generation)
         .max_by_key(|terms| (terms.last_index, terms.starts.len()))
         .unwrap_or_default();
-    let committed: BTreeMap<_, _> =
-        states.values().map(|state| (state.position.index, state.position)).collect();
+    let positions = states.values().flat_map(|state| state.recent_positions.iter().chain([&state.position]));
+    let committed: BTreeMap<_, _> = positions.map(|&position| (position.index, position)).collect();
     let find_committed = |index| committed.get(&index).copied().or(log.positions().get_position(index));
     // A replica's position shows how far the last term has continued, if a machine log has it under that term.
     let last_term_entries = (states.values().flat_map(|state| &state.suffix.entries))
