@@ -58,7 +58,8 @@ fn names_the_machines_of_majorities_in_one_failure_domain() {
     assert_eq!(status.summary, "degraded (a majority in one failure domain)");
     let [sequencers, shards] = &status.problems[..] else { panic!("{:?}", status.problems) };
     assert!(sequencers.contains("\"a\" holds 2 of 3 sequencers, on machines 0 (host0), 2 (host2)"));
-    assert!(shards.contains("8 of 8 shards, on machines 0 (host0), 2 (host2)"), "{shards}");
+    let expected = format!("{0} of {0} shards, on machines 0 (host0), 2 (host2)", map.shards.len());
+    assert!(shards.contains(&expected), "{shards}");
 }
 
 #[test]
