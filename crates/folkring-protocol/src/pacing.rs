@@ -51,7 +51,7 @@ pub struct TickPacer {
 impl TickPacer {
     /// While log entries hold several transactions, a batch waits for the next tick. Otherwise it leaves at once.
     pub fn observe_entry(&mut self, context: &Context, batch: &CommittedBatch) {
-        if batch.position.revision.0 > batch.previous.revision.0 + 1 {
+        if batch.has_several_transactions() {
             self.busy_until = context.now + context.get_tick_length() * BUSY_TICK_COUNT;
         }
     }
@@ -92,7 +92,7 @@ struct TickSource {
     miss_count: u8,
 }
 
-/// Decides when a relay, a proxy or the leader passes on what it has collected.
+/// Decides when a proxy or the leader passes on what it has collected.
 #[derive(Default)]
 pub struct TickBarrier {
     sources: FxHashMap<NodeId, TickSource>,

@@ -31,7 +31,6 @@ use crate::relay::Relay;
 use crate::status::RoleStatus;
 use crate::{Context, DiskCompletion, Instant, Message, NodeConfig, NodeId, RoleMachine};
 
-pub const MACHINE_LOG_ROLE: crate::Role = crate::Role::MACHINE_LOG;
 /// How long a `RequestPromptDelivery` has effect.
 pub(crate) const PROMPT_DELIVERY_DURATION: Duration = Duration::from_millis(100);
 /// Under load, replicas receive their slices at this interval, or every second tick if that is longer.

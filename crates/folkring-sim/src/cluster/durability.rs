@@ -2,7 +2,7 @@
 //! was acknowledged too early, unless that log is lost as well.
 
 use folkring_book::Revision;
-use folkring_protocol::machine_log::{MACHINE_LOG_ROLE, MachineLog};
+use folkring_protocol::machine_log::MachineLog;
 use folkring_protocol::{NodeId, Role, sequencer::Sequencer, stream::DurableReport};
 
 use super::{Cluster, Host};
@@ -14,7 +14,7 @@ impl Cluster {
         if sender == report.replica {
             host.reported_revision = host.reported_revision.max(report.durable_revision);
             host.disk_end = report.map_version.map(|map_version| (report.get_position(), map_version));
-        } else if (role, machine_id) == (MACHINE_LOG_ROLE, host.machine_id)
+        } else if (role, machine_id) == (Role::MACHINE_LOG, host.machine_id)
             && report.durable_revision > host.reported_revision
         {
             // Otherwise it passes on the replica's own report, which can include empty slices that nobody stores.
