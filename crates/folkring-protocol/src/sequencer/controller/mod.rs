@@ -119,7 +119,7 @@ impl ControllerRun {
         growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
         if is_move_due {
-            slow_machines::move_stateless_nodes(&mut placement, &assessment.slow_machines);
+            slow_machines::move_slow_nodes(&mut placement, &assessment);
         }
         let counts = placement.counts;
         companions::adjust_machine_logs(&mut map);

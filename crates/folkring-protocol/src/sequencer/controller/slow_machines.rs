@@ -3,6 +3,7 @@
 //! Each node's estimate of its own delay is compared with that of a typical machine, by the rule of [`crate::delay`].
 //! A slow write gateway or active proxy gives its job to a spare within a few runs. Relays and proxies also move to
 //! other machines, but more slowly: that costs a new process, and their users have already routed around them.
+//! A majority hides one slow voter of five, so a sequencer moves only when a second one is slow.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,17 +68,27 @@ fn compute_median<'a>(delays: impl Iterator<Item = &'a Duration>) -> Option<Dura
     delays.get(delays.len() / 2).copied()
 }
 
-pub(super) fn move_stateless_nodes(placement: &mut Placement, slow_machines: &BTreeSet<MachineId>) {
+pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Assessment) {
     let map = &*placement.map;
     if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
         return;
     }
-    let is_stateless = |role| matches!(role, Role::Proxy | Role::Relay(_)) && role != Role::MACHINE_LOG;
+    let slow_machines = &assessment.slow_machines;
+    let sequencers = Vec::from_iter(map.list_nodes(Role::Sequencer));
+    let slow_count =
+        sequencers.iter().filter(|node_id| slow_machines.contains(&map.nodes[node_id].machine_id)).count();
+    let may_move_sequencer = slow_count >= 2
+        && sequencers.len() > 3
+        && sequencers.iter().all(|node_id| assessment.healthy_nodes.contains(node_id));
+    let is_movable = |role| match role {
+        Role::Sequencer => may_move_sequencer,
+        _ => matches!(role, Role::Proxy | Role::Relay(_)) && role != Role::MACHINE_LOG,
+    };
     let mut nodes: Vec<_> = (map.nodes.iter())
-        .filter(|(_, spec)| is_stateless(spec.role) && slow_machines.contains(&spec.machine_id))
+        .filter(|(_, spec)| is_movable(spec.role) && slow_machines.contains(&spec.machine_id))
         .map(|(&node_id, spec)| (node_id, spec.role, spec.machine_id))
         .collect();
-    nodes.sort_by_key(|&(_, _, source)| Reverse(placement.get_delay(source)));
+    nodes.sort_by_key(|&(_, role, source)| Reverse((role == Role::Sequencer, placement.get_delay(source))));
     nodes.truncate(map.machines.len().div_ceil(MACHINES_PER_MOVE));
     for (node_id, role, source) in nodes {
         if let Some(host) = placement.select_host(role, Some(node_id))

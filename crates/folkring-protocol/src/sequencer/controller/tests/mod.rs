@@ -350,6 +350,22 @@ fn delay_that_follows_the_proxies_moves_them_at_a_bounded_rate() {
 }
 
 #[test]
+fn sequencer_leaves_a_slow_machine_only_if_another_voter_is_slow_too() {
+    let mut model = Model::new(100);
+    let before = model.state.map.clone();
+    let machine_ids =
+        Vec::from_iter(before.list_nodes(Role::Sequencer).map(|node_id| model.get_machine(node_id)));
+    model.delays_ms.insert(machine_ids[1], 10);
+    model.run_for(30);
+    assert_eq!(model.state.map.nodes, before.nodes);
+    model.delays_ms.insert(machine_ids[2], 15);
+    model.run_for(30);
+    assert_eq!(model.list_roles(machine_ids[1]), [Role::Sequencer].into());
+    assert_eq!(model.list_roles(machine_ids[2]), [Role::Gateway].into());
+    assert_eq!(count_roles(&model.state.map), count_roles(&before));
+}
+
+#[test]
 fn no_node_moves_when_every_machine_is_slow() {
     let mut model = Model::new(100);
     model.delays_ms = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
