@@ -1,4 +1,4 @@
-//! Keeps each node of a local cluster on one core of a large host.
+//! Keeps each node on the write path of a local cluster on one core of a large host.
 //!
 //! A node sleeps between the stages of every log entry. Left to the scheduler, it and its log thread wake on
 //! varying idle cores with cold caches. On a fixed core, the handoff between the two is a context switch instead of
@@ -13,7 +13,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::time_slice::set_short_time_slice;
 
-const REPLICAS_PER_CORE: usize = 2;
+/// The other cores serve connections, replicas and clients.
+const MAX_PINNED_CORE_SHARE: f64 = 0.375;
 /// A node that waits for its core for more than this share of the time is unpinned.
 const MAX_WAITING_SHARE: f64 = 0.35;
 /// Only a node that runs for less than this share of the time is pinned again.
@@ -157,43 +158,40 @@ pub fn run_outside_reserved_cores<T: Send>(map: &ClusterMap, run_client: impl Fn
     })
 }
 
-/// Returns `None` unless a quarter of the cores remains for other threads. The replicas on one core belong to
-/// one machine where possible, so a stalled core delays no shard's majority.
-fn select_core_index(map: &ClusterMap, node_id: NodeId, core_count: usize) -> Option<usize> {
-    if !map.is_local || map.nodes.len() > REPLICAS_PER_CORE * core_count {
-        return None;
+/// Returns the nodes that get a core each, or none on a small host. No write waits for a replica to apply the log,
+/// so replicas use whichever core is idle.
+pub fn list_pinned_nodes(map: &ClusterMap, core_count: usize) -> Vec<NodeId> {
+    if !map.is_local {
+        return Vec::new();
     }
-    let (mut replicas, others): (Vec<_>, Vec<_>) =
-        map.nodes.iter().partition(|(_, spec)| matches!(spec.role, Role::Shard(_)));
-    replicas.sort_by_key(|(_, spec)| spec.machine_id);
-    let groups: Vec<_> = others.chunks(1).chain(replicas.chunks(REPLICAS_PER_CORE)).collect();
-    let index = groups.iter().position(|group| group.iter().any(|(member, _)| **member == node_id));
-    index.filter(|_| 4 * groups.len() <= 3 * core_count)
+    let nodes = map.nodes.iter().filter(|(_, spec)| !matches!(spec.role, Role::Shard(_)));
+    let node_ids = Vec::from_iter(nodes.map(|(&node_id, _)| node_id));
+    if node_ids.len() as f64 <= MAX_PINNED_CORE_SHARE * core_count as f64 { node_ids } else { Vec::new() }
+}
+
+fn select_core_index(map: &ClusterMap, node_id: NodeId, core_count: usize) -> Option<usize> {
+    list_pinned_nodes(map, core_count).iter().position(|&pinned_id| pinned_id == node_id)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 
     use super::*;
 
     #[test]
-    fn only_replicas_of_one_machine_share_a_core_and_only_on_a_large_host() {
+    fn every_node_but_a_replica_has_its_own_core_and_only_on_a_large_host() {
         let options = TopologyOptions { shard_count: Some(8), ..Default::default() };
         let mut map = plan_cluster(vec![Default::default(); 3], &options).unwrap();
         map.is_local = true;
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let mut core_indexes = Vec::new();
         for (&node_id, spec) in &map.nodes {
-            groups.entry(select_core_index(&map, node_id, 32).unwrap()).or_default().push(spec);
+            let core_index = select_core_index(&map, node_id, 32);
+            assert_eq!(core_index.is_none(), matches!(spec.role, Role::Shard(_)));
             assert_eq!(select_core_index(&map, node_id, 31), None);
+            core_indexes.extend(core_index);
         }
-        assert!(groups.keys().copied().eq(0..24));
-        for group in groups.values().filter(|group| group.len() > 1) {
-            assert!(matches!((group[0].role, group[1].role), (Role::Shard(_), Role::Shard(_))));
-            assert_eq!(group[0].machine_id, group[1].machine_id);
-        }
+        assert!(core_indexes.into_iter().eq(0..12));
         map.is_local = false;
         assert!(map.nodes.keys().all(|&node_id| select_core_index(&map, node_id, 32).is_none()));
     }

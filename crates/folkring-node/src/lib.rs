@@ -33,8 +33,8 @@ use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
 use folkring_storage::{FileSystem, ObjectStore, RealFileSystem, VolatileFileSystem};
 use rustix::process::{Pid, Resource, Signal, getppid, getrlimit, set_parent_process_death_signal};
 
-use self::affinity::NodeAffinity;
 pub use self::affinity::run_outside_reserved_cores;
+use self::affinity::{NodeAffinity, list_pinned_nodes};
 pub use self::disk::DiskLanes;
 pub use self::envelope::Envelope;
 use self::event_loop::EventLoop;
@@ -139,6 +139,10 @@ fn connect_node(
     let host_core_count = std::thread::available_parallelism()?.get();
     let mut affinity = NodeAffinity::new();
     affinity.avoid_reserved_cores(&map);
+    // Replicas wake when an entry commits, and would preempt the threads that return its results.
+    if matches!(spec.role, Role::Shard(_)) && !list_pinned_nodes(&map, host_core_count).is_empty() {
+        disable_wakeup_preemption();
+    }
     let front_end = (spec.role == Role::Gateway)
         .then(|| {
             start_gateway_front_end(config, &map, &machine, node_id, credentials.as_ref(), host_core_count)
