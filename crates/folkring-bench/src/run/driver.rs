@@ -9,7 +9,8 @@ use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::host::{Priority, set_thread_priority};
+use super::MAX_SMALL_MACHINE_CORE_COUNT;
+use super::host::{Priority, list_thread_cores, set_thread_cores, set_thread_priority};
 use crate::generator::{ChangeBatch, Context, EfficiencyTracker, Worker};
 use crate::measurements::{Counter, Measurements};
 use crate::schedule::Schedule;
@@ -48,7 +49,11 @@ pub(super) struct Driver {
     inputs: Arc<InputQueue>,
     stage_results: mpsc::Sender<Result<()>>,
     stage: Stage,
-    has_several_cores: bool,
+    /// Among this generator's workers.
+    local_index: usize,
+    /// Can be less than `allowed_cores` has, because of a CPU quota.
+    core_count: usize,
+    allowed_cores: Vec<usize>,
     is_real_time: bool,
     /// The worker has real-time priority only while it keeps its schedule.
     is_demoted_when_late: bool,
@@ -59,6 +64,7 @@ impl Driver {
     pub fn new(
         context: Arc<Context>,
         worker: Worker,
+        local_index: usize,
         inputs: Arc<InputQueue>,
         stage_results: mpsc::Sender<Result<()>>,
     ) -> Self {
@@ -68,7 +74,9 @@ impl Driver {
             inputs,
             stage_results,
             stage: Stage::Waiting,
-            has_several_cores: super::count_cores() > 1,
+            local_index,
+            core_count: super::count_cores(),
+            allowed_cores: list_thread_cores(),
             is_real_time: false,
             is_demoted_when_late: false,
             busy_time: Duration::ZERO,
@@ -110,9 +118,8 @@ impl Driver {
     fn set_stage(&mut self, stage: Stage) {
         // A large machine often runs the servers too, which these threads would delay. So there only the workers
         // preempt, and only if they are too many to always find an idle core; see `journal/core-affinity.md`.
-        const MAX_SMALL_MACHINE_CORE_COUNT: usize = 8;
         const MAX_CORES_PER_PREEMPTING_WORKER: usize = 4;
-        let (is_running, core_count) = (matches!(stage, Stage::Running(_)), super::count_cores());
+        let (is_running, core_count) = (matches!(stage, Stage::Running(_)), self.core_count);
         let is_small_machine = core_count <= MAX_SMALL_MACHINE_CORE_COUNT;
         let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len();
         let network_priority =
@@ -120,7 +127,21 @@ impl Driver {
         Handle::current().spawn(async move { set_thread_priority(network_priority) });
         self.set_real_time(is_running && (is_small_machine || is_busy));
         self.is_demoted_when_late = self.is_real_time && !is_small_machine;
+        // Two generators on one host would choose the same cores.
+        if !is_small_machine && self.context.options.generator_count == 1 {
+            self.set_pinned(self.is_demoted_when_late);
+        }
         self.stage = stage;
+    }
+
+    /// A real-time worker preempts whichever thread runs on its core. If it shares a fixed core with its link thread,
+    /// the scheduler moves the other threads elsewhere. The nodes of a local cluster take cores from the other end.
+    fn set_pinned(&self, is_pinned: bool) {
+        // The last core often handles interrupts.
+        let own_core = self.allowed_cores.iter().rev().nth(1 + self.local_index).filter(|_| is_pinned);
+        let cores = own_core.map_or_else(|| self.allowed_cores.clone(), |&core| vec![core]);
+        set_thread_cores(&cores);
+        Handle::current().spawn(async move { set_thread_cores(&cores) });
     }
 
     fn enter_loading_stage(&mut self) {
@@ -137,7 +158,7 @@ impl Driver {
 
     fn set_real_time(&mut self, is_real_time: bool) {
         // On one core the worker must be able to yield to its clients. `RLIMIT_RTPRIO` may also allow only one level.
-        self.is_real_time = (is_real_time && self.has_several_cores && set_thread_priority(Priority::Worker))
+        self.is_real_time = (is_real_time && self.core_count > 1 && set_thread_priority(Priority::Worker))
             || set_thread_priority(if is_real_time { Priority::Network } else { Priority::Ordinary });
     }
 
@@ -170,7 +191,7 @@ impl Driver {
 
     /// Returns whether the stage is complete.
     fn run_step(&mut self) -> Result<bool> {
-        if self.worker.send_requests() && self.is_real_time && !self.has_several_cores {
+        if self.worker.send_requests() && self.is_real_time && self.core_count == 1 {
             // The link thread has the same priority, and writes the batch now.
             std::thread::yield_now();
         }

@@ -1,4 +1,4 @@
-//! The generator's own machine: the priority of its threads, and its load.
+//! The generator's own machine: the priority and cores of its threads, and its load.
 
 use folkring_host::host_usage::CpuTimes;
 use folkring_host::process_usage::read_process_usage;
@@ -34,6 +34,29 @@ pub(super) fn set_thread_priority(priority: Priority) -> bool {
 pub(super) fn set_thread_priority(_priority: Priority) -> bool {
     false
 }
+
+/// The cores on which the calling thread may run.
+#[cfg(target_os = "linux")]
+pub(super) fn list_thread_cores() -> Vec<usize> {
+    let cores = rustix::thread::sched_getaffinity(None).unwrap_or_default();
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
+}
+
+/// A failure only costs latency.
+#[cfg(target_os = "linux")]
+pub(super) fn set_thread_cores(cores: &[usize]) {
+    let mut core_set = rustix::thread::CpuSet::new();
+    cores.iter().for_each(|&core| core_set.set(core));
+    let _ = rustix::thread::sched_setaffinity(None, &core_set);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn list_thread_cores() -> Vec<usize> {
+    Vec::new()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn set_thread_cores(_cores: &[usize]) {}
 
 /// The load of a generator's machine during the workload.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -47,6 +47,8 @@ const BASE_REQUESTS_PER_WORKER_S: f64 = 45_000.0;
 const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
 /// A client's message costs the generator as much as this many requests.
 const REQUESTS_PER_MESSAGE: f64 = 5.0;
+/// A larger machine often runs the servers too.
+const MAX_SMALL_MACHINE_CORE_COUNT: usize = 8;
 /// An estimate for the mean fleet of a busy run.
 const MESSAGES_PER_FLEET_S: f64 = 150.0;
 /// Up to this many servers, the number of workers is a multiple of their number.
@@ -182,7 +184,10 @@ fn choose_worker_count(workload: &Workload, options: &RunOptions, system: &dyn S
     let peak_rate = (workload.find_peak_requests_per_s() + message_cost) / options.generator_count as f64;
     let required_count =
         (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
-    let count = (required_count as usize).clamp(1, count_cores().div_ceil(3));
+    // On a large machine a worker shares one core with its link thread, and the workers may use half of the cores.
+    let half_count = if count_cores() > MAX_SMALL_MACHINE_CORE_COUNT { count_cores() / 2 } else { 0 };
+    let max_count = count_cores().div_ceil(3).max(half_count - half_count % endpoint_count.max(1));
+    let count = (required_count as usize).clamp(1, max_count);
     // With equally many workers for each server, even one client per worker loads the servers evenly.
     let balanced_count = count.next_multiple_of(endpoint_count.max(1));
     let can_balance =

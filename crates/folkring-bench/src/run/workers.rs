@@ -106,7 +106,13 @@ impl WorkerThreads {
             };
             let inputs = Arc::default();
             workers.queues.push(Arc::downgrade(&inputs));
-            let driver = Driver::new(Arc::clone(context), worker, inputs, result_sender.clone());
+            let driver = Driver::new(
+                Arc::clone(context),
+                worker,
+                workers.threads.len(),
+                inputs,
+                result_sender.clone(),
+            );
             workers.threads.push(std::thread::Builder::new().name("bench-worker".into()).spawn(
                 move || {
                     let _runtime = runtime.enter();
