@@ -15,7 +15,7 @@ use crate::affinity::{NodeAffinity, ThreadAffinity};
 const BACKGROUND_NICENESS: i32 = 3;
 
 pub struct DiskLanes {
-    job_senders: [Option<Sender<DiskJob>>; 5],
+    job_senders: [Option<Sender<DiskJob>>; 6],
     completion_sender: UnboundedSender<DiskCompletion>,
     completions: UnboundedReceiver<DiskCompletion>,
     affinity: ThreadAffinity,
@@ -60,7 +60,7 @@ fn run_lane(
     mut affinity: ThreadAffinity,
 ) {
     affinity.unpin_thread();
-    if !matches!(lane, DiskLane::Log | DiskLane::Read) {
+    if !matches!(lane, DiskLane::Log | DiskLane::Read | DiskLane::Probe) {
         // On Linux this affects only the calling thread.
         let _ = rustix::process::nice(BACKGROUND_NICENESS);
     }

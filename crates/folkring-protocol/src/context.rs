@@ -17,6 +17,8 @@ use crate::{ClusterMap, Instant, Message, NodeId, Settings};
 pub enum DiskLane {
     Log,
     Read,
+    /// The reads of the id index for which new writes wait, so that no query delays them.
+    Probe,
     Background,
     /// These two can wait for the network for seconds.
     ArchiveRead,

@@ -73,7 +73,7 @@ impl Shard {
         match outcome {
             HistoryOutcome::Loaded(values, history) if is_active => {
                 for (load, value) in values {
-                    replica.state.loader.finish_local_read(context.now);
+                    replica.state.loader.loads.finish_read(context.now);
                     match value {
                         Ok(value) => replica.state.loader.store_value(&load, Some(value)),
                         Err(ReadFailure::Storage(error)) => return Err(error),

@@ -18,7 +18,7 @@ use crate::validation::StoredResult;
 /// Offers have no filter, so their reads cost more. The lower limit leaves room for request ids.
 const MAX_LOADING_ID_COUNT: usize = 8192;
 const MAX_LOADING_OFFER_COUNT: usize = 1024;
-/// A whole reply waits for a probe, so none starts behind more reads than this.
+/// A whole reply waits for a probe, so none starts behind more probes than this.
 const MAX_PROBING_COUNT: usize = 2048;
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
@@ -81,17 +81,32 @@ struct Entry {
     value: Option<LoadedValue>,
 }
 
+/// The unfinished reads of one disk lane.
+#[derive(Debug, Default)]
+pub struct PendingReads {
+    count: usize,
+    /// Since when reads have been pending without a completion.
+    pub waiting_since: Option<Instant>,
+}
+
+impl PendingReads {
+    pub fn finish_read(&mut self, now: Instant) {
+        self.count -= 1;
+        self.waiting_since = (self.count > 0).then_some(now);
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct HistoryLoader {
     entries: FxHashMap<HistoryKey, Entry>,
     /// Completed loads with their sizes, oldest first.
     completed: VecDeque<(LoadId, usize)>,
     cached_bytes: usize,
-    loading_count: usize,
     last_sequence: u64,
     pub unsubmitted: Vec<Load>,
-    /// Since when loads have been pending without a completion.
-    pub waiting_since: Option<Instant>,
+    /// A load that continues in the archive no longer counts.
+    pub loads: PendingReads,
+    pub probes: PendingReads,
 }
 
 impl HistoryLoader {
@@ -99,8 +114,8 @@ impl HistoryLoader {
     pub fn request_value(&mut self, key: HistoryKey, candidates: IdCandidates) -> Option<LoadedValue> {
         let limit =
             if parse_key(key).1 == Table::Results { MAX_LOADING_ID_COUNT } else { MAX_LOADING_OFFER_COUNT };
-        if self.loading_count < limit && !self.entries.contains_key(&key) {
-            self.loading_count += 1;
+        if self.loads.count < limit && !self.entries.contains_key(&key) {
+            self.loads.count += 1;
             self.last_sequence += 1;
             self.entries.insert(key, Entry { sequence: self.last_sequence, value: None });
             self.unsubmitted.push(Load { id: LoadId { key, sequence: self.last_sequence }, candidates });
@@ -114,8 +129,8 @@ impl HistoryLoader {
 
     /// Counts a probe of the id index as a pending read, unless `key` already has a load or the disk is far behind.
     pub fn try_begin_probe(&mut self, key: HistoryKey) -> bool {
-        let can_begin = self.loading_count < MAX_PROBING_COUNT && !self.entries.contains_key(&key);
-        self.loading_count += usize::from(can_begin);
+        let can_begin = self.probes.count < MAX_PROBING_COUNT && !self.entries.contains_key(&key);
+        self.probes.count += usize::from(can_begin);
         can_begin
     }
 
@@ -136,10 +151,9 @@ impl HistoryLoader {
         self.entries.get_mut(&id.key).filter(|entry| entry.sequence == id.sequence)
     }
 
-    /// Call it once for each probe and load. One that continues in the archive no longer counts as waiting for the disk.
-    pub fn finish_local_read(&mut self, now: Instant) {
-        self.loading_count -= 1;
-        self.waiting_since = (self.loading_count > 0).then_some(now);
+    /// Since when one of the disk lanes has made no progress.
+    pub fn get_waiting_since(&self) -> Option<Instant> {
+        self.loads.waiting_since.into_iter().chain(self.probes.waiting_since).min()
     }
 
     /// Without a `value`, the next check begins another load.

@@ -159,7 +159,7 @@ impl Shard {
         if self.is_log_truncated {
             Some("the log that it needs is truncated; copying another replica")
         } else if self.replica.is_waiting_for_disk(&context.settings)
-            || self.replica.state.loader.waiting_since.is_some_and(is_overdue)
+            || self.replica.state.loader.get_waiting_since().is_some_and(is_overdue)
         {
             Some("waiting for its disk")
         } else if !self.has_caught_up || !self.subscriber.is_current(context) {

@@ -90,7 +90,7 @@ fn submit_loads(context: &mut Context, replica: &mut Replica) {
         let loads: Vec<_> = unsubmitted.by_ref().take(LOADS_PER_JOB).collect();
         context.add_to_counter("shard_validation_disk_reads", loads.len() as u64);
         let history = shared_history.get_or_insert_with(|| replica.state.create_history_reader()).clone();
-        replica.state.loader.waiting_since.get_or_insert(context.now);
+        replica.state.loader.loads.waiting_since.get_or_insert(context.now);
         replica.run_job(context, DiskLane::Read, move || {
             let values: Vec<_> = loads.iter().map(|load| load.read_value(&history)).collect();
             JobOutcome::History(HistoryOutcome::Loaded(loads.into_iter().zip(values).collect(), history))

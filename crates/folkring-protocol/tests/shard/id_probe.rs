@@ -3,7 +3,7 @@
 use folkring_book::RequestKey;
 use folkring_protocol::codec::{append_value, decode_values};
 use folkring_protocol::validation::{Answer, BatchName, Check, ValidationPart};
-use folkring_protocol::{Message, NodeId, Settings};
+use folkring_protocol::{DiskLane, Message, NodeId, Settings};
 
 use crate::cluster::{Cluster, create_map, create_settings};
 
@@ -18,6 +18,7 @@ fn first_validation_shows_that_a_text_id_is_new_and_never_that_a_stored_one_is()
     let keys = stored_keys.iter().flat_map(|&key| [RequestKey { high: !key.high, ..key }, key]);
     let (replica, mut checks) = (cluster.get_first_replica(), Vec::new());
     keys.for_each(|key| append_value(&mut checks, &Check::Id(key)));
+    cluster.stalled_lane = Some(DiskLane::Read);
     let parts = vec![ValidationPart { replica, min_revision: cluster.get_revision(), checks: checks.into() }];
     let round = BatchName { proxy: NodeId(0), incarnation: 0, sequence: 0 };
     let Message::Validated { replies, .. } =
@@ -31,5 +32,6 @@ fn first_validation_shows_that_a_text_id_is_new_and_never_that_a_stored_one_is()
         assert!(matches!(pair, [Answer::IdAbsent, Answer::Loading | Answer::IdFound(_)]), "{pair:?}");
     }
     assert!(answers.contains(&Answer::Loading));
+    cluster.stalled_lane = None;
     cluster.assert_all_current();
 }

@@ -208,3 +208,22 @@ fn preallocates_again_soon_after_the_groups_become_small() {
     disk.lose_power();
     assert_eq!(read_records(&Log::open(&file_system, "test", options).unwrap()).unwrap().len(), 300);
 }
+
+#[test]
+fn padded_groups_of_equal_size_each_fit_in_one_disk_block() {
+    let (_, file_system, _) = create_disk(0);
+    let log = Log::open(&file_system, "padded", LogOptions::default()).unwrap();
+    for _ in 0..10 {
+        log.append(&[1; 1500]);
+        log.append_padded(vec![2; 20]);
+        log.sync().unwrap();
+    }
+    let name = file_system.list_files().unwrap().remove(0);
+    let mut data = vec![0; 5 * 4096];
+    file_system.open_file(&name).unwrap().read_at(0, &mut data).unwrap();
+    for block in data.chunks(4096) {
+        assert_eq!(block.chunk_by(PartialEq::eq).filter(|run| run[0] == 1 && run.len() >= 1500).count(), 2);
+    }
+    let log = Log::open(&file_system, "padded", LogOptions::default()).unwrap();
+    assert_eq!(log.read_from(LogPosition::default()).filter(|record| record.is_ok()).count(), 20);
+}

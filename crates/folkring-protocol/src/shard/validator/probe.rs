@@ -1,6 +1,6 @@
 //! Lets a new id without a usable time pass in one validation, although only the disk can show that it is new.
 //!
-//! Nearly all such ids are new. So the reply is built as if they were, and is held while the read lane searches the id
+//! Nearly all such ids are new. So the reply is built as if they were, and is held while a disk job searches the id
 //! index as of the reply's position. For an id that is there, the answer becomes `Answer::Loading`.
 
 use folkring_book::{RequestKey, Revision};
@@ -35,8 +35,8 @@ impl HeldReply {
             return self.send_reply(context);
         }
         context.add_to_counter("shard_id_probes", self.probes.len() as u64);
-        replica.state.loader.waiting_since.get_or_insert(context.now);
-        replica.run_job(context, DiskLane::Read, move || {
+        replica.state.loader.probes.waiting_since.get_or_insert(context.now);
+        replica.run_job(context, DiskLane::Probe, move || {
             let is_indexed = |probe: &IdProbe| {
                 probe.index.contains_key_prefix(build_id_index_key(build_result_key(&probe.key), Revision(0)))
             };
@@ -52,7 +52,7 @@ impl HeldReply {
         state: &mut ShardState,
         matches: Result<Vec<bool>>,
     ) -> Result<()> {
-        self.probes.iter().for_each(|_| state.loader.finish_local_read(context.now));
+        self.probes.iter().for_each(|_| state.loader.probes.finish_read(context.now));
         let mut answers = Vec::from(self.reply.answers.take().expect("a refusal has no probes"));
         for (probe, _) in self.probes.iter().zip(matches?).filter(|&(_, is_match)| is_match) {
             answers[probe.answer_offset..][..1].copy_from_slice(&encode_value(&Answer::Loading));
