@@ -130,14 +130,14 @@ define_settings! {
     shard_unsynced_bytes: usize = 32 << 20;
     shard_segment_bytes: u64 = 8 << 20;
     shard_memtable_bytes: usize = 8 << 20;
-    /// The least log between two checkpoints. A large shard waits for twice its checkpoint's size.
+    /// The least log between two checkpoints. A shard also waits for two to four times its checkpoint's size.
     shard_checkpoint_log_bytes: u64 = 32 << 20;
     /// Offers that one step of a scan or checkpoint visits, and transactions that one step applies.
     shard_step_count: usize = 2_048;
     /// With less free disk space than this, a shard accepts only cancels.
     disk_reserve_bytes: u64 = 512 << 20;
     /// A replica's memory for the Bloom filters of ids that are not UUIDv7, at 2 bytes each. With more such ids, a new one
-    /// costs disk reads.
+    /// costs a disk read.
     id_filter_bytes: usize = 64 << 20;
     /// With an archive, the history that each machine keeps on its own disk.
     local_history_bytes: u64 = 4 << 30;
