@@ -130,12 +130,20 @@ impl Replica {
         })
     }
 
-    fn list_best_offers(&self, python: Python<'_>, give_good: Option<u32>, want_good: Option<u32>, limit: usize) -> PyResult<Vec<BookOffer>> {
+    fn list_best_offers(
+        &self,
+        python: Python<'_>,
+        give_good: Option<u32>,
+        want_good: Option<u32>,
+        limit: usize,
+    ) -> PyResult<Vec<BookOffer>> {
         let filter = match (give_good.map(Good), want_good.map(Good)) {
             (Some(give_good), Some(want_good)) => GoodsFilter::Exchanging { give_good, want_good },
             (Some(good), None) => GoodsFilter::Giving(good),
             (None, Some(good)) => GoodsFilter::Wanting(good),
-            (None, None) => return Err(PyValueError::new_err(format!("limit {limit} needs give_good or want_good"))),
+            (None, None) => {
+                return Err(PyValueError::new_err(format!("limit {limit} needs give_good or want_good")));
+            }
         };
         let book = self.0.get()?;
         let offers = python.detach(|| book.list_best_offers(filter, limit)).map_err(convert_error)?;

@@ -122,14 +122,22 @@ impl Connection {
 
     fn open_finder(&self, thread_count: usize) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        let thread_count = NonZeroUsize::new(thread_count).filter(|count| count.get() <= MAX_THREAD_COUNT).ok_or_else(|| {
-            PyValueError::new_err(format!("thread_count {thread_count} is outside the range 1 to {MAX_THREAD_COUNT}"))
-        })?;
-        Ok(Call::new(async move { Ok(Finder(ProcessBound::new(LoopFinder::open(&client, thread_count).await?.into()))) }))
+        let thread_count = NonZeroUsize::new(thread_count)
+            .filter(|count| count.get() <= MAX_THREAD_COUNT)
+            .ok_or_else(|| {
+                PyValueError::new_err(format!(
+                    "thread_count {thread_count} is outside the range 1 to {MAX_THREAD_COUNT}"
+                ))
+            })?;
+        Ok(Call::new(async move {
+            Ok(Finder(ProcessBound::new(LoopFinder::open(&client, thread_count).await?.into())))
+        }))
     }
 
     fn open_replica(&self, goods: Vec<u32>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(Replica(ProcessBound::new(LiveBook::open_for_goods(&client, goods).await?.into()))) }))
+        Ok(Call::new(async move {
+            Ok(Replica(ProcessBound::new(LiveBook::open_for_goods(&client, goods).await?.into())))
+        }))
     }
 }

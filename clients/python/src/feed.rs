@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use folkring_api::columns::decode_changes;
 use folkring_api::ChangeEvent;
+use folkring_api::columns::decode_changes;
 use folkring_book::{Offer, OfferChange, Revision};
 use folkring_client::Feed;
 use pyo3::prelude::*;
@@ -37,7 +37,10 @@ impl ChangeFeed {
             let (changes, last_revision) = (decode_changes(&frame.columns)?, Revision(frame.last_revision));
             let mut events: Vec<_> = changes
                 .chunk_by(|left, right| get_revision(left) == get_revision(right))
-                .map(|offers| ChangeEvent { revision: get_revision(&offers[0]), offers: offers.iter().collect() })
+                .map(|offers| ChangeEvent {
+                    revision: get_revision(&offers[0]),
+                    offers: offers.iter().collect(),
+                })
                 .collect();
             if events.last().is_none_or(|event| event.revision < last_revision) {
                 events.push(ChangeEvent { revision: last_revision, offers: Vec::new() });

@@ -29,8 +29,15 @@ impl Finder {
         }))
     }
 
-    fn release_loop(&self, offer_ids: Vec<u64>, cleared_revision: Option<u64>, leg_index: Option<u32>) -> PyResult<()> {
-        let outcome = cleared_revision.map(Revision).map_or(LoopOutcome::NotCleared { leg_index }, LoopOutcome::Cleared);
+    fn release_loop(
+        &self,
+        offer_ids: Vec<u64>,
+        cleared_revision: Option<u64>,
+        leg_index: Option<u32>,
+    ) -> PyResult<()> {
+        let outcome = cleared_revision
+            .map(Revision)
+            .map_or(LoopOutcome::NotCleared { leg_index }, LoopOutcome::Cleared);
         self.0.get()?.release_loop(offer_ids.into_iter().map(OfferId).collect(), outcome);
         Ok(())
     }
