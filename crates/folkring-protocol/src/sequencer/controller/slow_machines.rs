@@ -3,7 +3,7 @@
 //! Each node's estimate of its own delay is compared with that of a typical machine, by the rule of [`crate::delay`].
 //! A slow write gateway or active proxy gives its job to a spare within a few runs. Relays and proxies also move to
 //! other machines, but more slowly: that costs a new process, and their users have already routed around them.
-//! A majority hides one slow voter of five, so a sequencer moves only when a second one is slow.
+//! A majority hides one slow follower of four, so a follower moves only when a second one is slow.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
 use crate::topology::Sharing;
 use crate::topology::placement::Placement;
-use crate::{ClusterMap, Context, MachineId, Role};
+use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 
 /// Processes move only this often, since each move ends a gateway, whose clients must reconnect.
 pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -73,19 +73,21 @@ pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Ass
     if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
         return;
     }
-    let slow_machines = &assessment.slow_machines;
+    // The leader's own load raises its estimate, and it hands over by itself if a follower is faster.
+    let is_slow = |node_id: NodeId| {
+        assessment.leader != Some(node_id)
+            && assessment.slow_machines.contains(&map.nodes[&node_id].machine_id)
+    };
     let sequencers = Vec::from_iter(map.list_nodes(Role::Sequencer));
-    let slow_count =
-        sequencers.iter().filter(|node_id| slow_machines.contains(&map.nodes[node_id].machine_id)).count();
-    let may_move_sequencer = slow_count >= 2
-        && sequencers.len() > 3
+    let may_move_sequencer = sequencers.len() > 3
+        && sequencers.iter().filter(|&&node_id| is_slow(node_id)).count() >= 2
         && sequencers.iter().all(|node_id| assessment.healthy_nodes.contains(node_id));
     let is_movable = |role| match role {
         Role::Sequencer => may_move_sequencer,
         _ => matches!(role, Role::Proxy | Role::Relay(_)) && role != Role::MACHINE_LOG,
     };
     let mut nodes: Vec<_> = (map.nodes.iter())
-        .filter(|(_, spec)| is_movable(spec.role) && slow_machines.contains(&spec.machine_id))
+        .filter(|&(&node_id, spec)| is_movable(spec.role) && is_slow(node_id))
         .map(|(&node_id, spec)| (node_id, spec.role, spec.machine_id))
         .collect();
     nodes.sort_by_key(|&(_, role, source)| Reverse((role == Role::Sequencer, placement.get_delay(source))));

@@ -350,11 +350,12 @@ fn delay_that_follows_the_proxies_moves_them_at_a_bounded_rate() {
 }
 
 #[test]
-fn sequencer_leaves_a_slow_machine_only_if_another_voter_is_slow_too() {
+fn follower_leaves_a_slow_machine_only_if_another_follower_is_slow_too() {
     let mut model = Model::new(100);
     let before = model.state.map.clone();
     let machine_ids =
         Vec::from_iter(before.list_nodes(Role::Sequencer).map(|node_id| model.get_machine(node_id)));
+    model.delays_ms.insert(model.get_machine(model.context.node_id), 20);
     model.delays_ms.insert(machine_ids[1], 10);
     model.run_for(30);
     assert_eq!(model.state.map.nodes, before.nodes);
