@@ -53,8 +53,14 @@ impl CommittedLog {
     }
 
     pub fn find_transaction(&self, revision: Revision) -> Option<&LoggedTransaction> {
-        let offset = self.transactions.binary_search_by_key(&revision, |logged| logged.revision);
-        offset.ok().map(|offset| &self.transactions[offset]).or_else(|| self.pending.get(&revision))
+        // Revisions are consecutive until a recovery skips some.
+        let is_at_offset =
+            |offset: &usize| self.transactions.get(*offset).is_some_and(|logged| logged.revision == revision);
+        let offset = (revision.0 as usize)
+            .checked_sub(1)
+            .filter(is_at_offset)
+            .or_else(|| self.transactions.binary_search_by_key(&revision, |logged| logged.revision).ok());
+        offset.map(|offset| &self.transactions[offset]).or_else(|| self.pending.get(&revision))
     }
 
     pub fn find_offer(&self, offer_id: OfferId) -> Option<&Offer> {

@@ -167,7 +167,9 @@ fn classify_message(map: &ClusterMap, old_leader: NodeId, envelope: &Envelope) -
         (Message::Certify { candidates, .. }, _) if !candidates.is_empty() => {
             Some(FailoverStage::FirstCandidates)
         }
-        (Message::Durable(_), Role::Sequencer) => Some(FailoverStage::FirstDurableReport),
+        (Message::Durable(_) | Message::Synced(_), Role::Sequencer) => {
+            Some(FailoverStage::FirstDurableReport)
+        }
         (Message::Verdicts(batch), _) if !batch.verdicts.is_empty() => Some(FailoverStage::FirstVerdicts),
         _ => None,
     }

@@ -182,7 +182,7 @@ fn handover_pauses_clearing_for_a_few_round_trips() {
     println!(
         "the slowest write took {latency_before} us before the handover, and {latency_during} us during it"
     );
-    assert!(latency_during < latency_before + 40 * MILLISECOND);
+    assert!(latency_during < latency_before + 20 * MILLISECOND);
     assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
 }
 
