@@ -110,6 +110,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [promise-check](promise-check.md) | Check the promises from outside, with a verifier that was written without the server's code. |
 | [wrong-answer-audit](wrong-answer-audit.md) | A model's audit of the fixes for recovery, restores, clocks, revocation, forks, imports and status. |
 | [library-assumptions](library-assumptions.md) | Check each assumption about a library or the kernel against its source, because the simulator cannot. |
+| [test-review](test-review.md) | Compare every changed test with its released form, and restore what became weaker. |
 | [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |
 | [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
 | [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |

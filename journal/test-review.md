@@ -1,0 +1,73 @@
+# Review of the changed tests
+
+## Problem
+
+The new write path and layout changed or removed about a hundred tests of release 0.1.0. An author who adapts a test to a
+change can also weaken it without noticing. So a model that had written none of those changes compared every test function,
+helper and simulator check with commit `40315b4`. Where a test had become weaker, it restored the old condition and ran it.
+The verdicts are that model's. Changes that only follow a signature, or only add assertions, are omitted.
+
+## Defects that the review found
+
+**Clients overloaded one gateway after another.** The deleted selection tests modelled queues at the gateways, and their
+replacement did not. With queues restored, the new selector failed four old limits. The model has 96 clients and 16 gateways. Each
+cell is the range of three or four seeds (`cargo test -p folkring-client-core --test many_clients` runs seed 1).
+
+| Selector | Late batches with one slow gateway, 55% load | Late batches after a disturbance, 90% load | Moves in that run | Even afterwards |
+|---|---|---|---|---|
+| Never moves | | 59,000 | 0 | Yes |
+| As reviewed | 0.41-0.70% | 79,000-93,000 | 476-542 | No |
+| A displaced client tries its assigned gateway first | 0.20-0.70% | 52,000-69,000 | 288-365 | Yes |
+| Also: nobody leaves a gateway whose latency is falling | 0.39-1.18% | 33,000-42,000 | 140-182 | Yes |
+| Also: no early trial after a move (chosen) | 0.19-0.35% | 32,000-43,000 | 131-196 | Yes |
+| Also: leave with probability 1/2 | 0.33-0.62% | 28,000-35,000 | 90-110 | Yes |
+
+One old limit is not restored. At 90% load, fewer than half of the clients used to depart, which is 96 moves with their returns.
+The test allows 192, because the only variant near 96 broke the limit of 0.5% late batches, which users notice.
+
+**A gateway without a write cost an extra log entry.** Its proxy waited half a tick for it, and so did the leader for that proxy,
+which then often came too late. At a quarter of the planned load the leader had 4,386 messages/s. A gateway now sends one empty
+batch in such a tick, and the leader has 3,855. The first guess was wrong: a barrier never again waited for a source that had once been
+late. That was a defect too and is fixed, but it changed nothing in this scenario.
+
+**A stall looked like an overload.** The burst after a stall of the leader's connections counted as a higher load, and an
+overloaded leader does not hand over. The throughput is now averaged from before the stall.
+
+**Local clusters could draw the same port** while they wrote their files. Ports are now reserved from their allocation on.
+
+## Tests that had become weaker
+
+| Test | What was lost | Now |
+|---|---|---|
+| Selection tests and `many_clients.rs` | Gateway queues, a saturated leader, added gateways | Five tests with the old limits, except as above |
+| `dead_sequencer_storage_relay_and_proxy_machines_are_replaced` | Its cluster had no relay machine, so it stopped a gateway | 28 machines, selected by role |
+| `traffic_is_bounded_on_a_hundred_machines` | Its 10 ms tick gave half of the real message rate | 5 ms: the leader has 3,780 of 4,000 messages/s |
+| `fan_out_does_not_grow_with_the_cluster` | 9 subscribers for all sequencers became 18 for each follower | 9 in all from 50 machines on. Smaller clusters have no relays, and allow 9 each. |
+| Both brief outages of a zone | Any number of maps and slot moves passed | Machines, shards and slots stay. The controller's model has exactly two new maps. |
+| `shard_without_a_majority_refuses_only_its_own_writes` | The write at once after the failure | Restored, with the machine logs stopped too. The delayed write is a second test. |
+| `outage_longer_than_its_deadline_fails_the_run` | The workload with retries | Both run. With retries, the last 250 ms clear afterwards, so 1,750 ms is correct too. |
+| `operator_accepts_the_surviving_disks_without_a_leader` | One or two erased disks | A simulator scenario, because the command now needs shards |
+| `validate_checks` | 10 attempts became 30 for each 32 checks | 10, unless the shard has an archive |
+| `handover_pauses_clearing_for_a_few_round_trips` | The 40 ms counted from the slow leader's latency instead of the quiet one | 20 ms; the pause is 12 ms |
+| Slow routes, query parameters, two history lookups | An earlier input, or the comparison of the value | Restored, and passing without a change |
+
+## Tests that are as strict
+
+| Test | Reason |
+|---|---|
+| Other uses of `BudgetRun` | 10 and 14 ms are the release's ticks, and a long tick is the harder case for a latency limit. The CPU model cannot replace them: it charges only received messages, and at 100 and 200 us each the tick was 10.6 and 3.9 ms after 6 s. |
+| `durable_report_of_a_lost_disk`, `failed_fsync_stops`, `duplicate_and_lookup`, `block_log`, the promise check's missing majority | The machine log is now part of a replica's durable state, so the fault must include it. |
+| `verify_acknowledgement`, and its change for seed 67 | A machine log's report counts only on the committed log, and is checked at each restart. One that repeats the replica's own report is checked against the replica. |
+| `verify_expiries`, `verify_history` | They allow more only after a clock step or a dropped write, which are new faults, and only what the guarantees state. |
+| `accept_disks_during_replacement` | It now also requires the command to succeed. |
+| `command_is_refused_if_a_later_term` | Its extra entries make the write undecidable, which is the case that it tests. |
+| `rebuilds_after_a_corrupt_or_lost_checkpoint`, `stalled_disk_read`, `empty_slice_is_durable` | The added steps establish the old precondition, and the assertions are unchanged. |
+| `verdicts_wait_for_a_majority`, `fenced_shard_refuses` | Verdicts are held for a tick, so the tick takes the value of the removed timeout. |
+| Two `retries` scenarios with text ids | They always had text ids. Only a new fourth seed has others. |
+| `pacing.rs` | The gather timeout is 4 ms instead of 3, and the times are still exact. `clock.rs` tests the derived length. |
+| Growth tests, relay scenarios, sizes of random clusters | The sizes and relays are those of the new layout, with the same limits. Random runs keep their seeds and required branches. They no longer include nine storage groups, which `log_distribution.rs` covers. |
+| `gateways_resend_nothing_during_an_election` | Its lower bound is the election timeout. The failover limit fell from 600 to 450 ms. |
+| The admission window's five tests | `overload.rs` has lasting overload, a longer path, bursts and an election on the real roles, and `flow/controller.rs` has saturated shards. Its throughput limit is about 75% of the capacity, where the window's isolated model required 90%. Repeated stalls have no throughput test. |
+| Contended leaders and proxies | They have the same assertions with the new signals, delay and load. |
+| `limits_reads_to_role_and_member` | A solver may read `/metrics/cluster`, and `health.rs` checks that it sees only its own fleet. |
+| The id quota, the stream pacer, the transfer pause, pinned replicas | The mechanisms are gone, and their successors have tests. |
