@@ -210,6 +210,9 @@ impl CreditController {
 
     /// Returns the weight per second and the mean latency of the newest samples that cover `min_duration`.
     fn measure_results(&self, min_duration: Duration) -> (f64, Duration) {
+        if self.samples.is_empty() {
+            return Default::default();
+        }
         let (mut weight, mut latency_sum_s, mut duration) = (0.0, 0.0, Duration::ZERO);
         for sample in self.samples.iter().rev() {
             weight += sample.completed_weight as f64;
@@ -278,6 +281,18 @@ mod tests {
     use crate::flow::CreditAccount;
     use crate::gateway::tests::build_context;
     use crate::{Role, Settings};
+
+    #[test]
+    fn new_leader_with_a_backlog_and_no_result_grants_the_minimum() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let (mut controller, mut account) =
+            (CreditController::new(context.now), CreditAccount::new(&context.settings));
+        for now_ms in 0..3_000 {
+            context.now = Instant(now_ms * 1_000);
+            controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
+        }
+        assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
+    }
 
     /// One gateway floods a cluster that acknowledges any load after 10 ms, but applies only 100 writes per millisecond.
     #[test]
