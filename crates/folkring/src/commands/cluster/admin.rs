@@ -1,5 +1,7 @@
 //! The `folkring cluster` commands that change the cluster map.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use folkring_book::{SLOT_COUNT, Slot};
 use folkring_client::v1;
@@ -12,6 +14,9 @@ use serde_json::json;
 use super::init::HostOptions;
 use crate::connection::run_with_client;
 use crate::globals::Globals;
+
+/// The certificates of added machines need the map that lists them.
+const MAP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -102,12 +107,17 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
     }
     let map_version =
         submit_command(&AdminCommand::AddMachines { addresses: addresses.clone(), core_counts }, globals)?;
+    let deadline = Instant::now() + MAP_TIMEOUT;
     operator.refresh_map()?;
+    while operator.map().version < map_version {
+        ensure!(
+            Instant::now() < deadline,
+            "the machines were added, but no node sent map version {map_version} within {MAP_TIMEOUT:?}"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+        operator.refresh_map()?;
+    }
     let map = operator.map();
-    ensure!(
-        map.version >= map_version,
-        "the machines were added, but no node sent map version {map_version}"
-    );
     directory.issue_certificates(map, |path| !path.exists())?;
     let advice = if is_local {
         LocalCluster::start(directory, &LocalClusterOptions::default())?;
