@@ -84,9 +84,16 @@ impl ArchivedCluster {
         });
         self.cluster.stop().unwrap();
         wait_until(|| self.run_command(&format!("cluster start --archive {location}")).is_ok());
+        self.wait_until_archived(1);
+    }
+
+    /// Waits until each replica has evicted `min_eviction_count` runs since its start, and has no other.
+    fn wait_until_archived(&self, min_eviction_count: u64) {
         let has_small_history = |counters: &std::collections::BTreeMap<String, u64>| {
-            counters.contains_key("shard_history_evictions")
-                && counters["shard_history_bytes"] == counters["shard_id_index_bytes"]
+            counters.get("shard_history_evictions").copied().unwrap_or(0) >= min_eviction_count
+                && counters
+                    .get("shard_history_bytes")
+                    .is_some_and(|&byte_count| byte_count == counters["shard_id_index_bytes"])
         };
         wait_for_status(self.cluster.directory(), |status| {
             status
@@ -130,6 +137,8 @@ impl ArchivedCluster {
         wait_until(|| api.post("/v1/proposals", proposal).status == 200);
         assert_eq!(&api.post("/v1/proposals", proposal).expect_success(), expected);
 
+        // A replica that restarted from an earlier checkpoint has its runs again, and a backup would contain them.
+        self.wait_until_archived(0);
         self.run_command(&format!("backup {}", backup_directory.display())).unwrap();
         assert_no_panic(directory.path());
         crate::backup::destroy_cluster(&self.cluster);
