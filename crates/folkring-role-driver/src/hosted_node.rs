@@ -174,6 +174,10 @@ impl HostedNode {
             {
                 return;
             }
+            // A leader target steps down after a stall, and the long lease of a hosted sequencer would refuse its election.
+            if matches!(message, Message::Sequencer(_)) && self.driver.layout.targets[&target] == LEADER {
+                self.node.handle_link_down(from);
+            }
             self.measure_target_message(target, from, &message);
         }
         self.deliver_message(from, message);

@@ -53,6 +53,7 @@ pub fn create_cluster_directory(
     config.settings.insert("proxy_cache_bytes".into(), 0.into());
     // A target must keep its role and its load when it saturates.
     config.settings.insert("slow_route_margin_ms".into(), 60_000.into());
+    config.settings.insert("health_timeout_ms".into(), 3_600_000.into());
     config.assign_settings(settings)?;
     let _lock = directory.acquire_lock()?;
     directory.create_cluster(map, config)?;

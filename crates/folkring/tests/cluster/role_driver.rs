@@ -35,7 +35,9 @@ fn drive_roles(
     let directory = ClusterDirectory::new(temporary.path());
     let targets: Vec<_> =
         (1..).zip(role_names).map(|(index, name)| format!("{name}={}", format_host(index))).collect();
-    let settings = SETTINGS.map(String::from);
+    // All machines share the test host's cores.
+    let settings = [SETTINGS, ["batch_interval_us=10000", "election_timeout_ms=2000"]];
+    let settings = Vec::from_iter(settings.into_iter().flatten().map(String::from));
     create_cluster_directory(&directory, &format_host(0), &targets, MACHINE_COUNT, 1, &settings).unwrap();
     let start_target = |index| {
         let arguments = format!("machine --host {}", format_host(index));
