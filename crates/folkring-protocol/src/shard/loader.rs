@@ -4,6 +4,7 @@
 //! reads. Such a check is answered with `Answer::Loading`, and finds the result here when it is repeated.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{Effect, UnixMillis, Want};
@@ -20,6 +21,9 @@ const MAX_LOADING_ID_COUNT: usize = 8192;
 const MAX_LOADING_OFFER_COUNT: usize = 1024;
 /// A whole reply waits for a probe, so none starts behind more probes than this.
 const MAX_PROBING_COUNT: usize = 2048;
+/// Nor does one start behind a probe that is older than this. A probe's result is not cached, so on a slow disk every
+/// reply could miss its timeout, and each retry would lengthen the queue. A load serves all retries of its id.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(50);
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug)]
@@ -106,7 +110,9 @@ pub struct HistoryLoader {
     pub unsubmitted: Vec<Load>,
     /// A load that continues in the archive no longer counts.
     pub loads: PendingReads,
-    pub probes: PendingReads,
+    probes: PendingReads,
+    /// When each unfinished job of probes was submitted, oldest first.
+    probe_job_times: VecDeque<Instant>,
 }
 
 impl HistoryLoader {
@@ -129,9 +135,21 @@ impl HistoryLoader {
 
     /// Counts a probe of the id index as a pending read, unless `key` already has a load or the disk is far behind.
     pub fn try_begin_probe(&mut self, key: HistoryKey) -> bool {
-        let can_begin = self.probes.count < MAX_PROBING_COUNT && !self.entries.contains_key(&key);
+        let job_times = self.probe_job_times.front().zip(self.probe_job_times.back());
+        let is_late = job_times.is_some_and(|(&oldest, &newest)| newest > oldest + MAX_PROBE_DELAY);
+        let can_begin = self.probes.count < MAX_PROBING_COUNT && !is_late && !self.entries.contains_key(&key);
         self.probes.count += usize::from(can_begin);
         can_begin
+    }
+
+    pub fn submit_probe_job(&mut self, now: Instant) {
+        self.probes.waiting_since.get_or_insert(now);
+        self.probe_job_times.push_back(now);
+    }
+
+    pub fn finish_probe_job(&mut self, now: Instant, probe_count: usize) {
+        (0..probe_count).for_each(|_| self.probes.finish_read(now));
+        self.probe_job_times.pop_front();
     }
 
     /// Call it when a request id commits, and for each entry that is imported.
@@ -177,6 +195,19 @@ impl HistoryLoader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_probe_starts_behind_a_late_one() {
+        let (mut loader, key) =
+            (HistoryLoader::default(), Table::Results.build_key(folkring_book::Slot(1), 2, 3));
+        for now in [Instant(0), Instant(1), Instant(1) + MAX_PROBE_DELAY] {
+            assert!(loader.try_begin_probe(key));
+            loader.submit_probe_job(now);
+        }
+        assert!(!loader.try_begin_probe(key));
+        loader.finish_probe_job(Instant(2) + MAX_PROBE_DELAY, 1);
+        assert!(loader.try_begin_probe(key));
+    }
 
     #[test]
     fn id_that_commits_during_or_after_its_load_is_not_reported_absent() {

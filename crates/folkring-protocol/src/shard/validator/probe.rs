@@ -35,7 +35,7 @@ impl HeldReply {
             return self.send_reply(context);
         }
         context.add_to_counter("shard_id_probes", self.probes.len() as u64);
-        replica.state.loader.probes.waiting_since.get_or_insert(context.now);
+        replica.state.loader.submit_probe_job(context.now);
         replica.run_job(context, DiskLane::Probe, move || {
             let is_indexed = |probe: &IdProbe| {
                 probe.index.contains_key_prefix(build_id_index_key(build_result_key(&probe.key), Revision(0)))
@@ -52,7 +52,7 @@ impl HeldReply {
         state: &mut ShardState,
         matches: Result<Vec<bool>>,
     ) -> Result<()> {
-        self.probes.iter().for_each(|_| state.loader.probes.finish_read(context.now));
+        state.loader.finish_probe_job(context.now, self.probes.len());
         let mut answers = Vec::from(self.reply.answers.take().expect("a refusal has no probes"));
         for (probe, _) in self.probes.iter().zip(matches?).filter(|&(_, is_match)| is_match) {
             answers[probe.answer_offset..][..1].copy_from_slice(&encode_value(&Answer::Loading));
