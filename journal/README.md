@@ -57,6 +57,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [offer-store](offer-store.md) | Hold an offer with its old versions in under 128 bytes. The CPU goal was missed, but does not limit a cluster. |
 | [storage](storage.md) | Flag each synced group in the write-ahead log to tell a torn tail from corruption, and keep history in sorted runs. |
 | [history-archive](history-archive.md) | Store history in bit-packed columns, scrub it, and move the old part to an archive. |
+| [write-volume](write-volume.md) | Keep small history runs in memory until they are merged, and checkpoint small shards less often. |
+| [text-id-index](text-id-index.md) | Hold the ids without filters in at most two runs, and confirm a new id within one validation. |
 | [closed-offer-retention](closed-offer-retention.md) | Delete closed offers behind a horizon that the leader logs, unless a stored result refers to them. |
 | [long-backups](long-backups.md) | Continue a snapshot at a newer revision when its first one expires. |
 | [restore-epochs](restore-epochs.md) | Give each restore its own epoch and a random start, so that two restores share no revision. |

@@ -3,6 +3,8 @@
 All figures are single runs of `folkring bench benchmarks/workloads/folkring.toml --feed-count 8` against 8 shards on a 32-core
 machine whose load average was 40 to 100 from other work. Byte counts are reliable; times are only rough.
 
+[Write volume](write-volume.md) and [the id index](text-id-index.md) were improved afterwards.
+
 ## Problem
 
 At scale 1, release 0.1.0 stored 733 bytes per transaction over three replicas, which fills small disks within hours. Nothing read
