@@ -85,6 +85,7 @@ impl Publication {
         if tail.terms().last_index < applied.index() {
             tail.update_terms(log.get_committed_terms());
         }
+        tail.clear_unless_following(applied.position);
         let next_index = applied.index() + tail.batches().len() as u64 + 1;
         if next_index > log.get_last_index() {
             return false;

@@ -86,6 +86,13 @@ impl Tail {
         self.batches.iter().take(self.find_offset(position).map_or(0, |offset| offset + 1))
     }
 
+    /// A snapshot moves `committed_end` without a call of [`Self::remove_committed`].
+    pub fn clear_unless_following(&mut self, committed_end: Position) {
+        if self.batches.front().is_some_and(|first| first.previous != committed_end) {
+            self.batches.clear();
+        }
+    }
+
     pub fn clear_batches(&mut self) {
         self.batches.clear();
     }
@@ -110,6 +117,13 @@ mod tests {
         assert_eq!(tail.list_batches_to(build_batch(7, 1, 1).position).count(), 0);
         assert_eq!(tail.list_batches_to(build_batch(7, 0, 0).position).count(), 2);
 
+        tail.clear_unless_following(end);
+        assert_eq!(tail.batches.len(), 2);
+        tail.clear_unless_following(build_batch(9, 0, 0).position);
+        assert!(tail.batches.is_empty());
+
+        tail.append_batch(end, build_batch(6, 0, 0));
+        tail.append_batch(end, build_batch(7, 0, 0));
         tail.remove_committed(build_batch(6, 0, 1).position);
         assert!(tail.batches.is_empty());
         tail.append_batch(end, build_batch(6, 0, 0));
