@@ -384,6 +384,27 @@ fn replica_that_is_ahead_of_every_machine_log_proves_that_an_unconfirmed_write_h
 }
 
 #[test]
+fn retained_slice_of_a_restarted_sequencer_proves_that_an_unconfirmed_write_has_committed() {
+    run_configured_scenario(folkring_sim::SimulationConfig::shrink_retention, |fixture| {
+        let (sequencers, shards) = (fixture.list_sequencers(), fixture.cluster.map.shards.clone());
+        fixture.run_for(SECOND);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && shards.iter().any(|shard| shard.replicas.contains(&envelope.to))
+        });
+        let expected = fixture.cancel_first_offer();
+        fixture.stall_machine_logs();
+        // The sequencers truncate their logs beyond the cancel.
+        for _ in 0..300 {
+            fixture.execute_read(ReadRequest::Revision, None).unwrap();
+            fixture.run_for(20 * MILLISECOND);
+        }
+        lose_log(fixture, &sequencers[1..]);
+        recover_from_shards(fixture);
+        assert_eq!(fixture.cancel_first_offer(), expected);
+    });
+}
+
+#[test]
 fn command_is_refused_if_a_later_term_may_have_replaced_an_unconfirmed_write() {
     run_scenario(|fixture| {
         let sequencers = fixture.list_sequencers();

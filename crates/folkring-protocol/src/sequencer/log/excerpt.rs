@@ -5,7 +5,7 @@ use std::sync::Arc;
 use folkring_storage::Result;
 
 use super::EntryLog;
-use crate::batch::CommittedBatch;
+use crate::batch::{CommittedBatch, Position};
 use crate::sequencer::Completion;
 use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
 use crate::{Context, DiskLane, ShardId};
@@ -21,6 +21,11 @@ impl EntryLog {
     /// The slices that precede the retained log.
     pub fn get_retained_slices(&self, shard_id: ShardId) -> &[CommittedBatch] {
         self.slices.get(&shard_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// After a restart, these are the only known positions before the retained log.
+    pub fn list_retained_positions(&self) -> impl Iterator<Item = Position> {
+        self.slices.values().flatten().map(|slice| slice.position)
     }
 
     /// The index at which the shard leaves the previous generation, while its slices are retained.

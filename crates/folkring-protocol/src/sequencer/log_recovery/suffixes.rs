@@ -31,7 +31,10 @@ pub(super) fn remove_replaced_entries(
         .max_by_key(|terms| (terms.last_index, terms.starts.len()))
         .unwrap_or_default();
     let positions = states.values().flat_map(|state| state.recent_positions.iter().chain([&state.position]));
-    let committed: BTreeMap<_, _> = positions.map(|&position| (position.index, position)).collect();
+    let committed: BTreeMap<_, _> = (positions.copied().chain(log.list_retained_positions()))
+        .filter(|position| LogGeneration::from_index(position.index) == generation)
+        .map(|position| (position.index, position))
+        .collect();
     let find_committed = |index| committed.get(&index).copied().or(log.positions().get_position(index));
     // A replica's position shows how far the last term has continued, if a machine log has it under that term.
     let last_term_entries = (states.values().flat_map(|state| &state.suffix.entries))
