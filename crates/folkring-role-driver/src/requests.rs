@@ -25,6 +25,7 @@ pub const TRANSACTIONS_PER_S: f64 = 34_000.0;
 const LEG_COUNT_PERCENTS: [u32; 6] = [25, 22, 18, 15, 11, 9];
 /// Four fifths of the synthetic offers were posted within this many revisions.
 const RECENT_REVISION_COUNT: u64 = 500_000;
+const MAX_OFFER_DRAW_COUNT: usize = 100;
 const REMEMBERED_LOOP_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Default)]
@@ -201,13 +202,19 @@ impl RequestGenerator {
 
     fn generate_operation(&mut self) -> Operation {
         self.offers.clear();
+        self.generate_offer_change().unwrap_or_else(|| {
+            self.offers.drain(..).for_each(|offer| self.driver.stored_offers.lock().push(offer));
+            Operation::Post(build_terms(self.draw_member(), self.random.random()))
+        })
+    }
+
+    /// Returns `None` if it draws a post, or if too few offers are free.
+    fn generate_offer_change(&mut self) -> Option<Operation> {
         let (kind, _) = self.rates[self.draw_weighted_index(self.rates.iter().map(|&(_, rate)| rate))];
-        match kind {
-            _ if kind == Kind::Post || self.revision == Revision(0) => {
-                Operation::Post(build_terms(self.draw_member(), self.random.random()))
-            }
+        Some(match kind {
+            _ if kind == Kind::Post || self.revision == Revision(0) => return None,
             Kind::Edit | Kind::Fill | Kind::Cancel => {
-                let KnownOffer { member_id, offer_id, .. } = self.take_offer();
+                let KnownOffer { member_id, offer_id, .. } = self.take_offer()?;
                 let edit = Edit { wants: Some(build_wants(self.random.random())), ..Edit::default() };
                 match kind {
                     Kind::Edit => Operation::Edit { member_id, offer_id, edit },
@@ -217,22 +224,22 @@ impl RequestGenerator {
             }
             _ => {
                 let operation =
-                    Operation::Propose(Proposal { legs: self.generate_legs(kind), ..Proposal::default() });
+                    Operation::Propose(Proposal { legs: self.generate_legs(kind)?, ..Proposal::default() });
                 self.pending_copy = (kind == Kind::ContestedLoop).then(|| operation.clone());
                 operation
             }
-        }
+        })
     }
 
-    fn generate_legs(&mut self, kind: Kind) -> Vec<Leg> {
+    fn generate_legs(&mut self, kind: Kind) -> Option<Vec<Leg>> {
         if kind == Kind::FilteredLoop
             && let Some(legs) = self.cleared_loops.back()
         {
-            return legs.clone();
+            return Some(legs.clone());
         }
         let leg_count = MIN_LEG_COUNT + self.draw_weighted_index(LEG_COUNT_PERCENTS.into_iter());
-        let offers = (0..leg_count).map(|_| self.take_offer());
-        let mut legs: Vec<_> = offers
+        (0..leg_count).try_for_each(|_| self.take_offer().map(drop))?;
+        let mut legs: Vec<_> = (self.offers.iter())
             .map(|offer| build_leg(offer.offer_id, offer.state.version, offer.state.remaining_quantity()))
             .collect();
         let max_quantity = legs.iter().map(|leg| leg.quantity).fold(u64::MAX, u64::min);
@@ -241,23 +248,21 @@ impl RequestGenerator {
         if matches!(kind, Kind::StaleLoop | Kind::FilteredLoop) {
             legs[self.random.random_range(0..leg_count)].version.0 -= 1;
         }
-        legs
+        Some(legs)
     }
 
-    /// Returns an offer in a uniformly drawn slot.
-    fn take_offer(&mut self) -> KnownOffer {
-        loop {
+    /// Returns an offer in a uniformly drawn slot. If every shard is stored, a stall can leave all offers in flight.
+    fn take_offer(&mut self) -> Option<KnownOffer> {
+        let offer = (0..MAX_OFFER_DRAW_COUNT).find_map(|_| {
             let slot = Slot::from_hash(self.random.random());
-            let offer = if self.stored_slots.contains(slot) {
+            if self.stored_slots.contains(slot) {
                 self.take_stored_offer()
             } else {
                 self.draw_synthetic_offer(slot)
-            };
-            if let Some(offer) = offer {
-                self.offers.push(offer);
-                return offer;
             }
-        }
+        })?;
+        self.offers.push(offer);
+        Some(offer)
     }
 
     fn take_stored_offer(&mut self) -> Option<KnownOffer> {
