@@ -31,7 +31,8 @@ batch in such a tick, and the leader has 3,855. The first guess was wrong: a bar
 late. That was a defect too and is fixed, but it changed nothing in this scenario.
 
 **A stall looked like an overload.** The burst after a stall of the leader's connections counted as a higher load, and an
-overloaded leader does not hand over. The throughput is now averaged from before the stall.
+overloaded leader does not hand over. The throughput is now averaged from before the stall. The first form of that fix
+divided by zero on a leader without any result, which the fixed seeds detected.
 
 **Local clusters could draw the same port** while they wrote their files. Ports are now reserved from their allocation on.
 

@@ -29,3 +29,17 @@ Half of the findings were defects of the product. Reading had predicted only one
 
 After the last fix, six rounds of the cluster and API suites passed under the same stalls, and two each of the bench's, the promise check's and the Python tests.
 That cannot exclude a race that fails one run in twenty.
+
+## After the new write path
+
+We repeated the suites on two or four cores of a host with 100 to 200 runnable processes. The API tests passed all 35 runs.
+
+| Runs of the cluster tests | Cause | Fix |
+|---|---|---|
+| 1 of 2, on 32 cores | Two new clusters drew the same port before either had reserved it | Product: the allocation reserves it |
+| 1 of 6 | `cluster add-machines` asked only once for the new map | Product: it asks for up to 30 s |
+| 3 of 6 | The controller moved the job of a role driver's target that was briefly unhealthy | The driver sets a long health timeout |
+| 2 of 6 | The driver's leader target did not win an election. By reading, the hosted sequencers' leases of 600 s refused it. | The driver expires them. The test also fixes the tick at 10 ms and the election timeout at 2 s. |
+| 1 of 8 | The driver searched forever for an offer while all were in flight | It posts instead |
+| 2 of 6 | After a restart, a backup held all history and needed no archive | The test waits until the history is archived again |
+| 1 of 8 | A new leader had no report of a machine's disk yet | The test waits for the metric |

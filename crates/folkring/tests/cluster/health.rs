@@ -47,10 +47,15 @@ fn names_full_disks_and_different_settings() {
     run_command(directory, "cluster restart 0 2").unwrap();
     let headline = "Cluster:   refusing writes (full disks), 18 of 18 nodes healthy";
     wait_for_check(directory, 1, &[headline, "shard 1 on machines 0, 1, 2 has a full disk"]);
-    assert_eq!(run_command(directory, "cluster status").unwrap()["state"], "refusing_writes");
-    let metrics = Api::for_gateway(&cluster, 0).get("/metrics/cluster").expect_success();
+    // The restart can still cause an election, and a new leader first lacks the reports.
+    wait_until(|| {
+        run_command(directory, "cluster status").is_ok_and(|status| status["state"] == "refusing_writes")
+    });
     let expected_line = r#"folkring_disk_full_in_seconds{machine_id="2",host="127.0.0.1"} 0.0"#;
-    assert!(metrics.as_str().unwrap().lines().any(|line| line == expected_line), "{metrics}");
+    wait_until(|| {
+        let metrics = Api::for_gateway(&cluster, 0).get("/metrics/cluster").expect_success();
+        metrics.as_str().unwrap().lines().any(|line| line == expected_line)
+    });
 }
 
 #[test]
