@@ -14,6 +14,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [certifier](certifier.md) | Reduce the cost of a candidate until certification needs only a small share of one core. |
 | [proxy-cache](proxy-cache.md) | Validate from a cache in each proxy that follows the log, and ask the shards only on a miss. |
 | [machine-log](machine-log.md) | Sync each entry once per storage machine, while Raft commits it. |
+| [narrow-write-path](narrow-write-path.md) | Keep the write path on few machines and without a collector. Its remaining distance from a skeleton is the wait for the tick. |
 | [reads-through-the-log](reads-through-the-log.md) | Confirm leadership for reads and rejections with a log entry instead of ReadIndex. |
 | [gateway-write-path](gateway-write-path.md) | Decode and pass on whole batches, because the cost of a stale rejection sets a gateway's capacity. |
 | [batch-ticks](batch-ticks.md) | Let a request wait once, for a tick that all gateways share, instead of for a timer at every stage. |
@@ -30,6 +31,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [admission-window](admission-window.md) | Each gateway once adjusted its own window by latency. Credits have replaced that. |
 | [overload](overload.md) | Let cancels overtake other writes before a saturated gateway decodes them. |
 | [slow-machines](slow-machines.md) | Judge every role by one rule, which compares a node's delay with that of an alternative. |
+| [faults-on-real-machines](faults-on-real-machines.md) | A saturated link delays the leader's own handover, and one storage group has too little reserve for overload and growth. |
 | [slow-nodes](slow-nodes.md) | Clients that all chose the same gateways caused a p99 of a second, so their choice must spread. |
 | [clearing-first](clearing-first.md) | Run reads and catch-up in short steps, under a budget that follows the CPU load. |
 | [background-work](background-work.md) | Pace flushes and checkpoints, and sync the log with direct I/O, because they share one disk. |
@@ -99,6 +101,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [scale-five](scale-five.md) | Why an early version missed scale 5 on 32 cores, and where its disk space went. |
 | [hundred-machines](hundred-machines.md) | The first runs on up to 100 one-core servers, with the figures that the manual once had. |
 | [thousand-machines](thousand-machines.md) | On 1,000 machines the leader's traffic was the limit, not certification. |
+| [release-one-at-scale](release-one-at-scale.md) | With release 0.1.0, 650 servers cleared hardly more than 100. |
 | [peers](peers.md) | Compare with PostgreSQL, Redis and etcd under one generator and one checker. |
 | [feature-timings](feature-timings.md) | Time every feature through every interface, because the workloads cover only writes and the feed. |
 

@@ -86,3 +86,18 @@ with a round trip for each segment of each of 4,096 slots. A query now skips slo
 
 Not built: merging segments, so the search for a closed offer reads every segment since its post; deleting or scrubbing archived
 objects; and removing the objects of an upload that was abandoned.
+
+## On one-core servers with 8 GiB disks
+
+Commit b4e957c ran scale 1 for 720 s on 30 servers, with two shards, MinIO and `local_history_bytes` of 256 MiB.
+
+| Measure | Result |
+|---|---|
+| Archived per storage machine after 9 minutes | 1.44 GiB, or 5.6 times its limit; about 222 MiB stayed local |
+| Disk use and memory of a storage machine, from the third minute | 1.36 to 1.40 GB; 1.37 to 1.39 GB |
+| Median p99 of a second, in each minute | 67, 51, 49, 43, 38, 35, 38, 39, 37, 45, 46 and 43 ms |
+| A storage machine destroyed after 550 s | Rebuilt in 160 to 170 s |
+| Bytes per transaction over three replicas | 1,082 written; 255 to 258 stored, which later commits reduced to about 240 locally |
+| History check | 69.9 million requests, no violation |
+
+The run counts as invalid, because two generators raised the p99 send delay to 2.4 ms.

@@ -194,6 +194,6 @@ At scale 1. Recovery ends at the start of 5 s in which every 250 ms has a clear 
 
 ## Third series
 
-Commit 1eb6f5e; the results are in `docs/scaling.md`. The work for 650 servers (`log-distribution.md`) did nothing for the p99 at scale 1,
+Commit 1eb6f5e; the results are in `release-one-at-scale.md`. The work for 650 servers (`log-distribution.md`) did nothing for the p99 at scale 1,
 which packets and stalls determine: 69 ms against 61 and 94. Scale 3 went from 367 to 96 ms. We did not repeat `faults.toml`, growth,
 the 300 simultaneous downloads or `folkring solve` at this size.

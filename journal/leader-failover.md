@@ -75,7 +75,7 @@ is now noticed within 500 instead of 300 ms.
 
 ## On 100 real servers
 
-Commit 8c4da47, one run each; `docs/scaling.md` has the results. Fault times were inferred from their first effect.
+Commit 8c4da47, one run each; `release-one-at-scale.md` has the results. Fault times were inferred from their first effect.
 
 - **`faults.toml` met every recovery deadline**, and its p99 fell from 213 to 65 ms. Many changes lie between those two runs, and the machines differed.
 - **The simulated 87 ms did not appear.** After the leader's power loss clearing paused for 441 ms, against 485 ms after its partition and 570 ms on older code.

@@ -1,7 +1,7 @@
 # The limit of each role
 
 The first run on 1,000 machines showed only the role that saturated first, the leader. We needed each role's limit at
-up to scale 15, for the price of a few machines. `docs/benchmarking.md` describes the tool, and `docs/scaling.md` has
+up to scale 15, for the price of a few machines. `docs/benchmarking.md` describes the tool, and `release-one-at-scale.md` has
 the current figures.
 
 ## How to produce one role's load
@@ -87,5 +87,5 @@ filter and of the replica's index. The excerpts grew by 6 MB/s, which is 0.8 GB 
 
 ## With one chain of followers
 
-`docs/scaling.md` has the drive of commit 1eb6f5e, on other machines. The leader then carried scale 10 with 55 MB/s, and scale 15 with
+`release-one-at-scale.md` has the drive of commit 1eb6f5e, on other machines. The leader then carried scale 10 with 55 MB/s, and scale 15 with
 failures. The zone relay carried 119 MB/s where the earlier one had saturated at 97, with the same code on its path: machines differ that much.

@@ -71,7 +71,7 @@ Scale 100 is 3.3 million transactions/s, a log of 310 MB/s and 600 million offer
 ## The second run
 
 The same sizes at commit 1eb6f5e, with the changes of `wire-encoding.md`, `log-distribution.md` and `slow-nodes.md`. The results are in
-`docs/scaling.md`. This time we drove each role alone first, which took three minutes per attempt and found that relays would fail
+`release-one-at-scale.md`. This time we drove each role alone first, which took three minutes per attempt and found that relays would fail
 before the leader. We then rehearsed on 300 servers with 100 generators, and added 600 machines to those.
 
 | Scale | First run: p50, p99 | Second run |

@@ -19,7 +19,7 @@ use crate::layout::Layout;
 use crate::requests::{RequestGenerator, SOLVER_SUBJECT, TRADER_SUBJECT};
 use crate::run::Driver;
 
-/// That of the one-core generators in `docs/scaling.md`.
+/// That of the one-core generators in `journal/release-one-at-scale.md`.
 const SEND_INTERVAL: Duration = Duration::from_micros(1_400);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
