@@ -22,8 +22,8 @@ The busiest source averaged 83% of its core. From the burst of five times the lo
 | Clear efficiency; requests that finally failed | 0.877; 4.6% |
 | 150 downloads | Not all finished |
 
-A move reads one pinned revision, which expires after `max_pin_ms`, and scans get only the time that clearing leaves. We suspect that the move
-restarts for that reason, but did not confirm it. Backups already [continue at a newer revision](long-backups.md); moves and rebuilds do not.
+The [background budget](clearing-first.md) lets scans raise a machine's load to 50%. These machines were already above that, so by that rule the move and the
+downloads shared a tenth of a core. Growth is therefore slowest when it is needed most.
 
 ## One storage group or two
 
