@@ -127,3 +127,22 @@ the unbatched half.
 To see whether Folkring had regressed, we alternated 395b2c6 and 8c4da47 at 820,000 batched requests/s on another host, three times each. Both missed, with
 clear efficiencies of 0.41, 0.60 and 0.88 against 0.55, 0.87 and 0.91. So the difference is the host. CPU per million requests was
 15.4 to 17.1 s against 15.9 to 17.3: in overload, the 6% of link-time optimization did not show.
+
+## Redis and its 119,000 requests/s
+
+The series of commit 8c4da47 gave Redis 53,000 batched requests/s at 25 CPU s per million, against the study's 119,000 at 13.
+We reran the unchanged driver at 9e65e6d, and sampled the primary's main thread in its busiest 3 s. One run each:
+
+| Offered/s | Cores for Redis and the driver | p99 ms | CPU s per million | Primary's thread busy |
+|---|---|---|---|---|
+| 55,000 | 32 | 14.5 | 13.7 | 57% |
+| 70,000 | 32 | 27 | 13.0 | 66% |
+| 88,000 | 32 | 18 | 13.3 | 84% |
+| 119,000 | 32 | 212 | 12.5 | 94% |
+| 88,000 | 8, as in the study | 29 | 12.8 | 80% |
+| 119,000 | 8 | 91 | 12.0 | 92% |
+
+This driver costs Redis no more CPU than the study's, so the 53,000 belonged to a host on which each request cost twice as much.
+In the last row Redis served the 119,000 requests/s and cleared the usual 6.6% of them. That is the capacity of its one thread. A closed loop can
+run there with a bounded queue, whereas random arrivals queue for more than 50 ms. No rate between 88,000 and 119,000 was run,
+so the manual's figure understates Redis by less than 26%.
