@@ -88,3 +88,17 @@ At 1 million requests/s, in a run that passed with a p99 of 19 ms, the CPU secon
 connection threads 3.1, proxies 2.1, gateway event loops 1.8, and the rest 1.4. That rate passed in three runs with 12 workers and
 collapsed in the final series. Once a gateway's event loop is saturated, queueing and retries raise its cost per request, so it
 does not recover within a run. Rejecting stale proposals in the connection threads would keep more than half of the requests out of that loop; it is not built.
+
+## Against the first release
+
+In alternation on one host, with thin LTO and the full book at scale 1. Each version ran with its own generator.
+
+| Commit | Stolen | Cleared p50, p99 (ms) | Feed lag p99 | Server cores | `max_memory_mib` | Idle post p50: UUIDv7, text id |
+|---|---|---|---|---|---|---|
+| 9e65e6d | 0.01 | 2.7, 5.1 | 15 | 9.3 | 2,039 | 1.95, 2.22 |
+| 40315b4 | 0.01 | 5.4, 8.3 | 26 | 6.2 | 1,380 | 2.56, 2.51 |
+| 9e65e6d | 0.17 | 2.9, 5.8 | 16 | 9.3 | 2,052 | 1.79, 2.12 |
+| 9e65e6d with fat LTO, on another host | 1.6 | 4.8, 14 | 23 | 8.9 | 2,043 | 2.24, 2.55 |
+
+The added cores are in the gateways, which now serve a client per fleet and twice as many feed frames. The whole workload at
+scale 5 failed on the first host with a p99 of 74 ms: the median second had 18 ms, and three of the four bursts 276 to 330 ms. We did not profile those bursts.
