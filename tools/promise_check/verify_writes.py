@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from datetime import datetime
 from itertools import accumulate
 
-from .model import Book, Cause, Offer, parse_offer
+from .model import Book, Cause, Offer, find_fill_errors, parse_offer
 from .record import WRITE_KINDS, Exchange, Json, Record, Request
 
 MAX_REVISION = 2**64
@@ -135,6 +135,13 @@ class WriteVerifier:
             causes = set().union(*self.list_possible_causes(rejection, write.first_sent_at))
             if cause[0] == "OFFER_CLOSED" and self.is_expiry_pending(rejection):
                 causes.add(cause)
+            if ("STALE_VERSION", cause[1]) in causes and cause[1] is not None:
+                # The leg is stale, but a lagging proxy can name another permanent cause in its own state.
+                leg = write.request.list_legs()[cause[1]]
+                version = max(leg["version"], int(rejection.response.get("current_version", 0)))
+                offer = self.book.get_offer(leg["offer_id"], version)
+                if offer and cause[0] in find_fill_errors(offer, leg["quantity"]):
+                    causes.add(cause)
             if is_id_reused:
                 causes.add(("ID_CONFLICT", None))
             self.check_rule("rejection_is_justified", cause in causes, causes, rejection)
