@@ -165,3 +165,127 @@ gRPC under faults, which `folkring bench` checks; a cancel-all of several transa
 key rotation; the limits on connections and streams; and, locally, wrong clocks. `PathDown` and validation through a
 storage group relay need relay tiers that these cluster sizes lack, so only the simulator runs them. A read between a commit and its
 acknowledgement is not distinguished from a later one.
+
+# The second check
+
+## Problem
+
+After `40315b4`, the write path gained a proxy cache, machine logs, joined retries, credits and routine handovers. Log recovery,
+a bounded log time, versioned revocation and an archive were added too. This is a model's check of that work: its author wrote none of
+that code, but read it in search of schedules, and then wrote the fixes below. Nobody else has reviewed those fixes or the changed tests.
+
+## New promises and their rules
+
+The promises of the first check stay.
+
+| Promise | How the clients and faults reach it | Rules or tests |
+|---|---|---|
+| An acknowledged write survives although only machine logs have it | All replicas are paused, and then all machines lose power. A machine log is killed, paused, emptied or rolled back alone. | All rules; `test_durability.py` destroys every other copy |
+| An id commits once, whatever a proxy's cache has seen | 80% of ids are UUIDv7, some from clocks between an hour behind and three years ahead. All proxies are killed, also while a shard is paused. | `id_commits_once`, `retry_returns_original`, `rejection_is_final` |
+| A retry joins only an equal write | Half of the racing retries and changed bodies go to the first attempt's gateway | The same |
+| Accepting the surviving disks keeps every acknowledged write, half-applies no loop, and reuses no revision or offer id | Most or all sequencers are emptied under load while storage nodes lag, with and without a restart of the proxies and gateways | All rules, with the exceptions of `log_losses.py`; `log_generation_needs_operator` |
+| A write or linearizable read fails once its token's revocation is acknowledged | About every 2 s a token is revoked, and then sends a post, a retry and a read to random gateways | `revoked_token_fails`, `revoked_write_has_no_effect` |
+| One wrong clock has no effect. After a step of all clocks, the cluster's time runs at most 10% fast or stands still. | Steps of 10 minutes and of 2 days in each direction, with a change of the leader | The rules about time, widened by exactly that bound |
+| Archived history gives the same answers, and an outage only refuses | `--archive` moves all history within seconds, so the audit's retries and listings read it there | All rules |
+| A slow machine costs only time | Delays of 10 to 200 ms, and bandwidth limits | All rules |
+| The fill stream has no gap or duplicate | Pages from random positions | `fill_stream_is_gapless` |
+
+For a lost log, the verifier ignores the reads, feed events and rejections from 2 s before the outage until 2 s after it, because the
+manual lets them show a dropped write. It never ignores a commit, a lookup or a receipt. The summary's `counters` show that the
+mechanisms ran. A first version sent ids from fast clocks every 8 s, and a restarted proxy then missed on 94% of its lookups, so that run
+tested little of the cache. They now come every 45 s.
+
+## Runs
+
+### Local
+
+The host had 32 cores and a load average of 70 to 170. Every run had all 37 kinds of fault in random order for as long as it lasted,
+unless its row names some. *Archive* also means a retention of 11 s.
+
+| Seed | Code | Cluster | Faults | Lost logs | Exchanges | Commits (loops) | Result |
+|---|---|---|---|---|---|---|---|
+| 31 | `b4e957c` | 3 machines; lost logs only | 9 | 9 | 49,753 | 7,278 (1,611) | Passed, after a fix of the new exceptions |
+| 32 | `b4e957c` | 6, archive; caches and machine logs | 24 | 0 | 61,224 | 9,231 (2,027) | Passed |
+| 33 | `b4e957c` | 3; clocks and slow machines | 15 | 0 | 55,111 | 8,802 (1,869) | **Finding 9**; passed after the fix |
+| 41 | `a0b2fae` | 3 | 46 | 1 | 161,513 | 22,767 (4,600) | Passed |
+| 42 | `a0b2fae` | 20, archive | 44 | 1 | 155,935 | 23,876 (4,938) | Passed |
+| 43 | `a0b2fae` | 6, archive; lost logs, moves and drains | 27 | 9 | 117,810 | 16,449 (3,501) | **Finding 10**; passed after the fix |
+| 51 | `4ebeebf` | 5, small, with a cache of 64 KiB | 39 | 2 | 168,833 | 24,740 (5,183) | Passed |
+| 52 | `4ebeebf` | 13 | 39 | 1 | 185,564 | 27,667 (5,827) | Passed |
+| 61 | `e80f1bc` | 3, archive | 51 | 1 | 138,458 | 20,470 (4,027) | Passed |
+| 62 | `e80f1bc` | 50 | 33 | 1 | 119,936 | 17,469 (3,600) | Passed |
+| 63 | `e80f1bc` | 9, with one credit and queues of one request | 34 | 1 | 120,750 | 17,796 (3,508) | Passed |
+| 71 | `453ab75` | 3 | 44 | 1 | 150,294 | 21,353 (4,248) | Passed |
+| 72 | `453ab75` | 7, archive, no id filters | 39 | 1 | 134,042 | 20,409 (4,028) | Passed |
+| 73 | `453ab75` | 30 | 43 | 1 | 161,391 | 23,615 (4,753) | Passed only with the relaxed rule below |
+
+### Thirty real machines
+
+Thirty one-core servers ran `a5ec1f6`, which has all the fixes below, with TLS. Ten generators applied `folkring.toml` at scale 1 with 300
+feeds, and the recorder ran beside them with `--skip-whole-book`. Each power loss dropped the unsynced writes of all servers at once.
+
+| | Run A | Run B |
+|---|---|---|
+| Layout | The default, with one storage group. An archive in MinIO, and 128 MiB of local history. | Two storage groups, fed by followers |
+| Faults | A slot move; all proxies killed; an emptied machine log; a paused leader; delay and a bandwidth limit; both partitions; a slow disk; an archive outage; all clocks 600 s ahead; a drain; two power losses, one with two old disks; an emptied storage machine | All proxies killed; a power loss; a second one, with all five sequencers' logs deleted and `accept-surviving-disks` |
+| Pause after a power loss | 37 and 40 s | 6.4 s after the first |
+| The benchmark's check | No violation in 26,720,751 requests with 1,236,027 loops. 3,896,519 requests stayed unresolved, and **not every generator could download the final book.** | No violation and nothing unverified in 11,181,162 requests with 442,783 loops. The benchmark run around the lost log was not checked. |
+| The recorder | **Failed `cluster_recovers`** after 2,988 commits (241 loops); see finding 16 | Passed. Only its verdict was retrieved, not its counts. |
+
+The verifier learns from the audit's reads which offers a cancel-all closed. Run A lacks those reads, so it also reported 575 mismatches. All
+of them disappear if the closures are inferred from the acknowledged cancel-alls and the results of writes. That is weaker evidence than a complete audit,
+although every write was retried after the faults and returned its original result.
+
+### Simulator
+
+With the protocol of `453ab75`, **1 of 27,879 seeds failed** (finding 16), and none of 40 with `--machines 450`. The goal was 100,000, but the
+shared host gave 5 to 30 seeds per second. Each round of two minutes began at the next multiple of 100,000, from 22,300,000 on.
+
+## Findings
+
+No finding lost an acknowledged write or broke one of the five promises.
+
+| | Found by | Fault | Fix and test |
+|---|---|---|---|
+| 9 | `commit_time_is_ordered` | The 10% that a sequencer's clock had gained in earlier forward steps added up, and took effect at once with the next step. Offers expired up to 0.3 s earlier than documented, without a bound. | The gain ends when the clock is corrected; the unit test of `BoundedClock` |
+| 10 | The audit | Sixteen readers of archived fills got no answer for 120 s. Each reply took over 400 ms, by when the gateway had repeated the query under a new tag. | A repeated query keeps its tag, and a replica runs it once; `reply_that_arrives_after_the_read_was_repeated_on_another_replica_completes_it` |
+| 11 | 28 of 5,653 seeds, and a local power loss under load | A new leader with a backlog and no result divided zero by zero, and panicked | `new_leader_with_a_backlog_and_no_result_grants_the_minimum` |
+| 12 | 2 seeds | After one old failure of its standby, a client sent every retry to a gateway that was cut off, for all 30 s | The failure counts for 1 s, and the fourth failure of a write draws another standby; `lone_write_finds_the_only_gateway_that_does_not_refuse_it` |
+| 13 | 2 seeds | `accept-surviving-disks` refused, because it could not tell whether an entry of a machine log had committed. A replica or a restarted sequencer was ahead of it. | It also uses the replicas' recent positions and the retained slices; two scenarios in `surviving_disks.rs` |
+| 14 | 1 seed | On a slow disk, repeated validations kept the probes of the id index queued beyond their timeout, and no write with a text id committed for 30 s | Behind a probe that is 50 ms late, an id is loaded and cached instead; `no_probe_starts_behind_a_late_one` |
+| 15 | 1 seed | A follower panicked when it extended its uncommitted tail after a snapshot | The tail is dropped; the unit test of `Tail` |
+
+Findings 14 and 15 have only unit tests, besides their seeds.
+
+### Faults of the tests themselves
+
+- **Fixed seed 67** reported an acknowledgement before a durable majority at `32f6590`. Promise 1 held: two machine logs had synced revision
+  174 before 170 was acknowledged. The simulator expanded short reports with one table for all links, so a full report to a peer hid the
+  next short ones to the leader. `092b628` had only changed the schedule. With one table per recipient and no other change, the seed passes
+  at `32f6590`. The check then still failed 7 of 100 seeds if a machine log reports before its sync, and 85 if one replica suffices.
+- Three seeds reported that a machine log had lost a revision. In the one that we traced, it had passed on a replica's report of empty
+  slices, which nobody stores. The check now covers what a machine log adds to that report, and the replica's own check covers the rest.
+- `rejection_is_justified` reported two proposals of run 73 that got `QUANTITY_EXCEEDED` where it expected `STALE_VERSION`. In the one that we
+  traced, an edit had been acknowledged 1.2 ms before the proposal was sent, and the proxy's cache lacked it. The rejection was right and final,
+  and its reason held for the named version, but its `current_version` was outdated. Avoiding that would cost every rejection a round trip
+  to the leader. The manual now says so, and **the rule was relaxed**: for a stale leg, it accepts a reason that holds at `current_version`.
+- One seed polled its replicas too rarely to finish a long search of the archive.
+- `test_loop_is_not_acknowledged_without_majority_of_replicas` had failed since the machine log, which counts for a paused replica. It now
+  pauses both.
+
+### Not fixed
+
+Findings 16 and 17 came after the last change of the servers.
+
+- **16. Concurrent reads of the archive can starve each other.** In run A, the audit's sixteen threads got almost no answer for 120 s to reads
+  of 100 closed offers, of receipts and of fills. That began while eight replicas were being copied, and seven of eight attempts gave up after 1 s.
+  In seed 22,901,016, retries of archived writes got no result for 30 s on a healthy cluster. The probable cause is in `shard/archive`, but was not
+  confirmed: a replica runs one read at a time, queues 32 even if their clients have left, and keeps the progress of only 64 unfinished searches.
+  With the fix of finding 10, sixteen local readers together still got only about 2.5 pages of fills per second.
+- **17. With one storage group at scale 1, a replica took 33 s to open after a power loss.** `faults.toml` allows 30 s. That is also longer than the
+  controller waits, so it began to replace all six replicas. Those copies and the emptied machine's restarted up to 38 times while snapshots saturated
+  their two sources. The cluster was healthy about four minutes later, after the load had ended.
+- **Seed 21,200,400 at `4ebeebf`.** All machines lost power 0.35 s after a cluster's creation, and one sequencer lost its log. One shard
+  had not stored anything yet, and a machine log had entries beyond both other logs. `accept-surviving-disks` cannot tell that shard from one
+  that lost all three disks, so it refuses and changes nothing. Each way around this that we considered could silently lose a write.
+- `folkring bench` does not record the feed of a new log generation, so it reports later writes as unverified.
