@@ -30,7 +30,8 @@ downloads shared a tenth of a core. Growth is therefore slowest when it is neede
 On fresh clusters, one group saturated after 6 s at five times the load, and two groups did not build such a backlog. Release 0.1.0 had six groups, a cancel p99 of
 171 ms and 150 downloads in 22 s, on sorted hosts and with a lighter client. So **the narrow layout is worse under overload than the wide one was.**
 Raising the storage cost in `topology/costs.rs` from 0.27 to 0.35 cores would match the measured load and select two groups. We left the default, because two
-groups also missed both limits, cost 3 ms at the median, and had no alternating runs. That decision needs a proper comparison.
+groups also missed both limits, cost 3 ms at the median, and had no alternating runs. The [promise check](promise-check.md) afterwards found that one group also
+restarts far more slowly, so the evidence now favours two. The next step is to change that cost and repeat the alternating runs.
 
 ## Not run
 

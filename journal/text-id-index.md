@@ -60,3 +60,5 @@ transaction. This index was too small for interpolation, which only a test measu
 
 Not built: concurrent probes, so a replica's rate of new ids is bounded by its disk's latency; and merging a large run in parts, which
 would need less free space.
+
+On 24 cores of the same machine, with a load average of about 20, commit 0b20124 passed that workload with a cleared p50 of 6.5 ms and a p99 of 15.4 ms.
