@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
-use crate::topology::Sharing;
 use crate::topology::placement::Placement;
+use crate::topology::{MIN_VOTER_COUNT, Sharing};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 
 /// Processes move only this often, since each move ends a gateway, whose clients must reconnect.
@@ -79,7 +79,7 @@ pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Ass
             && assessment.slow_machines.contains(&map.nodes[&node_id].machine_id)
     };
     let sequencers = Vec::from_iter(map.list_nodes(Role::Sequencer));
-    let may_move_sequencer = sequencers.len() > 3
+    let may_move_sequencer = sequencers.len() > MIN_VOTER_COUNT
         && sequencers.iter().filter(|&&node_id| is_slow(node_id)).count() >= 2
         && sequencers.iter().all(|node_id| assessment.healthy_nodes.contains(node_id));
     let is_movable = |role| match role {
