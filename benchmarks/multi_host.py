@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output-directory", type=Path, required=True, help="receives reports and logs")
     parser.add_argument("--binary", default="folkring")
     parser.add_argument("--server-binary", help="another version for the servers [default: --binary]")
+    parser.add_argument("--other-writers", action="store_true", help="omit `folkring bench --exclusive`")
     parser.add_argument("--port", type=int, default=7290, help="the first generator uses ports from this one")
     arguments = parser.parse_args()
     arguments.generators = arguments.generators.split(",")
@@ -102,7 +103,8 @@ def run_workloads(arguments: argparse.Namespace) -> bool:
         path = arguments.output_directory / f"run-{run_index}"
         path.with_suffix(".json").write_text("")
         command = [arguments.binary, "bench", *shlex.split(run_arguments), "--directory", arguments.directory]
-        command += ["--exclusive", "--timeline", "--output", path.with_suffix(".json")]
+        command += [] if arguments.other_writers else ["--exclusive"]
+        command += ["--timeline", "--output", path.with_suffix(".json")]
         command += ["--generator-count", str(len(arguments.generators)), "--generator-index", str(index)]
         command += ["--coordinator", f"{arguments.generators[0]}:{arguments.port + 1}"]
         with path.with_suffix(".txt").open("w") as report, path.with_suffix(".log").open("w") as log:
