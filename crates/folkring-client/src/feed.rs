@@ -1,9 +1,9 @@
-//! A feed subscription that continues on another gateway when its stream breaks, hangs, skips a revision, or lags
-//! behind the client's own commits.
+//! A feed subscription that continues on another gateway when its stream breaks, hangs, skips a revision, or is late.
 //!
 //! A silent or slow stream is not closed, because the whole cluster may be at fault. A second stream races against
-//! it, and replaces it only by overtaking it.
+//! it, and replaces it only by gaining a clear lead.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,11 +11,12 @@ use std::time::Duration;
 use folkring_api::columns::{Encoder, decode_changes};
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Offer, OfferChange};
-use folkring_client_core::feed_delay::FeedDelayMonitor;
+use folkring_client_core::feed_delay::{FeedDelayMonitor, FrameArrival, REQUIRED_LEAD_US};
 use folkring_client_core::feed_silence::{CHECK_INTERVAL_US, SilenceMonitor};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
 use crate::pool::{Gateway, GatewayPool};
@@ -23,12 +24,14 @@ use crate::retry::RetryState;
 use crate::{Client, Error, Result};
 
 /// A second stream that has not overtaken the first within this time is closed.
-const RACE_DURATION_US: u64 = 3_000_000;
+const RACE_DURATION_US: u64 = 1_500_000;
 
 struct Subscription {
     gateway: Arc<Gateway>,
     frames: BoxStream<'static, Result<v1::FeedFrame>>,
     opened_us: u64,
+    /// Frames that arrived during a race and are ahead of the other stream, with their times of arrival.
+    early_frames: VecDeque<(Instant, v1::FeedFrame)>,
 }
 
 impl Subscription {
@@ -37,21 +40,43 @@ impl Subscription {
         let call = async move {
             Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
         };
-        Self { gateway, frames: call.try_flatten_stream().boxed(), opened_us: pool.get_time_us() }
+        Self {
+            gateway,
+            frames: call.try_flatten_stream().boxed(),
+            opened_us: pool.get_time_us(),
+            early_frames: VecDeque::new(),
+        }
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
+        match self.early_frames.pop_front() {
+            Some((_, frame)) => Ok(frame),
+            None => self.read_stream().await,
+        }
+    }
+
+    async fn read_stream(&mut self) -> Result<v1::FeedFrame> {
         let frame = self.frames.next().await;
         frame.unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the feed stream ended")))
     }
 
-    /// Returns the changes after `position` once this stream has any.
-    async fn receive_frame_after(&mut self, position: Option<u64>) -> Result<v1::FeedFrame> {
+    /// Returns the first changes after `position`, once this stream has had them for `REQUIRED_LEAD_US`. Safe to cancel.
+    async fn wait_for_lead(&mut self, position: Option<u64>) -> Result<v1::FeedFrame> {
         loop {
-            let frame = self.receive_frame().await?;
-            if Some(frame.last_revision) > position {
-                return remove_changes_until(frame, position.unwrap_or(0));
-            }
+            self.early_frames.retain(|(_, frame)| Some(frame.last_revision) > position);
+            let frame = match self.early_frames.front() {
+                None => self.read_stream().await?,
+                Some(&(arrival_time, _)) => {
+                    let deadline = arrival_time + Duration::from_micros(REQUIRED_LEAD_US);
+                    match timeout_at(deadline, self.read_stream()).await {
+                        Ok(frame) => frame?,
+                        Err(_) => {
+                            return remove_changes_until(self.receive_frame().await?, position.unwrap_or(0));
+                        }
+                    }
+                }
+            };
+            self.early_frames.push_back((Instant::now(), frame));
         }
     }
 }
@@ -178,17 +203,17 @@ impl Feed {
         (self.cursor.handle_frame(frame.after_revision, frame.last_revision, now_us))
             .map_err(|error| Error::new(Reason::Unavailable, error))?;
         self.waited_us = 0;
-        self.silence_monitor.handle_frame(frame.last_revision > frame.after_revision);
+        let has_changes = frame.last_revision > frame.after_revision;
+        self.silence_monitor.handle_frame(has_changes);
         self.competitor.take_if(|competitor| now_us >= competitor.opened_us + RACE_DURATION_US);
-        // The delay of a frame that was waiting here is the caller's own.
-        if was_buffered {
-            self.delay_monitor.skip_frame(frame.last_revision);
-        } else {
-            let acknowledged_revision = self.pool.acknowledged_revision.load(Relaxed);
-            self.delay_monitor.record_frame(frame.last_revision, acknowledged_revision, now_us);
-            if self.competitor.is_none() && self.delay_monitor.poll_move(now_us) {
-                self.start_race();
-            }
+        let arrival = FrameArrival {
+            last_revision: frame.last_revision,
+            committed_at_ms: frame.committed_at_ms,
+            acknowledged_revision: self.pool.acknowledged_revision.load(Relaxed),
+            was_buffered,
+        };
+        if has_changes && self.delay_monitor.handle_frame(arrival, now_us) && self.competitor.is_none() {
+            self.start_race();
         }
         Ok(frame)
     }
@@ -197,8 +222,7 @@ impl Feed {
         let position = self.position();
         while self.waited_us < SILENCE_TIMEOUT_US {
             let subscription = self.subscription.as_mut().expect("the caller has subscribed");
-            let overtaking_frame =
-                self.competitor.as_mut().map(|stream| stream.receive_frame_after(position));
+            let overtaking_frame = self.competitor.as_mut().map(|stream| stream.wait_for_lead(position));
             tokio::select! {
                 biased;
                 frame = subscription.receive_frame() => return frame,
