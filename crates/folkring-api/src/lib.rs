@@ -32,6 +32,8 @@ pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
 pub const MAX_PAGE_SIZE: usize = 10_000;
 /// The most `goods` in the filter of a feed or snapshot.
 pub const MAX_FILTER_GOOD_COUNT: usize = 4096;
+/// The slot ranges of one snapshot that a client downloads at a time. A gateway paces each range accordingly.
+pub const CONCURRENT_SNAPSHOT_PART_COUNT: usize = 4;
 /// The metadata key under which a failed gRPC call names its `Reason`.
 pub const REASON_METADATA_KEY: &str = "folkring-reason";
 

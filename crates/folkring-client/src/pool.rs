@@ -46,6 +46,7 @@ impl Gateway {
 struct Preferences {
     write_gateways: Vec<usize>,
     other_gateways: Vec<usize>,
+    read_gateways: Vec<usize>,
     /// This client's gateway for feeds.
     feed_gateway: usize,
 }
@@ -117,6 +118,14 @@ impl GatewayPool {
 
     pub fn get_stub(&self, gateway: &Gateway) -> Result<Stub> {
         gateway.stub.get_or_init(|| self.connector.create_stub(&gateway.endpoint)).clone()
+    }
+
+    /// Like [`Self::get_stub`], for a caller that visits all gateways. If those are many, the connection closes with the stub.
+    pub fn get_temporary_stub(&self, gateway: &Gateway) -> Result<Stub> {
+        if lock_list(&self.gateways).len() <= self.max_gateway_count {
+            return self.get_stub(gateway);
+        }
+        self.connector.create_stub(&gateway.endpoint)
     }
 
     fn add_gateway(&self, endpoint: &str, is_configured: bool) -> Result<()> {
@@ -197,7 +206,12 @@ impl GatewayPool {
         all.retain(|index| !writers.contains(index));
         // If one list serves both purposes, the offset keeps one failure from stopping the writes and the feed.
         let feed_gateway = readers[(self.client_index % readers.len() + readers.len() / 2) % readers.len()];
-        let preferences = Preferences { write_gateways: writers, other_gateways: all, feed_gateway };
+        let preferences = Preferences {
+            write_gateways: writers,
+            other_gateways: all,
+            read_gateways: readers,
+            feed_gateway,
+        };
         if *lock_list(&self.preferences) != preferences {
             *lock_list(&self.preferences) = preferences;
             self.list_version.fetch_add(1, Ordering::Release);
@@ -216,6 +230,12 @@ impl GatewayPool {
     pub fn list_write_gateways(&self) -> (Vec<usize>, Vec<usize>) {
         let preferences = lock_list(&self.preferences);
         (preferences.write_gateways.clone(), preferences.other_gateways.clone())
+    }
+
+    /// The gateways that are preferred for reads, in the cluster's order.
+    pub fn list_download_gateways(&self) -> Vec<Arc<Gateway>> {
+        let indexes = lock_list(&self.preferences).read_gateways.clone();
+        indexes.into_iter().map(|index| self.get_gateway(index)).collect()
     }
 
     pub fn get_feed_gateway(&self) -> Arc<Gateway> {

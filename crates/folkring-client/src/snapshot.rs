@@ -1,65 +1,199 @@
-//! Downloads the open offers at one revision, starting again on another gateway if the stream breaks.
+//! Downloads the open offers at one revision.
+//!
+//! The whole book comes in [parts](folkring_client_core::download) from all gateways. A part reaches the caller only when
+//! it is complete, so a broken or slow stream costs only that part.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use folkring_api::v1;
+use folkring_api::{CONCURRENT_SNAPSHOT_PART_COUNT, ConversionError, v1};
+use folkring_book::SLOT_COUNT;
+use folkring_client_core::download::{PartDurations, divide_slots};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 use tonic::Streaming;
 
 use crate::connection::await_response;
-use crate::pool::Gateway;
+use crate::pool::{Gateway, GatewayPool};
 use crate::retry::RetryState;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, Stub};
 
 /// A gateway may queue a download behind others. HTTP/2 keepalive detects a hung process sooner.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Client {
-    /// Starts one attempt of a download, for a caller that handles failures itself. Consecutive calls use different
-    /// gateways.
+    /// Starts one attempt of a download from one gateway, for a caller that handles failures itself. Consecutive calls
+    /// use different gateways.
     pub async fn stream_snapshot(
         &self,
         request: v1::StreamSnapshotRequest,
     ) -> Result<Streaming<v1::SnapshotChunk>> {
-        self.open_snapshot(&self.pool.select_gateway(), request).await
+        open_stream(self.pool.get_stub(&self.pool.select_gateway())?, request).await
     }
 
-    async fn open_snapshot(
+    /// Yields each chunk of one snapshot once, undecoded, also if gateways fail meanwhile.
+    pub fn download_chunks(
         &self,
-        gateway: &Gateway,
         request: v1::StreamSnapshotRequest,
-    ) -> Result<Streaming<v1::SnapshotChunk>> {
-        let mut stub = self.pool.connector.create_stub(&gateway.endpoint)?;
-        Ok(await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner())
+    ) -> BoxStream<'static, Result<v1::SnapshotChunk>> {
+        let pool = self.pool.clone();
+        let parts = if (request.first_slot, request.end_slot) == (0, None) {
+            download_parts(pool, request).try_flatten_stream().boxed()
+        } else {
+            async move { download_from_any_gateway(&pool, request).await }.into_stream().boxed()
+        };
+        let mut completed_slot_count = 0;
+        let list_chunks = move |mut chunks: Vec<v1::SnapshotChunk>| {
+            chunks.iter_mut().for_each(|chunk| chunk.completed_slot_count += completed_slot_count);
+            completed_slot_count =
+                chunks.last().map_or(completed_slot_count, |chunk| chunk.completed_slot_count);
+            stream::iter(chunks).map(Ok)
+        };
+        parts.map_ok(list_chunks).try_flatten().boxed()
     }
 
-    /// Passes every chunk, undecoded, to `add_chunk`. Each attempt starts from a new `create_state()`, so the
-    /// returned state has seen exactly one complete snapshot.
+    /// Passes each chunk of [`Self::download_chunks`] to `add_chunk`, and returns the resulting state.
     pub async fn download_snapshot<S>(
         &self,
         request: v1::StreamSnapshotRequest,
-        mut create_state: impl FnMut() -> S,
+        create_state: impl FnOnce() -> S,
         mut add_chunk: impl FnMut(&mut S, v1::SnapshotChunk) -> Result<()>,
     ) -> Result<S> {
-        // The request timeout runs from the first failure, because a download may take longer than it.
-        let mut retry = None;
+        let (mut chunks, mut state) = (self.download_chunks(request), create_state());
+        while let Some(chunk) = chunks.try_next().await? {
+            add_chunk(&mut state, chunk)?;
+            // The chunks of a part are all ready, and the caller's feed must not wait for them.
+            tokio::task::yield_now().await;
+        }
+        Ok(state)
+    }
+}
+
+async fn open_stream(
+    mut stub: Stub,
+    request: v1::StreamSnapshotRequest,
+) -> Result<Streaming<v1::SnapshotChunk>> {
+    Ok(await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner())
+}
+
+async fn collect_chunks(stub: Stub, request: v1::StreamSnapshotRequest) -> Result<Vec<v1::SnapshotChunk>> {
+    let (mut stream, mut chunks) = (open_stream(stub, request).await?, Vec::new());
+    while let Some(chunk) =
+        await_response(CHUNK_TIMEOUT, stream.message()).await.map_err(Error::from_open_stream)?
+    {
+        chunks.push(chunk);
+    }
+    Ok(chunks)
+}
+
+/// The request timeout runs from the first failure, because a download may take longer than it.
+async fn wait_for_retry(
+    pool: &GatewayPool,
+    retry: &mut Option<RetryState>,
+    gateway: &Arc<Gateway>,
+    error: Error,
+) -> Result<()> {
+    pool.wait_for_retry(retry.get_or_insert_with(|| RetryState::new(pool.get_time_us())), gateway, error)
+        .await
+}
+
+async fn download_from_any_gateway(
+    pool: &GatewayPool,
+    request: v1::StreamSnapshotRequest,
+) -> Result<Vec<v1::SnapshotChunk>> {
+    let mut retry = None;
+    loop {
+        let gateway = pool.select_gateway();
+        match collect_chunks(pool.get_stub(&gateway)?, request.clone()).await {
+            Err(error) => wait_for_retry(pool, &mut retry, &gateway, error).await?,
+            chunks => return chunks,
+        }
+    }
+}
+
+/// Yields the chunks of each part.
+async fn download_parts(
+    pool: Arc<GatewayPool>,
+    request: v1::StreamSnapshotRequest,
+) -> Result<BoxStream<'static, Result<Vec<v1::SnapshotChunk>>>> {
+    // A request without slots only selects the revision.
+    let empty_request = v1::StreamSnapshotRequest { end_slot: Some(0), ..request.clone() };
+    let chunk = download_from_any_gateway(&pool, empty_request).await?.pop();
+    let revision = chunk.ok_or_else(|| ConversionError("the snapshot has no chunk".into()))?.revision;
+    let download = Arc::new(DividedDownload {
+        request: v1::StreamSnapshotRequest { revision: Some(revision), minimum_revision: None, ..request },
+        gateways: pool.list_download_gateways(),
+        durations: watch::Sender::default(),
+        pool,
+    });
+    let mut parts =
+        Vec::from_iter(divide_slots(SLOT_COUNT as u32, download.gateways.len()).into_iter().enumerate());
+    // Concurrent downloads must not visit the gateways together.
+    let first_index = rand::random_range(0..parts.len());
+    parts.rotate_left(first_index);
+    let tasks = stream::iter(parts).map(move |(part_index, slots)| {
+        // In a task of its own, a part's duration excludes the pauses of the caller.
+        let (task, result) = download.clone().download_part(part_index, slots).remote_handle();
+        tokio::spawn(task);
+        result
+    });
+    Ok(tasks.buffer_unordered(CONCURRENT_SNAPSHOT_PART_COUNT).boxed())
+}
+
+struct DividedDownload {
+    pool: Arc<GatewayPool>,
+    /// Names a revision.
+    request: v1::StreamSnapshotRequest,
+    /// In the same order on every client.
+    gateways: Vec<Arc<Gateway>>,
+    durations: watch::Sender<PartDurations>,
+}
+
+impl DividedDownload {
+    async fn download_part(
+        self: Arc<Self>,
+        part_index: usize,
+        slots: std::ops::Range<u32>,
+    ) -> Result<Vec<v1::SnapshotChunk>> {
+        let request = v1::StreamSnapshotRequest {
+            first_slot: slots.start,
+            end_slot: Some(slots.end),
+            ..self.request.clone()
+        };
+        let mut candidates = self.gateways.iter().cycle().skip(part_index);
+        let (mut retry, mut move_count) = (None, 0);
         loop {
-            let gateway = self.pool.select_gateway();
-            let attempt = async {
-                let mut chunks = self.open_snapshot(&gateway, request.clone()).await?;
-                let mut state = create_state();
-                while let Some(chunk) =
-                    await_response(CHUNK_TIMEOUT, chunks.message()).await.map_err(Error::from_open_stream)?
-                {
-                    add_chunk(&mut state, chunk)?;
-                }
-                Ok(state)
+            let healthy = candidates.by_ref().take(self.gateways.len()).find(|gateway| gateway.is_healthy());
+            let gateway = healthy.cloned().unwrap_or_else(|| self.pool.select_gateway());
+            let start_time = Instant::now();
+            tokio::select! {
+                biased;
+                result = collect_chunks(self.pool.get_temporary_stub(&gateway)?, request.clone()) => match result {
+                    Ok(chunks) => {
+                        let duration_us = start_time.elapsed().as_micros() as u64;
+                        self.durations.send_modify(|durations| durations.record_duration(duration_us));
+                        return Ok(chunks);
+                    }
+                    Err(error) => wait_for_retry(&self.pool, &mut retry, &gateway, error).await?,
+                },
+                () = self.wait_for_timeout(start_time, move_count), if self.gateways.len() > 1 => move_count += 1,
+            }
+        }
+    }
+
+    async fn wait_for_timeout(&self, start_time: Instant, move_count: u32) {
+        let mut durations = self.durations.subscribe();
+        loop {
+            let timeout_us = durations.borrow_and_update().get_timeout_us(move_count);
+            let Some(deadline) = timeout_us.map(|timeout_us| start_time + Duration::from_micros(timeout_us))
+            else {
+                let _ = durations.changed().await;
+                continue;
             };
-            match attempt.await {
-                Ok(state) => return Ok(state),
-                Err(error) => {
-                    let retry = retry.get_or_insert_with(|| RetryState::new(self.pool.get_time_us()));
-                    self.pool.wait_for_retry(retry, &gateway, error).await?;
-                }
+            if timeout_at(deadline, durations.changed()).await.is_err() {
+                return;
             }
         }
     }

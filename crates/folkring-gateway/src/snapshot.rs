@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use folkring_api::v1;
+use folkring_api::{CONCURRENT_SNAPSHOT_PART_COUNT, v1};
 use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
@@ -45,7 +45,7 @@ const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
 /// An idle log yields no shared revision, so after this time a download reads the current one.
 const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
 /// Pacing never makes a download take longer than this, because its revision expires.
-const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
+const MAX_PACED_DURATION: Duration = Duration::from_secs(15);
 const COLUMNS_FIELD_NUMBER: u32 = 3;
 
 pub struct Snapshots {
@@ -97,6 +97,11 @@ fn parse_slots(request: &v1::StreamSnapshotRequest) -> ApiResult<Range<u32>> {
     Ok(first_slot..end_slot)
 }
 
+/// The slots that pacing may spread over `MAX_PACED_DURATION`. A small range is one of many that a client reads in turn.
+fn count_paced_slots(slots: &Range<u32>) -> u32 {
+    slots.len().max(SLOT_COUNT / CONCURRENT_SNAPSHOT_PART_COUNT) as u32
+}
+
 /// Splits `slots` at the same boundaries for every download.
 fn list_ranges(slots: Range<u32>, offset: u32) -> impl Iterator<Item = Range<u32>> {
     let starts =
@@ -119,11 +124,12 @@ impl Service {
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
         let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
         let is_shared = request.minimum_revision.is_some();
+        let paced_slot_count = count_paced_slots(&slots);
         let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
         let service = self.clone();
         let mut ranges = stream::iter(list_ranges(slots.clone(), self.snapshots.range_offset))
             .map(move |range| service.clone().read_range(revision, range, is_shared))
-            .buffered(MAX_CONCURRENT_RANGES);
+            .buffer_unordered(MAX_CONCURRENT_RANGES);
         Ok(try_stream! {
             let _guards = guards;
             while let Some(range) = ranges.next().await {
@@ -132,7 +138,7 @@ impl Service {
                 let chunk_count = chunks.len();
                 for (index, chunk) in chunks.into_iter().enumerate() {
                     let slot_position = header.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
-                    let deadline = start_time + MAX_PACED_DURATION * slot_position / slots.len() as u32;
+                    let deadline = start_time + MAX_PACED_DURATION * slot_position / paced_slot_count;
                     let byte_count = chunk.columns.len();
                     let (chunk, encoding_time) = match &filter {
                         Some(filter) => measure_step(|| filter.filter_chunk(&chunk)),

@@ -18,7 +18,7 @@ use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
 use folkring_host::token::Role;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -139,22 +139,17 @@ impl ClusterSystem {
         Arc::clone(&self.clients).get_client(Sender::Fleet(reader.fleet_index as u32))
     }
 
-    fn stream_snapshot(
+    fn decode_snapshot<Chunks: Stream<Item = folkring_client::Result<v1::SnapshotChunk>> + Send + 'static>(
         &self,
         reader: Reader,
-        request: v1::StreamSnapshotRequest,
+        start_download: impl FnOnce(Client) -> Chunks + Send + 'static,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
-        let (client, mut decoder) =
-            (self.get_fleet_client(reader), reader.needs_offers.then(Decoder::default));
-        let call = async move {
-            anyhow::Ok(client.await?.stream_snapshot(request).await?.map(move |chunk| {
-                let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
-                Ok(SnapshotChunk {
-                    revision,
-                    offers: decode_columns(decoder.as_mut(), &columns, offer_count)?,
-                })
-            }))
+        let mut decoder = reader.needs_offers.then(Decoder::default);
+        let decode_chunk = move |chunk: folkring_client::Result<_>| {
+            let v1::SnapshotChunk { revision, offer_count, columns, .. } = chunk?;
+            Ok(SnapshotChunk { revision, offers: decode_columns(decoder.as_mut(), &columns, offer_count)? })
         };
+        let call = self.get_fleet_client(reader).map_ok(|client| start_download(client).map(decode_chunk));
         call.try_flatten_stream().boxed()
     }
 }
@@ -221,7 +216,8 @@ impl System for ClusterSystem {
         reader: Reader,
         minimum_revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
-        self.stream_snapshot(reader, v1::StreamSnapshotRequest { minimum_revision, ..Default::default() })
+        let request = v1::StreamSnapshotRequest { minimum_revision, ..Default::default() };
+        self.decode_snapshot(reader, |client| client.download_chunks(request))
     }
 
     fn read_snapshot_part(
@@ -231,9 +227,9 @@ impl System for ClusterSystem {
         revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
         let (first_slot, end_slot) = (partition.get_slots().start, Some(partition.get_slots().end));
-        self.stream_snapshot(
-            reader,
-            v1::StreamSnapshotRequest { revision, first_slot, end_slot, ..Default::default() },
-        )
+        let request = v1::StreamSnapshotRequest { revision, first_slot, end_slot, ..Default::default() };
+        self.decode_snapshot(reader, |client| {
+            async move { Ok(client.stream_snapshot(request).await?.err_into()) }.try_flatten_stream()
+        })
     }
 }

@@ -3,6 +3,7 @@
 //! When every fleet bootstraps, one copy of the book per gateway would saturate the storage machines, and the relays
 //! too if they carried it. So the feed gateways of a group share the work: each page has one owner among them, which
 //! reads it from the shard and serves the others. A gateway whose peer fails reads from the shard itself.
+//! The shipped client instead requests each slot range from one gateway, which then needs no peer.
 //!
 //! A page at a committed revision never changes, so no copy needs invalidation.
 
@@ -22,9 +23,13 @@ use crate::{ClusterMap, Context, Instant, Message, NodeId, Role};
 
 /// Bounds the connections of a gateway.
 const MAX_GROUP_SIZE: usize = 64;
+const MIN_CONCURRENT_SHARD_READS: usize = 2;
 const MAX_CONCURRENT_SHARD_READS: usize = 6;
+/// From all gateways together. A replica stops pacing its scans once their queue would outlast their timeout.
+const CONCURRENT_READS_PER_REPLICA: usize = 16;
 const MAX_CACHE_BYTES: usize = 192 << 20;
-const CACHE_RETENTION: Duration = Duration::from_secs(15);
+/// Downloads at one revision request a page at any time between their start and their end.
+const CACHE_RETENTION: Duration = Duration::from_secs(40);
 /// A peer must reply within this many `read_attempt_timeout`s, which lets it try every replica.
 const PEER_TIMEOUT_COUNT: u32 = REPLICA_COUNT as u32 + 1;
 const PEER_AVOIDANCE_TIME: Duration = Duration::from_secs(10);
@@ -94,6 +99,12 @@ fn list_group(map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
     }
     let mut groups = gateways.chunks(gateways.len().div_ceil(gateways.len().div_ceil(MAX_GROUP_SIZE)));
     groups.find(|group| group.contains(&node_id)).unwrap_or_default().to_vec()
+}
+
+fn count_concurrent_shard_reads(map: &ClusterMap) -> usize {
+    let total_count = CONCURRENT_READS_PER_REPLICA * REPLICA_COUNT * map.shards.len();
+    (total_count / map.list_nodes(Role::Gateway).count().max(1))
+        .clamp(MIN_CONCURRENT_SHARD_READS, MAX_CONCURRENT_SHARD_READS)
 }
 
 impl Pages {
@@ -220,7 +231,8 @@ impl Pages {
             self.handle_peer_failure(context, fetch.peer);
         }
         self.collect_shard_reads(context, reads);
-        while self.shard_reads.len() < MAX_CONCURRENT_SHARD_READS
+        while !self.queued_shard_reads.is_empty()
+            && self.shard_reads.len() < count_concurrent_shard_reads(context.map())
             && let Some(key) = self.queued_shard_reads.pop_front()
         {
             self.last_id += 1;
