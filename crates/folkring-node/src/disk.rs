@@ -2,6 +2,8 @@
 //!
 //! The queues need no bound of their own, because each role limits its outstanding jobs.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::{Context, Poll};
@@ -13,9 +15,11 @@ use crate::affinity::{NodeAffinity, ThreadAffinity};
 
 /// Half the share of an ordinary thread. Flushes need about that to keep up with a replica on a saturated core.
 const BACKGROUND_NICENESS: i32 = 3;
+/// The four lanes that read the archive get about that share together.
+const ARCHIVE_READ_NICENESS: i32 = 9;
 
 pub struct DiskLanes {
-    job_senders: [Option<Sender<DiskJob>>; 6],
+    job_senders: BTreeMap<DiskLane, Sender<DiskJob>>,
     completion_sender: UnboundedSender<DiskCompletion>,
     completions: UnboundedReceiver<DiskCompletion>,
     affinity: ThreadAffinity,
@@ -34,9 +38,9 @@ impl DiskLanes {
     }
 
     pub fn submit_job(&mut self, lane: DiskLane, job: DiskJob) -> io::Result<()> {
-        let sender = match &mut self.job_senders[lane as usize] {
-            Some(sender) => sender,
-            vacant => {
+        let sender = match self.job_senders.entry(lane) {
+            Entry::Occupied(sender) => sender.into_mut(),
+            Entry::Vacant(vacant) => {
                 let ((sender, jobs), completions) = (channel(), self.completion_sender.clone());
                 let (name, affinity) = (format!("disk-{lane:?}").to_lowercase(), self.affinity.clone());
                 std::thread::Builder::new()
@@ -60,10 +64,13 @@ fn run_lane(
     mut affinity: ThreadAffinity,
 ) {
     affinity.unpin_thread();
-    if !matches!(lane, DiskLane::Log | DiskLane::Read | DiskLane::Probe) {
-        // On Linux this affects only the calling thread.
-        let _ = rustix::process::nice(BACKGROUND_NICENESS);
-    }
+    let niceness = match lane {
+        DiskLane::Log | DiskLane::Read | DiskLane::Probe => 0,
+        DiskLane::Background | DiskLane::ArchiveWrite => BACKGROUND_NICENESS,
+        DiskLane::ArchiveRead(_) => ARCHIVE_READ_NICENESS,
+    };
+    // On Linux this affects only the calling thread.
+    let _ = rustix::process::nice(niceness);
     let _ = jobs.into_iter().try_for_each(|job| {
         if lane == DiskLane::Log {
             affinity.follow_node();

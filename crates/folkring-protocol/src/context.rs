@@ -20,8 +20,8 @@ pub enum DiskLane {
     /// The reads of the id index for which new writes wait, so that no query delays them.
     Probe,
     Background,
-    /// These two can wait for the network for seconds.
-    ArchiveRead,
+    /// These can wait for the network for seconds, so reads have several lanes.
+    ArchiveRead(u8),
     ArchiveWrite,
 }
 

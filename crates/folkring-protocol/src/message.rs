@@ -120,6 +120,10 @@ pub enum Message {
         tag: u64,
         reply: ShardReply,
     },
+    /// The sender no longer waits for a query that it has sent to several replicas.
+    CancelQuery {
+        tag: u64,
+    },
 
     /// Toward the leader. The recipient replies with `Map` if `map_version`, the sender's, is old.
     Health {
@@ -226,6 +230,7 @@ impl Message {
             | Self::FetchedLog { .. }
             | Self::Query { .. }
             | Self::QueryReply { .. }
+            | Self::CancelQuery { .. }
             | Self::GetStatus { .. }
             | Self::Status { .. }
             | Self::LeaderState { .. }

@@ -10,6 +10,7 @@ mod error;
 mod file_system;
 mod history;
 mod log;
+mod object_cache;
 mod object_file;
 mod record;
 
@@ -24,4 +25,5 @@ pub use history::{
     Indexing, MergeCursor, OwnedEntry, RunExtent, RunFamily, RunFile, RunWriter, TimeRanges, Version1Entry,
 };
 pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};
+pub use object_cache::CachedObjectStore;
 pub use object_file::{MemoryObjectStore, ObjectFile, ObjectStore, write_verified_object};

@@ -1,6 +1,6 @@
 //! Requests from a gateway to shard replicas and sequencers, repeated on another node until one answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::{Revision, Slot};
 
@@ -32,6 +32,17 @@ pub(super) struct Call {
 impl Call {
     pub(super) fn has_tried_every_node(&self) -> bool {
         self.tried_nodes.len() >= self.candidate_count
+    }
+
+    /// Stops a repeated query on all replicas but `responder`, which would otherwise each finish a slow read.
+    pub(super) fn cancel_query(&self, context: &mut Context, tag: u64, responder: Option<NodeId>) {
+        if self.tried_nodes.len() > 1 && matches!(self.request, CallRequest::Query { .. }) {
+            for &node_id in BTreeSet::from_iter(&self.tried_nodes) {
+                if Some(node_id) != responder {
+                    context.send_message(node_id, Message::CancelQuery { tag });
+                }
+            }
+        }
     }
 }
 
@@ -210,6 +221,8 @@ impl Calls {
             if is_read_open(call.read_id) {
                 context.count_event("gateway_read_retries");
                 self.dispatch_request(context, call.read_id, call.request, &call.tried_nodes, Some(tag));
+            } else {
+                call.cancel_query(context, tag, None);
             }
         }
         self.next_retry_at = self.calls.values().map(|call| call.retry_at).min().unwrap_or(Instant::NEVER);

@@ -164,6 +164,7 @@ impl Reads {
                 build_expired(oldest_revision)
             }
             Message::QueryReply { reply, .. } => {
+                call.cancel_query(context, tag, Some(from));
                 let response = read.response.as_mut().expect("a read at a revision has a response");
                 let next_call = read.request.merge_reply(response, reply);
                 return self.continue_read(context, call.read_id, next_call);

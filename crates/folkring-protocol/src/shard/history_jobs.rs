@@ -6,7 +6,7 @@ use folkring_storage::{ObjectStore, Result, RunFamily};
 
 use super::Shard;
 use super::archive::catalog::Archive;
-use super::archive::reads::{ArchiveRead, ArchiveReadResult, ArchiveReads};
+use super::archive::reads::{ArchiveRead, ArchiveReads, StepResult};
 use super::archive::{ArchiveOutcome, Archiver, estimate_unarchived_bytes};
 use super::history::reader::{HistoryReader, ReadFailure, ReadResult};
 use super::history::scrub::{Scrub, Scrubber};
@@ -18,7 +18,8 @@ pub enum HistoryOutcome {
     Loaded(Vec<(Load, ReadResult<LoadedValue>)>, HistoryReader),
     Probed(HeldReply, Result<Vec<bool>>),
     QueryNeedsArchive(ArchiveRead, HistoryReader),
-    ArchiveRead(ArchiveReadResult),
+    /// With the index of its lane.
+    ArchiveStep(usize, StepResult),
     Archive(ArchiveOutcome),
     Scrubbed(Result<Scrub>),
 }
@@ -27,7 +28,7 @@ pub enum HistoryOutcome {
 pub struct HistoryJobs {
     scrubber: Scrubber,
     pub archiver: Option<Archiver>,
-    archive_reads: ArchiveReads,
+    pub archive_reads: ArchiveReads,
 }
 
 impl HistoryJobs {
@@ -93,8 +94,8 @@ impl Shard {
                 self.reader.reading_count -= 1;
                 archive_reads.begin_read(context, replica, read, history);
             }
-            HistoryOutcome::ArchiveRead(result) => {
-                archive_reads.complete_read(context, is_active.then_some(replica), result)
+            HistoryOutcome::ArchiveStep(lane_index, result) => {
+                archive_reads.complete_step(context, replica, lane_index, result)
             }
             HistoryOutcome::Archive(outcome) => {
                 let state = (is_active && self.integrity.is_trusted()).then_some(&mut replica.state);

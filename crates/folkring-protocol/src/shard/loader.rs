@@ -83,6 +83,7 @@ impl Load {
 struct Entry {
     sequence: u64,
     value: Option<LoadedValue>,
+    was_requested: bool,
 }
 
 /// The unfinished reads of one disk lane.
@@ -123,10 +124,13 @@ impl HistoryLoader {
         if self.loads.count < limit && !self.entries.contains_key(&key) {
             self.loads.count += 1;
             self.last_sequence += 1;
-            self.entries.insert(key, Entry { sequence: self.last_sequence, value: None });
+            self.entries
+                .insert(key, Entry { sequence: self.last_sequence, value: None, was_requested: true });
             self.unsubmitted.push(Load { id: LoadId { key, sequence: self.last_sequence }, candidates });
         }
-        let value = self.entries.get(&key)?.value.clone();
+        let entry = self.entries.get_mut(&key)?;
+        entry.was_requested = true;
+        let value = entry.value.clone();
         if matches!(value, Some(LoadedValue::ArchiveUnavailable)) {
             self.entries.remove(&key);
         }
@@ -167,6 +171,11 @@ impl HistoryLoader {
 
     fn get_entry(&mut self, id: LoadId) -> Option<&mut Entry> {
         self.entries.get_mut(&id.key).filter(|entry| entry.sequence == id.sequence)
+    }
+
+    /// Whether a check has asked for the value of `load` since the previous call.
+    pub fn take_request_flag(&mut self, load: &Load) -> bool {
+        self.get_entry(load.id).is_some_and(|entry| std::mem::take(&mut entry.was_requested))
     }
 
     /// Since when one of the disk lanes has made no progress.

@@ -312,6 +312,7 @@ impl RoleMachine for Shard {
             Message::Query { tag, revision, query } => {
                 self.reader.enqueue_query(context, from, tag, revision, query)
             }
+            Message::CancelQuery { tag } => self.history_jobs.archive_reads.cancel_query(from, tag),
             Message::QueryReply { tag, reply } => match &mut self.rebuild {
                 Some(rebuild) => rebuild.handle_reply(context, tag, reply),
                 None => self.importer.handle_reply(context, &mut self.replica, tag, reply),

@@ -7,7 +7,7 @@ use folkring_protocol::batch::Position;
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
 use folkring_protocol::validation::{Answer, Check};
-use folkring_protocol::{ClusterMap, DiskLane, Settings, ShardId};
+use folkring_protocol::{ClusterMap, DiskLane, Message, Role, Settings, ShardId};
 use folkring_storage::{FileSystem, MemoryFileSystem, MemoryObjectStore};
 
 use crate::cluster::{Cluster, create_map};
@@ -141,7 +141,7 @@ fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
         matches!(&reply, ShardReply::ArchiveUnavailable(reason) if reason.contains("refused")),
         "{reply:?}"
     );
-    cluster.stalled_lane = Some(DiskLane::ArchiveRead);
+    cluster.stalled_lane = Some(DiskLane::ArchiveRead(0));
     let checks = [(); 100].map(|()| Check::Id(cluster.generator.generate_key(old_key.slot)));
     assert_eq!(cluster.validate_checks(replica, &checks), Some(vec![Answer::IdAbsent; 100]));
 
@@ -151,6 +151,51 @@ fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
     });
     cluster.assert_matches_model(2, revision);
     assert_eq!(cluster.count_events("shard_archive_failing"), 0);
+}
+
+#[test]
+fn hundreds_of_archived_lookups_finish_without_being_repeated() {
+    let mut cluster = start_cluster(8, true);
+    cluster.commit_slowly(3_000);
+    let (model, replica) = (cluster.get_model(), cluster.get_first_replica());
+    let is_owned = |slot| cluster.find_replica(slot, 0) == replica;
+    let keys = model.results.iter().map(|(key, _)| *key).filter(|key| is_owned(key.slot));
+    let offer_ids = model.versions.keys().copied().filter(|offer_id| is_owned(offer_id.slot()));
+    let checks = Vec::from_iter(keys.take(200).map(Check::Id).chain(offer_ids.take(200).map(Check::Offer)));
+    let count_loading =
+        |answers: Vec<Answer>| answers.iter().filter(|&answer| *answer == Answer::Loading).count();
+    assert!(count_loading(cluster.send_checks(replica, &checks).unwrap()) > 200);
+    cluster.run_for(4_000);
+    assert_eq!(count_loading(cluster.send_checks(replica, &checks).unwrap()), 0);
+    assert!(cluster.count_events("shard_archive_reads") > 200);
+}
+
+#[test]
+fn archive_serves_the_oldest_and_newest_queries_first_and_none_that_was_cancelled_or_timed_out() {
+    let mut cluster = start_cluster(9, true);
+    cluster.commit_slowly(1_500);
+    let member_id = cluster.get_model().fills[0].fill.member_id;
+    let (replica, revision) = (cluster.find_replica(member_id.slot(), 0), cluster.get_revision());
+    let gateway = cluster.map.list_nodes(Role::Gateway).next().unwrap();
+    let send_message = |cluster: &mut Cluster, message| {
+        cluster.processes.get_mut(&replica).unwrap().node.handle_message(gateway, message);
+        cluster.run_for(20);
+    };
+    let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id.into()), 1));
+    let build_query = |tag| Message::Query { tag, revision, query: query.clone() };
+    cluster.stalled_lane = Some(DiskLane::ArchiveRead(0));
+    (0..20).for_each(|tag| send_message(&mut cluster, build_query(tag)));
+    cluster.run_for(cluster.settings.request_timeout_ms);
+    (20..80).for_each(|tag| send_message(&mut cluster, build_query(tag)));
+    (20..40).for_each(|tag| send_message(&mut cluster, Message::CancelQuery { tag }));
+    cluster.stalled_lane = None;
+    cluster.run_for(1_000);
+    let tags = Vec::from_iter(cluster.received.iter().filter_map(|(_, message)| match message {
+        Message::QueryReply { tag, reply: ShardReply::Scan { .. } } => Some(*tag),
+        _ => None,
+    }));
+    // The first four were already running.
+    assert_eq!((&tags[..8], tags.len()), (&[0, 1, 2, 3, 40, 79, 41, 78][..], 44));
 }
 
 #[test]

@@ -225,7 +225,10 @@ impl Cluster {
     fn run_process(&mut self, replica: NodeId) {
         let Some(mut process) = self.processes.remove(&replica) else { return };
         process.node.set_time(Instant((self.now_ms - process.started_at_ms) * 1000), self.generator.log_time);
-        for (_, job) in process.jobs.extract_if(.., |(lane, _)| Some(*lane) != self.stalled_lane) {
+        let stalled_kind = self.stalled_lane.as_ref().map(std::mem::discriminant);
+        let can_run =
+            |(lane, _): &mut (DiskLane, DiskJob)| Some(std::mem::discriminant(lane)) != stalled_kind;
+        for (_, job) in process.jobs.extract_if(.., can_run) {
             process.node.handle_disk_completion(job());
         }
         process.node.poll();

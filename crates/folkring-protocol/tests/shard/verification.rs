@@ -25,7 +25,7 @@ impl Cluster {
         self.map.get_replicas(self.map.get_slot_owner(slot))[rank]
     }
 
-    fn send_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
+    pub fn send_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
         let mut encoded = Vec::new();
         checks.iter().for_each(|check| append_value(&mut encoded, check));
         let parts =
@@ -41,27 +41,7 @@ impl Cluster {
 
     /// Repeats each check while it waits for the disk.
     pub fn validate_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
-        if self.archive.is_none() {
-            return self.repeat_checks(replica, checks, 10);
-        }
-        // The archive serves few lookups at once.
-        let mut answers = self.send_checks(replica, checks)?;
-        let loading_indexes =
-            Vec::from_iter((0..answers.len()).filter(|&index| answers[index] == Answer::Loading));
-        for indexes in loading_indexes.chunks(32) {
-            let checks = Vec::from_iter(indexes.iter().map(|&index| checks[index]));
-            let loaded = self.repeat_checks(replica, &checks, 30)?;
-            indexes.iter().zip(loaded).for_each(|(&index, answer)| answers[index] = answer);
-        }
-        Some(answers)
-    }
-
-    fn repeat_checks(
-        &mut self,
-        replica: NodeId,
-        checks: &[Check],
-        max_attempt_count: usize,
-    ) -> Option<Vec<Answer>> {
+        let max_attempt_count = if self.archive.is_none() { 10 } else { 30 + checks.len() };
         (0..max_attempt_count)
             .map(|_| self.send_checks(replica, checks))
             .find(|answers| answers.as_ref().is_none_or(|answers| !answers.contains(&Answer::Loading)))

@@ -77,10 +77,12 @@ fn reply_that_arrives_after_the_read_was_repeated_on_another_replica_completes_i
         });
         fixture.run_for(attempt_timeout * 2);
         fixture.cluster.release_held_messages();
-        fixture.intercept_messages(MessageFate::Drop, |envelope| {
-            matches!(envelope.message, Message::Query { .. })
+        fixture.intercept_messages(MessageFate::Hold, |envelope| {
+            matches!(envelope.message, Message::Query { .. } | Message::CancelQuery { .. })
         });
         fixture.run_for(attempt_timeout);
+        let held_messages = fixture.cluster.network.take_held_messages();
+        assert!(held_messages.iter().any(|envelope| matches!(envelope.message, Message::CancelQuery { .. })));
         let result = fixture.clients.get_read_result(read_id);
         assert!(
             matches!(result, Some(Ok(ReadResponse::Receipts { receipts, .. })) if receipts.len() == 1),

@@ -4,15 +4,15 @@
 //! clusters can share an archive with their source. A catalog lists the whole archived history of some slots. The next
 //! one repeats its entries, except that a long list of segments is replaced by a reference to a catalog of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
 use folkring_book::Slot;
 use folkring_storage::{
-    HistoryKey, HistoryView, ObjectFile, ObjectStore, OwnedEntry, Result, RunExtent, RunFile, TimeRanges,
-    write_verified_object,
+    CachedObjectStore, HistoryKey, HistoryView, ObjectFile, ObjectStore, OwnedEntry, Result, RunExtent,
+    RunFile, TimeRanges, write_verified_object,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -25,9 +25,10 @@ use crate::shard::history::reader::{
 };
 
 const MAX_LISTED_SEGMENT_COUNT: usize = if cfg!(test) { 4 } else { 256 };
-/// One attempt to find an entry reads this many segments, so that other reads need not wait long.
+/// One step of a search reads this many segments, so that other reads need not wait long.
 const MAX_SEARCHED_SEGMENT_COUNT: usize = 4;
 const MAX_CACHED_COUNT: usize = 64;
+const MAX_CACHED_BLOCK_BYTES: usize = 16 << 20;
 
 /// The hash and the length of a catalog's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,19 +83,48 @@ impl<K: PartialEq, V: Clone> Cache<K, V> {
     }
 }
 
+/// The progress of a search for some keys. It stays valid when an upload replaces the catalog.
+#[derive(Debug, Default)]
+struct Search {
+    /// The hash of each segment that was read, together with the slots for which it was listed.
+    read_segments: BTreeSet<u128>,
+    /// In key order.
+    entries: Vec<OwnedEntry>,
+}
+
 /// Its methods do I/O.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Archive {
     pub store: Arc<dyn ObjectStore>,
-    catalogs: Cache<CatalogId, Arc<[CatalogEntry]>>,
-    segments: Cache<u128, Arc<RunFile>>,
-    /// By the hash of its arguments, the revision at which an unfinished search continues, and what it has found.
-    searches: Cache<u128, (u64, Vec<OwnedEntry>)>,
+    cached_store: Arc<CachedObjectStore>,
+    catalogs: Arc<Cache<CatalogId, Arc<[CatalogEntry]>>>,
+    segments: Arc<Cache<u128, Arc<RunFile>>>,
+    /// The latest long searches of all handles, by the hash of their arguments. A client's next attempt continues them.
+    recent_searches: Arc<Cache<u128, Arc<Mutex<Search>>>>,
+    /// Every search of this handle. A read can need several, and asks for the finished ones again in each step.
+    searches: Arc<Mutex<BTreeMap<u128, Arc<Mutex<Search>>>>>,
 }
 
 impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, catalogs: Cache::new(), segments: Cache::new(), searches: Cache::new() }
+        Self {
+            cached_store: Arc::new(CachedObjectStore::new(store.clone(), MAX_CACHED_BLOCK_BYTES)),
+            store,
+            catalogs: Arc::new(Cache::new()),
+            segments: Arc::new(Cache::new()),
+            recent_searches: Arc::new(Cache::new()),
+            searches: Arc::default(),
+        }
+    }
+
+    /// Returns the handle for one read, which shares the caches. No other read can evict the progress of its searches.
+    pub fn create_handle(&self) -> Self {
+        Self { searches: Arc::default(), ..self.clone() }
+    }
+
+    /// Does no I/O. Call it after a failed read, whose cause may be a corrupt block.
+    pub fn discard_cached_blocks(&self) {
+        self.cached_store.clear();
     }
 
     pub fn read_catalog(&self, id: CatalogId) -> io::Result<Arc<[CatalogEntry]>> {
@@ -174,7 +204,7 @@ impl Archive {
             return Ok(run);
         }
         let name = format_segment_name(id);
-        let file = Arc::new(ObjectFile::new(self.store.clone(), &name));
+        let file = Arc::new(ObjectFile::new(self.cached_store.clone(), &name));
         let run = RunFile::from_file(file, &name, RunExtent { footer_offset, file_length })?;
         Ok(self.segments.insert(id, Arc::new(run)))
     }
@@ -242,40 +272,43 @@ impl Archive {
         keys: &[(HistoryKey, RangeInclusive<u64>)],
         id_time_s: Option<u64>,
     ) -> ReadResult<Vec<OwnedEntry>> {
-        let search = xxh3_128(&encode_value(&(id, keys, id_time_s)));
-        let (first_revision, mut entries) = self.searches.get(&search).unwrap_or_default();
+        let search_id = xxh3_128(&encode_value(&(keys, id_time_s)));
+        let shared_search = (self.searches.lock().expect("no job has panicked").entry(search_id))
+            .or_insert_with(|| self.recent_searches.get(&search_id).unwrap_or_default())
+            .clone();
+        let Search { read_segments, entries } = &mut *shared_search.lock().expect("no job has panicked");
         let may_hold = |entry: &CatalogEntry, (key, revisions): &(HistoryKey, RangeInclusive<u64>)| {
             overlaps_revisions(&entry.revisions, revisions) && entry.slots.contains(parse_key(*key).0)
         };
         let is_match = |entry: &CatalogEntry| {
-            first_revision < entry.revisions.end
-                && id_time_s.is_none_or(|time_s| entry.id_times_s.contains(time_s))
+            id_time_s.is_none_or(|time_s| entry.id_times_s.contains(time_s))
                 && keys.iter().any(|key| may_hold(entry, key))
         };
         let mut segments = self.list_segments(id, &is_match).map_err(folkring_storage::StorageError::from)?;
         segments.sort_by_key(|segment| segment.revisions.end);
-        let (mut read_count, mut searched_end) = (0, first_revision);
+        let mut read_count = 0;
         for segment in &segments {
+            let segment_hash = xxh3_128(&encode_value(&(segment.object, &segment.slots)));
+            if read_segments.contains(&segment_hash) {
+                continue;
+            }
             let is_found =
                 |key: &HistoryKey| entries.binary_search_by_key(key, |entry| entry.as_entry().key).is_ok();
             let missing_keys = keys.iter().filter(|key| may_hold(segment, key) && !is_found(&key.0));
             let missing_keys: Vec<_> = missing_keys.map(|(key, _)| *key).collect();
             if missing_keys.is_empty() {
                 continue;
-            } else if read_count >= MAX_SEARCHED_SEGMENT_COUNT && searched_end < segment.revisions.end {
-                self.searches.insert(search, (searched_end, entries));
+            } else if read_count >= MAX_SEARCHED_SEGMENT_COUNT {
+                self.recent_searches.insert(search_id, shared_search.clone());
                 return Err(ReadFailure::Unfinished);
             }
             entries
                 .extend(HistoryView::from_runs([self.open_segment(segment)?]).read_entries(&missing_keys)?);
             entries.sort_by_key(|entry| entry.as_entry().key);
-            (read_count, searched_end) = (read_count + 1, segment.revisions.end);
+            read_segments.insert(segment_hash);
+            read_count += 1;
         }
-        // The read that needs these entries may include another long search, and then asks for them again.
-        if first_revision > 0 {
-            self.searches.insert(search, (searched_end, entries.clone()));
-        }
-        Ok(entries)
+        Ok(entries.clone())
     }
 }
 
@@ -333,11 +366,32 @@ mod tests {
         let (archive, id, _) = build_archive();
         for (revision, expected) in [(4, (0, true)), (5, (1, true)), (30, (7, true)), (31, (7, false))] {
             let search = |attempt_index| {
-                let entries =
-                    archive.search_entries(id, &[(build_key(revision), 1..=u64::MAX)], None).ok()?;
+                let entries = archive
+                    .create_handle()
+                    .search_entries(id, &[(build_key(revision), 1..=u64::MAX)], None)
+                    .ok()?;
                 Some((attempt_index, !entries.is_empty()))
             };
             assert_eq!((0..9).find_map(search), Some(expected));
+        }
+    }
+
+    #[test]
+    fn search_keeps_its_progress_beside_many_others_and_across_uploads() {
+        let (archive, mut id, slots) = build_archive();
+        let handles = Vec::from_iter((0..2 * MAX_CACHED_COUNT).map(|_| archive.create_handle()));
+        for step_index in 0..8 {
+            for (handle, absent_revision) in handles.iter().zip(100..) {
+                let result = handle.search_entries(id, &[(build_key(absent_revision), 1..=30)], None);
+                assert_eq!(result.is_ok(), step_index == 7);
+            }
+            let entry = CatalogEntry {
+                object: Object::Segment { id: 100 + step_index, footer_offset: 0, file_length: 0 },
+                slots: slots.clone(),
+                revisions: 31..32,
+                id_times_s: TimeRanges::default(),
+            };
+            id = archive.extend_catalogs(&[(id, slots.clone())].into(), &[entry]).unwrap();
         }
     }
 }
