@@ -88,7 +88,7 @@ pub struct IssuedToken {
 }
 
 pub fn generate_key_pair() -> anyhow::Result<KeyPair> {
-    let keys = AsymmetricKeyPair::<V4>::generate().context("cannot generate a token key pair")?;
+    let keys = AsymmetricKeyPair::<V4>::generate().ok().context("cannot generate a token key pair")?;
     let mut pair = KeyPair { secret_key: String::new(), public_key: String::new() };
     FormatAsPaserk::fmt(&keys.secret, &mut pair.secret_key)?;
     FormatAsPaserk::fmt(&keys.public, &mut pair.public_key)?;
@@ -128,8 +128,11 @@ pub fn create_token(
 /// `claims` must serialize as [`Claims`] do.
 pub fn sign_claims(secret_key: &str, claims: &impl Serialize) -> anyhow::Result<String> {
     let secret_key = AsymmetricSecretKey::<V4>::try_from(secret_key.trim())
+        .ok()
         .context("the token secret key is not a PASERK k4.secret key")?;
-    PublicToken::sign(&secret_key, &serde_json::to_vec(claims)?, None, None).context("cannot sign the token")
+    PublicToken::sign(&secret_key, &serde_json::to_vec(claims)?, None, None)
+        .ok()
+        .context("cannot sign the token")
 }
 
 /// Ends each token id that contains an expiry. One in 2^32 of the random ids of release 0.1 ends so too.
@@ -162,6 +165,7 @@ impl Verifier {
             .iter()
             .map(|key| AsymmetricPublicKey::<V4>::try_from(key.trim()))
             .collect::<Result<_, _>>()
+            .ok()
             .context("a token public key is not a PASERK k4.public key")?;
         Ok(Self { public_keys })
     }
