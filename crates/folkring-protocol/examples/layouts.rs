@@ -21,9 +21,9 @@ const CLUSTERS: [(usize, u16, &[u64]); 11] = [
 
 fn main() {
     println!(
-        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Zone relays | Feed relays | Roles share machines | Overcommit |"
+        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Storage relays | Zone relays | Feed relays | Roles share machines | Overcommit |"
     );
-    println!("{}|", "|---".repeat(11));
+    println!("{}|", "|---".repeat(12));
     for (machine_count, core_count, scales) in CLUSTERS {
         for &scale in scales {
             let mut options =
@@ -33,12 +33,13 @@ fn main() {
                 plan_cluster(vec![Default::default(); machine_count], &options).expect("the size is valid");
             let counts = RoleCounts::new(&map);
             println!(
-                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {} | {} | {} | {:.2} |",
+                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {} | {} | {} | {} | {:.2} |",
                 counts.storage_group_count,
                 counts.active_proxy_count,
                 counts.standby_proxy_count,
                 map.list_write_gateways().len(),
                 map.list_feed_gateways().len(),
+                map.list_nodes(Role::STORAGE_RELAY).count(),
                 map.list_nodes(Role::Relay(RelayTier::Zone)).count(),
                 map.list_nodes(Role::Relay(RelayTier::Feed)).count(),
                 match counts.sharing {

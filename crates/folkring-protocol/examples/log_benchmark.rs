@@ -12,8 +12,8 @@ use folkring_book::{
 };
 use folkring_protocol::Settings;
 use folkring_protocol::batch::{
-    Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, RequestDigest, SliceIndex,
-    Transaction, TransactionWriter,
+    Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, Projection, RequestDigest,
+    SliceIndex, Transaction, TransactionWriter,
 };
 use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::StaleFilter;
@@ -120,6 +120,12 @@ fn main() {
     });
     let mut filter = StaleFilter::new(Settings::for_network().stale_filter_entries, Revision(START));
     measure_stage("decoding and stale filter", &batches, |batch| _ = black_box(filter.apply_batch(batch)));
+    for projection in [Projection::ForProxies, Projection::ForGateways] {
+        let byte_count = projection.project_batch(&batches[0]).transactions.len() as f64 / BATCH_SIZE as f64;
+        measure_stage(&format!("projection {projection:?} with {byte_count:.1} bytes"), &batches, |batch| {
+            black_box(projection.project_batch(batch));
+        });
+    }
     let mut slot_sets = vec![SlotSet::default(); SLICE_COUNT];
     (0..SLOT_COUNT).for_each(|slot| slot_sets[slot % SLICE_COUNT].insert(Slot(slot as u16)));
     measure_stage("slice index", &batches, |batch| _ = black_box(SliceIndex::new(batch)));

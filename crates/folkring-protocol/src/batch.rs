@@ -26,7 +26,7 @@ pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
 pub use self::generation::LogGeneration;
 pub use self::positions::RecentPositions;
-pub use self::projection::project_for_gateways;
+pub use self::projection::Projection;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, slice_batch};
 use crate::ClusterMap;
@@ -126,7 +126,7 @@ pub enum Detail<'a> {
     },
     /// A cancel-all or an expiry, with any number of changes.
     CloseOffers,
-    /// `body` is an encoded [`LoopBody`], unless [`project_for_gateways`] has emptied it.
+    /// `body` is an encoded [`LoopBody`], unless a [`Projection`] has emptied it.
     Loop {
         body: &'a [u8],
     },

@@ -63,9 +63,9 @@ pub enum Retirement {
 /// What a relay carries. The retired tiers occur only in maps of storage format 2, from which the controller removes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RelayTier {
-    /// The whole log, for proxies and feed relays.
+    /// The proxies' projection of the log, for proxies and feed relays.
     Zone,
-    /// Retired.
+    /// The log with its uncommitted entries, for the machine logs of a zone.
     StorageGroup,
     /// On a storage machine, above its shards.
     Machine,
@@ -91,6 +91,7 @@ pub enum Role {
 impl Role {
     /// Stored maps encode a machine log as a tier of relay.
     pub const MACHINE_LOG: Self = Self::Relay(RelayTier::Machine);
+    pub const STORAGE_RELAY: Self = Self::Relay(RelayTier::StorageGroup);
 
     /// Whether only gateways are below a node with this role.
     pub fn is_feed_relay(self) -> bool {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use folkring_protocol::map::{Load, LogSource, Plan, RelayTier};
-use folkring_protocol::topology::{TopologyError, TopologyOptions, assign_links, plan_cluster};
+use folkring_protocol::topology::{
+    TopologyError, TopologyOptions, assign_links, collect_relayed_slots, plan_cluster,
+};
 use folkring_protocol::{ClusterMap, NodeId, Role};
 
 fn plan_with(machine_count: usize, core_count: u16, plan: Plan) -> Result<ClusterMap, TopologyError> {
@@ -100,8 +102,8 @@ fn every_layout_is_a_stable_tree_below_the_followers() {
                 assert!(matches!(sources.take(10).last(), Some(LogSource::Follower(_))), "{label}");
             }
             for source in map.list_nodes(Role::Proxy).flat_map(|proxy| &map.nodes[&proxy].log_sources) {
-                let has_whole_log = |relay| map.nodes[&relay].role == Role::Relay(RelayTier::Zone);
-                assert!(source.as_relay().is_none_or(has_whole_log), "{label}");
+                let has_request_ids = |relay| map.nodes[&relay].role == Role::Relay(RelayTier::Zone);
+                assert!(source.as_relay().is_none_or(has_request_ids), "{label}");
             }
             let mut relinked = map.clone();
             assign_links(&mut relinked);
@@ -111,17 +113,36 @@ fn every_layout_is_a_stable_tree_below_the_followers() {
 }
 
 #[test]
-fn no_relay_moves_more_than_100_megabytes_per_second_in_a_burst_at_scale_ten() {
+fn no_follower_or_relay_moves_more_than_100_megabytes_per_second_in_a_burst_at_scale_ten() {
     let map = plan_scale(400, 1, 10);
-    let mut child_counts = BTreeMap::<_, usize>::new();
-    for relay in map.nodes.values().filter_map(|spec| spec.log_sources.first()?.as_relay()) {
-        *child_counts.entry(relay).or_default() += 1;
+    let leader = map.list_nodes(Role::Sequencer).next().unwrap();
+    // Each follower receives the log and passes it on.
+    let mut rates = BTreeMap::from_iter(map.list_nodes(Role::Sequencer).map(|node_id| (node_id, 60.0)));
+    for (&node_id, spec) in &map.nodes {
+        let rate = match (map.describe_job(node_id), collect_relayed_slots(&map, node_id)) {
+            ("sequencer" | "shard", _) => continue,
+            ("storage relay" | "machine log", slots) => {
+                // Half of the bytes are traders' writes, and half are loops with about six slots.
+                let share =
+                    slots.map_or(1.0, |slots| slots.iter().count() as f64 / map.slot_owners.len() as f64);
+                15.0 * (share + 1.0 - (1.0 - share).powi(6))
+            }
+            _ if spec.log_sources[0]
+                .as_relay()
+                .is_some_and(|relay| map.nodes[&relay].role.is_feed_relay()) =>
+            {
+                16.5
+            }
+            _ => 18.0,
+        };
+        let source = match spec.log_sources[0] {
+            LogSource::Leader => leader,
+            LogSource::Follower(rank) => map.select_follower(rank, leader),
+            LogSource::Relay(relay) => relay,
+        };
+        [node_id, source].into_iter().for_each(|node_id| *rates.entry(node_id).or_default() += rate);
     }
-    for (relay, child_count) in child_counts {
-        match map.describe_job(relay) {
-            "zone relay" => assert!((1 + child_count) * 30 <= 100),
-            "feed relay" => assert!((1 + child_count) * 165 <= 1_000),
-            _ => {}
-        }
+    for (node_id, rate) in rates {
+        assert!(rate <= 100.0, "{} {node_id} moves {rate} MB/s", map.describe_job(node_id));
     }
 }

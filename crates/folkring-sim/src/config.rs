@@ -1,6 +1,10 @@
 //! The cluster's size, its settings and the latencies of its hardware.
 
-use folkring_protocol::{Settings, topology::TopologyOptions};
+use folkring_protocol::{
+    Settings,
+    map::{Load, Plan},
+    topology::TopologyOptions,
+};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{MILLISECOND, Microseconds, Random};
@@ -57,6 +61,19 @@ impl SimulationConfig {
             is_traced: false,
             has_archive: false,
         }
+    }
+
+    /// Plans for a load at which the followers need `relay_count` storage relays per zone, which is 1 or 3.
+    pub fn add_storage_relays(&mut self, relay_count: usize) {
+        let (scale, machine_count) = if relay_count == 1 { (7, 38) } else { (12, 44) };
+        self.machine_count = machine_count;
+        self.topology = TopologyOptions { shard_count: Some(3), ..TopologyOptions::default() };
+        self.topology.plan = Plan {
+            load: Load { open_offer_count: 0, feed_count: 0, ..Load::from_scale(scale) },
+            storage_group_count: Some(3),
+            proxy_count: Some(3),
+            write_gateway_count: Some(4),
+        };
     }
 
     /// Makes a few hundred requests cause checkpoints, truncation and garbage collection.
@@ -146,6 +163,9 @@ impl SimulationConfig {
         }
         config.settings.proxy_cache_bytes =
             select_value(random, &[0, 300, 2_000, 20_000, 16 << 20, 16 << 20]);
+        if config.machine_count > 15 && random.random_bool(0.5) {
+            config.add_storage_relays(select_value(random, &[1, 3]));
+        }
         config
     }
 }

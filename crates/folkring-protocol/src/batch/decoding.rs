@@ -23,12 +23,12 @@ pub struct TransactionReader<'a> {
 }
 
 /// A record of which only the slots are parsed.
-struct RecordPrefix<'a> {
-    record: Record<'a>,
-    tag: u8,
-    slot_words: &'a [[u8; 2]],
+pub(super) struct RecordPrefix<'a> {
+    pub record: Record<'a>,
+    pub tag: u8,
+    pub slot_words: &'a [[u8; 2]],
     /// The rest of the record and of the sequence, so that a varint near the record's end loads as one word.
-    fields: &'a [u8],
+    pub fields: &'a [u8],
 }
 
 impl<'a> TransactionReader<'a> {
@@ -58,7 +58,7 @@ impl<'a> TransactionReader<'a> {
     }
 
     #[inline(always)]
-    fn take_prefix(&mut self) -> Option<RecordPrefix<'a>> {
+    pub(super) fn take_prefix(&mut self) -> Option<RecordPrefix<'a>> {
         if *self.rest.first()? == GAP_MARKER {
             self.rest = &self.rest[1..];
             self.next_revision.0 += take_varint(&mut self.rest);

@@ -100,6 +100,21 @@ impl TransactionWriter {
         write_length(buffer, start);
     }
 
+    /// `append_rest` appends the part of a record after its tag, and returns that tag.
+    #[inline(always)]
+    pub(super) fn append_tagged(
+        &mut self,
+        revision: Revision,
+        base_time_s: u64,
+        append_rest: impl FnOnce(&mut Vec<u8>) -> u8,
+    ) {
+        self.advance_revision(revision, base_time_s);
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 2]);
+        self.bytes[start + 1] = append_rest(&mut self.bytes);
+        write_length(&mut self.bytes, start);
+    }
+
     /// Appends a record of another sequence, whose base time this sequence shares.
     #[inline]
     pub(crate) fn append_record(&mut self, record: &Record) {

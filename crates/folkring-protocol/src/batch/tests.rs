@@ -166,27 +166,42 @@ fn feed_columns_equal_those_of_the_offer_changes() {
 }
 
 #[test]
-fn projection_keeps_changes_terms_and_the_fingerprints_of_loops() {
-    let mut omitted_body_count = 0;
+fn projections_keep_changes_terms_and_the_required_fingerprints() {
+    use super::Projection::{ForGateways, ForProxies};
+    let (mut omitted_body_count, mut omitted_request_count) = (0, 0);
     visit_random_batches(|_, batch, transactions| {
-        let projection = super::project_for_gateways(batch);
-        assert_eq!(projection.decode_transactions().count(), transactions.len());
-        let mut loop_count = 0;
-        for (actual, expected) in projection.decode_transactions().zip(transactions) {
-            assert_eq!((actual.revision, &actual.changes), (expected.revision, &expected.changes));
-            let is_loop = matches!(expected.detail, Detail::Loop { .. });
-            let [actual_fingerprint, expected_fingerprint] =
-                [actual.request, expected.request.filter(|_| is_loop)]
-                    .map(|request| Some(request?.fingerprint));
-            assert_eq!(actual_fingerprint, expected_fingerprint);
-            loop_count += usize::from(is_loop);
-            if is_loop && loop_count > super::projection::SAMPLED_LOOP_COUNT {
-                assert_eq!((&actual.detail, actual.build_receipt(0)), (&Detail::Loop { body: &[] }, None));
-                omitted_body_count += 1;
-            } else {
-                assert_eq!(actual.detail, expected.detail);
+        assert_eq!(
+            ForGateways.project_batch(&ForProxies.project_batch(batch)),
+            ForGateways.project_batch(batch)
+        );
+        for projection in [ForGateways, ForProxies] {
+            let projected = projection.project_batch(batch);
+            assert_eq!(projected.decode_transactions().count(), transactions.len());
+            let mut loop_count = 0;
+            for (actual, expected) in projected.decode_transactions().zip(transactions) {
+                assert_eq!((actual.revision, &actual.changes), (expected.revision, &expected.changes));
+                let is_loop = matches!(expected.detail, Detail::Loop { .. });
+                let expected_request = expected.request.map(|request| LoggedRequest {
+                    key_suffix: None,
+                    body_hash: None,
+                    ..request
+                });
+                if actual.request != expected_request {
+                    assert_eq!((projection, is_loop, actual.request), (ForGateways, false, None));
+                    omitted_request_count += 1;
+                }
+                loop_count += usize::from(is_loop);
+                if is_loop && loop_count > super::projection::SAMPLED_LOOP_COUNT {
+                    assert_eq!(
+                        (&actual.detail, actual.build_receipt(0)),
+                        (&Detail::Loop { body: &[] }, None)
+                    );
+                    omitted_body_count += 1;
+                } else {
+                    assert_eq!(actual.detail, expected.detail);
+                }
             }
         }
     });
-    assert!(omitted_body_count > 0);
+    assert!(omitted_body_count > 0 && omitted_request_count > 0);
 }

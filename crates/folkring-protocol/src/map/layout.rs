@@ -110,6 +110,7 @@ impl ClusterMap {
             Role::Proxy if standby_proxies.contains(&node_id) => "standby proxy",
             Role::Relay(RelayTier::Zone) => "zone relay",
             Role::Relay(RelayTier::Feed) => "feed relay",
+            Role::STORAGE_RELAY => "storage relay",
             Role::MACHINE_LOG => "machine log",
             role => role.as_str(),
         }

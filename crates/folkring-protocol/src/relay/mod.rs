@@ -8,11 +8,13 @@ use folkring_book::Revision;
 
 use self::scatter::ValidationScatter;
 pub(crate) use self::scatter::{group_parts, send_parts};
-use crate::batch::{CommittedBatch, Control};
+use crate::batch::{CommittedBatch, Control, Projection};
 use crate::status::{NodeHealth, RoleStatus};
-use crate::stream::{GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber};
+use crate::stream::{
+    GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber, SubscriberMessage,
+};
 use crate::topology::collect_relayed_slots;
-use crate::{Context, Message, NodeId, Pacer, RoleMachine};
+use crate::{Context, Message, NodeId, Pacer, Role, RoleMachine};
 
 pub struct Relay {
     pub(crate) subscriber: Subscriber,
@@ -81,9 +83,21 @@ impl Relay {
     }
 }
 
+/// Nothing in a batch shows that it is a projection, and a map of storage format 2 has machine logs below zone relays.
+/// A node that the map lacks may be such a subscriber.
+fn can_serve_subscriber(context: &Context, subscriber: NodeId) -> bool {
+    let get_projection = |node_id| Some(Projection::from_role(context.map().nodes.get(&node_id)?.role));
+    get_projection(context.node_id) >= get_projection(subscriber).or(Some(Projection::Whole))
+}
+
 impl RoleMachine for Relay {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
+            Message::FromSubscriber(SubscriberMessage::Subscribe { .. })
+                if !can_serve_subscriber(context, from) =>
+            {
+                context.send_message(from, Message::Map(context.map().clone()))
+            }
             Message::FromSubscriber(message) => self.publisher.handle_message(context, from, message),
             Message::FromPublisher(PublisherMessage::Batches { depth, end, .. }) => {
                 // A heartbeat would make the children current at a position that the source does not have.
@@ -108,6 +122,9 @@ impl RoleMachine for Relay {
 
     fn poll(&mut self, context: &mut Context) {
         self.receive_log(context, |_, _, _| {});
+        if context.get_own_spec().is_some_and(|spec| spec.role == Role::STORAGE_RELAY) {
+            self.publisher.tail.clone_from(self.subscriber.tail());
+        }
         self.publisher.poll(context);
         self.subscriber.poll(context);
         self.scatter.poll(context);
@@ -130,5 +147,37 @@ impl RoleMachine for Relay {
 
     fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
         self.subscriber.get_upstream(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::tests::build_context;
+    use crate::map::RelayTier;
+    use crate::{ClusterMap, Settings};
+
+    #[test]
+    fn relay_refuses_a_subscriber_that_needs_more_than_its_projection() {
+        for (tier, expected) in [
+            (RelayTier::Feed, [true, false, false, false]),
+            (RelayTier::Zone, [true, true, false, false]),
+            (RelayTier::StorageGroup, [true; 4]),
+        ] {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let mut map = ClusterMap { version: 2, ..ClusterMap::clone(context.map()) };
+            map.nodes.get_mut(&context.node_id).unwrap().role = Role::Relay(tier);
+            let subscribers = [Role::Gateway, Role::Proxy, Role::MACHINE_LOG, Role::Relay(RelayTier::Trunk)]
+                .map(|role| map.list_nodes(role).next().unwrap_or(map.next_node_id));
+            context.update_map(&map.into());
+            let is_served = subscribers.map(|subscriber| {
+                let mut relay = Relay::new(context);
+                let message =
+                    SubscriberMessage::Subscribe { subscription_id: 1, after_index: None, slots: None };
+                relay.handle_message(context, subscriber, Message::FromSubscriber(message));
+                relay.publisher.has_subscriptions()
+            });
+            assert_eq!(is_served, expected, "{tier:?}");
+        }
     }
 }

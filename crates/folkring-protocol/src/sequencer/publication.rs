@@ -15,6 +15,9 @@ use crate::map::LogSource;
 use crate::stream::{Publisher, ReportAggregator, SubscriberMessage};
 use crate::{Context, Instant, Message, NodeId, Pacer};
 
+/// An entry of this size takes several packets, so the notice of its commit adds little and does not wait for the next one.
+const MIN_NOTIFIED_ENTRY_BYTES: usize = 128 << 10;
+
 /// States that the entry at `index`, which the sender proposed in `term`, is committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CommitNotice {
@@ -117,7 +120,10 @@ impl Publication {
         }
         if self.extend_tail(consensus) {
             self.last_notice.0 = consensus.applied().index();
-            if self.publisher.tail.batches().back().is_some_and(|last| last.has_several_transactions()) {
+            let last = self.publisher.tail.batches().back();
+            if last.is_some_and(|last| last.count_bytes() >= MIN_NOTIFIED_ENTRY_BYTES) {
+                self.busy_until = context.now;
+            } else if last.is_some_and(|last| last.has_several_transactions()) {
                 self.busy_until = context.now + context.get_tick_length() * 3 / 2;
             }
         }

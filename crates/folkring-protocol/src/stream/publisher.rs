@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{PublisherMessage, SubscriberMessage, Tail};
-use crate::batch::{CommittedBatch, Control, Position, SliceIndex, project_for_gateways};
+use crate::batch::{CommittedBatch, Control, Position, Projection, SliceIndex};
 use crate::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use crate::map::SlotSet;
 use crate::{Context, Instant, Message, NodeId, Role};
@@ -29,17 +29,16 @@ struct BufferedBatch {
     byte_offset: u64,
 }
 
-impl BufferedBatch {
-    fn contains_slots(&self, slots: Option<&SlotSet>) -> bool {
-        self.slots.as_ref().is_none_or(|own_slots| slots.is_some_and(|slots| slots.is_subset(own_slots)))
-    }
+/// `None` stands for a whole batch.
+fn contains_slots(available: Option<&SlotSet>, required: Option<&SlotSet>) -> bool {
+    available.is_none_or(|available| required.is_some_and(|required| required.is_subset(available)))
 }
 
 /// Lets the subscriptions of one poll share the scan of a batch. Both maps are by log index.
 #[derive(Default)]
 struct DerivationCache {
     slice_indexes: BTreeMap<u64, SliceIndex>,
-    projections: BTreeMap<u64, CommittedBatch>,
+    projections: BTreeMap<(u64, Projection), CommittedBatch>,
 }
 
 impl DerivationCache {
@@ -50,19 +49,20 @@ impl DerivationCache {
             .build_slice(batch, slots)
     }
 
-    fn get_projection(&mut self, batch: &CommittedBatch) -> CommittedBatch {
-        self.projections.entry(batch.position.index).or_insert_with(|| project_for_gateways(batch)).clone()
+    fn get_projection(&mut self, batch: &CommittedBatch, projection: Projection) -> CommittedBatch {
+        let entry = self.projections.entry((batch.position.index, projection));
+        entry.or_insert_with(|| projection.project_batch(batch)).clone()
     }
 }
 
 struct Subscription {
     subscription_id: u64,
     slots: Option<SlotSet>,
-    /// Whether the subscriber is the first feed relay on its path.
-    is_projected: bool,
+    /// For a relay that needs less than the publisher has.
+    projection: Option<Projection>,
     /// `None` until a subscription to the end of an empty publisher can start.
     sent_index: Option<u64>,
-    /// For a machine log: the term and the last index of the uncommitted entries that it was sent.
+    /// For a machine log or storage relay: the term and the last index of the uncommitted entries that it was sent.
     sent_tail: Option<(u64, u64)>,
     acknowledged_index: u64,
     last_heard: Instant,
@@ -73,7 +73,7 @@ struct Subscription {
 
 #[derive(Default)]
 pub struct Publisher {
-    /// Only a sequencer has one.
+    /// Only a sequencer or a storage relay has one.
     pub tail: Tail,
     /// While this is set, a machine log learns of a commit only together with a new entry.
     pub defers_confirmations: bool,
@@ -185,19 +185,18 @@ impl Publisher {
     pub fn handle_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
         match message {
             SubscriberMessage::Subscribe { subscription_id, after_index, slots } => {
-                let is_feed_relay =
-                    |node_id| context.map().nodes.get(&node_id).is_some_and(|spec| spec.role.is_feed_relay());
+                let [role, own_role] = [from, context.node_id]
+                    .map(|node_id| context.map().nodes.get(&node_id).map(|spec| spec.role));
+                let own_projection = own_role.map_or(Projection::Whole, Projection::from_role);
+                let projection =
+                    role.filter(|role| matches!(role, Role::Relay(_))).map(Projection::from_role);
                 let subscription = Subscription {
                     subscription_id,
                     slots,
-                    is_projected: is_feed_relay(from) && !is_feed_relay(context.node_id),
+                    projection: projection.filter(|&projection| projection < own_projection),
                     sent_index: after_index,
-                    sent_tail: context
-                        .map()
-                        .nodes
-                        .get(&from)
-                        .filter(|spec| spec.role == Role::MACHINE_LOG)
-                        .map(|_| (0, 0)),
+                    sent_tail: matches!(role, Some(Role::MACHINE_LOG | Role::STORAGE_RELAY))
+                        .then_some((0, 0)),
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
                     needs_heartbeat: false,
@@ -240,7 +239,9 @@ impl Publisher {
             if let Some(message) = message {
                 context.send_message(subscriber, Message::FromPublisher(message));
             }
-            subscription.send_tail(context, subscriber, &self.buffer, &self.tail, &mut cache);
+            if contains_slots(self.slots.as_deref(), subscription.slots.as_ref()) {
+                subscription.send_tail(context, subscriber, &self.buffer, &self.tail, &mut cache);
+            }
             !is_too_old && context.now < subscription.last_heard + expiry
         });
         let waiting = self.subscriptions.values_mut().filter(|entry| entry.sent_index < Some(end.index));
@@ -328,8 +329,11 @@ impl Subscription {
             self.acknowledged_index = end.index;
         }
         let sent_index = self.sent_index.get_or_insert(end.index);
-        let get_batch_after =
-            |index| buffer.get_batch_after(index).filter(|next| next.contains_slots(self.slots.as_ref()));
+        let get_batch_after = |index| {
+            buffer
+                .get_batch_after(index)
+                .filter(|next| contains_slots(next.slots.as_deref(), self.slots.as_ref()))
+        };
         if *sent_index < end.index && get_batch_after(*sent_index).is_none() {
             return Some(PublisherMessage::TooOld { subscription_id });
         }
@@ -346,14 +350,14 @@ impl Subscription {
                 break;
             }
             *sent_index += 1;
-            let batch = match &self.slots {
-                Some(slots) => cache.build_slice(&next.batch, slots),
-                None if self.is_projected
-                    && next.batch.transactions.len() >= context.settings.min_projected_bytes =>
+            let batch = match (&self.slots, self.projection) {
+                (Some(slots), _) => cache.build_slice(&next.batch, slots),
+                (None, Some(projection))
+                    if next.batch.transactions.len() >= context.settings.min_projected_bytes =>
                 {
-                    cache.get_projection(&next.batch)
+                    cache.get_projection(&next.batch, projection)
                 }
-                None => next.batch.clone(),
+                _ => next.batch.clone(),
             };
             // Even a small slice costs the decoding of its whole batch.
             self.credit.spend_bytes(batch.count_bytes().max(next.batch.count_bytes() / 4));
@@ -432,6 +436,32 @@ mod tests {
         assert_eq!(sent_indexes, [Some(2), Some(1), Some(1)]);
         publisher.poll(context);
         assert!(publisher.subscriptions.keys().eq([&NodeId(1)]));
+    }
+
+    #[test]
+    fn sliced_tail_is_sent_only_to_subscribers_whose_slots_it_contains() {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let machine_log = context.map().list_nodes(Role::MACHINE_LOG).next().unwrap();
+        let build_slots = |count| Some((0..count).map(folkring_book::Slot).collect());
+        for (slot_count, expected_tail) in [(2, (0, 1)), (3, (0, 0))] {
+            let mut publisher = Publisher::default();
+            let (previous, position) = (Position::default(), Position { index: 1, ..Position::default() });
+            let batch = CommittedBatch {
+                previous,
+                position,
+                log_time: 0,
+                control: None,
+                transactions: Default::default(),
+            };
+            publisher.reset_position(previous);
+            publisher.set_slots(build_slots(2));
+            publisher.tail.append_batch(previous, batch);
+            let slots = build_slots(slot_count);
+            let message = SubscriberMessage::Subscribe { subscription_id: 1, after_index: Some(0), slots };
+            publisher.handle_message(context, machine_log, message);
+            publisher.poll(context);
+            assert_eq!(publisher.subscriptions[&machine_log].sent_tail, Some(expected_tail));
+        }
     }
 
     #[test]

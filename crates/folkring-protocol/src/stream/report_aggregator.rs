@@ -1,6 +1,7 @@
 //! Merges the durable reports of a publisher's subscribers into about one message per log entry.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::stream::DurableReport;
 use crate::{Context, Instant, NodeId};
@@ -32,7 +33,14 @@ impl ReportAggregator {
             is_repetition &= self.replica_indexes.insert(report.replica, report.durable_index)
                 == Some(report.durable_index);
         }
-        let delay = if is_repetition { context.get_tick_length() * 2 } else { context.get_gather_timeout() };
+        let delay = if is_repetition {
+            context.get_tick_length() * 2
+        } else if durable_index <= self.sent_index {
+            // A child has merged these late reports, and has already waited for them.
+            Duration::ZERO
+        } else {
+            context.get_gather_timeout()
+        };
         self.deadline = Some(self.deadline.unwrap_or(Instant::NEVER).min(context.now + delay));
         self.pending.extend(reports.into_iter().map(|report| (report.replica, report)));
     }

@@ -30,7 +30,7 @@ impl CommittedTerms {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Tail {
     terms: CommittedTerms,
     batches: VecDeque<CommittedBatch>,

@@ -9,6 +9,7 @@
 
 use super::compute_voter_count;
 use super::costs::{Costs, PEAK_FACTOR};
+use super::storage_links::plan_storage_relays;
 use crate::ClusterMap;
 use crate::map::{Load, Plan, REPLICA_COUNT};
 
@@ -46,7 +47,9 @@ pub struct RoleCounts {
     pub standby_proxy_count: usize,
     /// With 0, every gateway takes writes.
     pub write_gateway_count: usize,
-    /// The relays of one zone at each level of its tree, from the top. Zone relays carry the whole log to the proxies.
+    /// The relays of one zone at each level of its tree, from the top. Storage relays cut the slices of the machine logs.
+    pub storage_relay_levels: Vec<usize>,
+    /// Zone relays carry the proxies' projection of the log.
     pub zone_relay_levels: Vec<usize>,
     /// Feed relays carry the gateways' projection of the log.
     pub feed_relay_levels: Vec<usize>,
@@ -115,7 +118,9 @@ impl Model {
             + costs.build_storage().sum_utilization(group_count) * ZONE_COUNT as f64
             + proxy.sum_utilization(proxy_count);
         let commit_cores = (2.0 * commit_utilization / overcommit).ceil() as usize;
-        let dedicated_count = voter_count + group_count * ZONE_COUNT + proxy_count;
+        let mut storage_relay_levels = plan_storage_relays(plan.load, group_count, serial_budget);
+        let dedicated_count =
+            voter_count + count_relays(&storage_relay_levels) + group_count * ZONE_COUNT + proxy_count;
         let shared_count = (commit_cores.div_ceil(core_count))
             .max(voter_count.max(group_count * ZONE_COUNT).max(proxy_count))
             .next_multiple_of(ZONE_COUNT);
@@ -146,6 +151,8 @@ impl Model {
         let required_cores = commit_cores + (writer_count + reader_count) * parallel_cores;
         let (sharing, standby_proxy_count, [zone_relay_levels, feed_relay_levels]) =
             separate_layout.unwrap_or_else(|| (Sharing::Full, 0, plan_relays(0, machine_count)));
+        // A relay that shares a machine would only move the load to another role on the write path.
+        storage_relay_levels.retain(|_| sharing == Sharing::None);
         let derived_writer_count = if sharing == Sharing::Full { 0 } else { writer_count.max(ZONE_COUNT) };
         let counts = RoleCounts {
             storage_group_count: group_count,
@@ -153,6 +160,7 @@ impl Model {
             active_proxy_count: plan.proxy_count.unwrap_or(proxy_count.min(machine_count)),
             standby_proxy_count,
             write_gateway_count: plan.write_gateway_count.unwrap_or(derived_writer_count),
+            storage_relay_levels,
             zone_relay_levels,
             feed_relay_levels,
             sharing,
@@ -214,7 +222,7 @@ fn plan_relays(
         return [vec![1], Vec::new()];
     }
     let zone_levels = list_levels(proxy_count, log_fan_out, 1);
-    let root_count = log_fan_out.saturating_sub(proxy_count).max(1);
+    let root_count = log_fan_out.saturating_sub(*zone_levels.get(1).unwrap_or(&proxy_count)).max(1);
     let edge_count = edge_count.saturating_sub(zone_levels.iter().sum());
     // Of these machines, about one in `feed_fan_out` becomes a relay.
     let feed_levels = list_levels(edge_count - edge_count / feed_fan_out, feed_fan_out, root_count);

@@ -1,8 +1,9 @@
 //! Derives each node's neighbours from the placement of roles and jobs.
 //!
 //! ```text
-//! log:       follower -> zone relays -> proxies
-//!                                    -> feed relays -> gateways
+//! log:       follower -> top storage relay -> lower storage relays -> machine logs
+//!                                          -> zone relays -> proxies
+//!                                                         -> feed relays -> gateways
 //! requests:  write gateway -> active proxy;  feed gateway or shard -> standby proxy
 //! ```
 //!
@@ -26,21 +27,31 @@ pub fn assign_links(map: &mut ClusterMap) {
     let mut zone_levels = divide_into_levels(map, RelayTier::Zone, &counts.zone_relay_levels);
     let mut feed_levels = divide_into_levels(map, RelayTier::Feed, &counts.feed_relay_levels);
     feed_levels.push(map.list_nodes(Role::Gateway).collect());
-    // A proxy's cache needs whole batches, and feed relays hold only the gateways' projection. If the proxies alone
-    // need several levels, the feed relays form a separate tree, which keeps it shallow.
-    let proxies = map.list_nodes(Role::Proxy);
-    let trees = if zone_levels.len() > 1 && feed_levels.len() > 1 {
-        zone_levels.push(proxies.collect());
-        vec![zone_levels, feed_levels]
-    } else {
-        feed_levels[0].splice(..0, proxies);
-        vec![[zone_levels, feed_levels].concat()]
-    };
-    for levels in trees {
-        let mut parents = Vec::new();
-        levels.into_iter().for_each(|level| link_level(map, level, &mut parents));
+    let mut storage_levels = Vec::<Vec<_>>::new();
+    for level in divide_into_levels(map, RelayTier::StorageGroup, &counts.storage_relay_levels) {
+        let mut parents = storage_levels.last().cloned().unwrap_or_default();
+        link_level(map, level, &mut parents);
+        storage_levels.push(parents);
     }
-    assign_storage_links(map);
+    // A proxy's cache needs more than the projection that feed relays hold. If the proxies alone need several levels, the
+    // feed relays branch off below the first, which keeps their tree shallow.
+    zone_levels.push(map.list_nodes(Role::Proxy).collect());
+    let branch_index = (zone_levels.len() - 1).min(if feed_levels.len() > 1 { 1 } else { usize::MAX });
+    zone_levels[branch_index].extend(feed_levels.remove(0));
+    let (mut parents, mut feed_parents) = (storage_levels.first().cloned().unwrap_or_default(), Vec::new());
+    for (index, level) in zone_levels.into_iter().enumerate() {
+        let grandparents = parents.clone();
+        link_level(map, level, &mut parents);
+        if index == branch_index {
+            [parents, feed_parents] = [false, true].map(|is_feed_relay| {
+                let mut relays = parents.clone();
+                relays.retain(|relay| map.nodes[relay].role.is_feed_relay() == is_feed_relay);
+                if relays.is_empty() { grandparents.clone() } else { relays }
+            });
+        }
+    }
+    feed_levels.into_iter().for_each(|level| link_level(map, level, &mut feed_parents));
+    assign_storage_links(map, &storage_levels);
     assign_request_targets(map);
 }
 
@@ -139,7 +150,7 @@ fn list_top_sources(map: &ClusterMap, node_id: NodeId, level_relays: &[NodeId]) 
         _ => [zone_rank, SPARE_RANK],
     };
     // A relay that cannot reach a sequencer can still follow a peer.
-    let is_peer = |peer: &NodeId| matches!(spec.role, Role::Relay(_)) && *peer != node_id;
+    let is_peer = |peer: &NodeId| map.nodes[peer].role == spec.role && *peer != node_id;
     let peers = level_relays.iter().copied().filter(is_peer).take(REPLICA_COUNT - 1).map(LogSource::Relay);
     ranks.into_iter().map(LogSource::Follower).chain(peers).chain([LogSource::Leader]).collect()
 }

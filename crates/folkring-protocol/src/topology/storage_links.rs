@@ -1,15 +1,40 @@
 //! The links of a storage machine: from its replicas to its machine log, and from there to a sequencer.
+//!
+//! A loop touches about six shards, so the slices of many storage groups together have three times the log's bytes. If a
+//! follower cannot send that much, *storage relays* cut them. See `journal/leader-roofline.md`.
 
+use super::costs::PEAK_FACTOR;
 use super::links::{SPARE_RANK, get_spec, list_serving_nodes};
-use super::parents::compute_distance;
-use crate::map::{LogSource, REPLICA_COUNT, SlotSet};
+use super::parents::{ParentLists, compute_distance};
+use crate::map::{Load, LogSource, REPLICA_COUNT, SlotSet};
 use crate::{ClusterMap, NodeId, Role};
 
 /// With more storage machines, followers send the slices, which costs a hop and saves the leader's packets.
 const MAX_LEADER_FED_MACHINE_COUNT: usize = REPLICA_COUNT;
 
-pub(super) fn assign_storage_links(map: &mut ClusterMap) {
+/// The fewest storage relays of one zone, by level, with which no source of slices exceeds `budget`, which is in cores.
+pub(super) fn plan_storage_relays(load: Load, group_count: usize, budget: f64) -> Vec<usize> {
+    /// The copies of the log of scale 1 that one core can receive and send, which are 100 MB/s.
+    const COPIES_PER_CORE: f64 = 50.0;
+    let max_copy_count = COPIES_PER_CORE * budget / (load.get_request_scale() * PEAK_FACTOR);
+    // Half of the log's bytes are traders' writes. The others are loops, each of which has about six slots.
+    let groups_per_loop = group_count as f64 * (1.0 - (1.0 - 1.0 / group_count as f64).powi(6));
+    // A source receives the log, and sends the slices and the proxies' projection.
+    let copy_count = 1.0 + (1.0 + groups_per_loop) / 2.0 + 0.6;
+    // A follower also forwards the log, and writing it to disk costs about as much.
+    if group_count == 1 || copy_count + 2.0 <= max_copy_count {
+        Vec::new()
+    } else if group_count == 2 || copy_count <= max_copy_count {
+        vec![1]
+    } else {
+        vec![1, 2]
+    }
+}
+
+/// `storage_levels` has the storage relays that serve, by level from the top.
+pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<NodeId>]) {
     let relays = list_serving_nodes(map, Role::MACHINE_LOG);
+    let relay_lists = select_storage_relays(map, storage_levels);
     let uses_followers = list_serving_nodes(map, Role::Sequencer).len() > SPARE_RANK + 1
         && relays.len() > MAX_LEADER_FED_MACHINE_COUNT;
     for (node_id, role) in Vec::from_iter(map.nodes.iter().map(|(&node_id, spec)| (node_id, spec.role))) {
@@ -40,19 +65,45 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap) {
         spec.log_sources = log_sources;
         spec.validation_relay = spec.log_sources[0].as_relay().filter(|_| role != Role::MACHINE_LOG);
     }
+    for (machine_log, parents) in relay_lists.0 {
+        get_spec(map, machine_log).log_sources.splice(..0, parents.into_iter().map(LogSource::Relay));
+    }
+}
+
+/// The alternates are on the top level, because the lower relays hold only the slots of their own children.
+fn select_storage_relays(map: &ClusterMap, storage_levels: &[Vec<NodeId>]) -> ParentLists {
+    let [top_level, bottom_level] =
+        [storage_levels.first(), storage_levels.last()].map(|level| level.map_or(&[][..], Vec::as_slice));
+    let machine_logs = Vec::from_iter(map.list_nodes(Role::MACHINE_LOG));
+    let get_previous = |machine_log| map.nodes[&machine_log].log_sources.first()?.as_relay();
+    let mut lists = ParentLists::new(map, &machine_logs, bottom_level, get_previous);
+    lists.add_near_alternates(map, top_level);
+    lists.add_distant_alternates(map, top_level);
+    lists
 }
 
 /// The slots that the replicas below `relay` store, or `None` if it needs whole batches. A relay that prefers the
 /// leader takes whole batches too, because cutting a slice costs the publisher's CPU.
 pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet> {
     let spec = map.nodes.get(&relay)?;
-    if spec.role != Role::MACHINE_LOG || spec.log_sources.first() == Some(&LogSource::Leader) {
-        return None;
-    }
+    let source = match (spec.role, spec.log_sources.first()) {
+        (Role::MACHINE_LOG, preferred) if preferred != Some(&LogSource::Leader) => relay,
+        // A successor must already hold the slices that the children of its predecessor will request.
+        (Role::STORAGE_RELAY, Some(LogSource::Relay(_))) => {
+            map.joining_nodes.get(&relay).map_or(Some(relay), |&predecessor| predecessor)?
+        }
+        _ => return None,
+    };
     let mut slots = SlotSet::default();
-    for child in map.nodes.values().filter(|child| child.log_sources.contains(&LogSource::Relay(relay))) {
-        let Role::Shard(shard_id) = child.role else { return None };
-        map.collect_stored_slots(shard_id).iter().for_each(|slot| slots.insert(slot));
+    let children =
+        map.nodes.iter().filter(|(_, child)| child.log_sources.contains(&LogSource::Relay(source)));
+    for (&child_id, child) in children {
+        let child_slots = match (spec.role, child.role) {
+            (_, Role::Shard(shard_id)) => map.collect_stored_slots(shard_id),
+            (Role::STORAGE_RELAY, Role::MACHINE_LOG) => collect_relayed_slots(map, child_id)?,
+            _ => return None,
+        };
+        child_slots.iter().for_each(|slot| slots.insert(slot));
     }
     Some(slots)
 }

@@ -2,6 +2,7 @@
 
 use folkring_protocol::{
     MachineId, Message, NodeId, Role,
+    batch::Projection,
     codec::{decode_value, encode_value},
     shard::inspection::InspectionRequest,
 };
@@ -32,8 +33,12 @@ impl Cluster {
 
     pub(super) fn send_message(&mut self, mut envelope: Envelope) {
         // A projection lacks the slots and receipts that the checks need.
-        let is_feed_relay = |node_id| self.hosts.get(&node_id).is_some_and(|host| host.role.is_feed_relay());
-        if !is_feed_relay(envelope.from) && !is_feed_relay(envelope.to) {
+        let relays_projection = |node_id| {
+            self.hosts.get(&node_id).is_some_and(|host| {
+                matches!(host.role, Role::Relay(_)) && Projection::from_role(host.role) != Projection::Whole
+            })
+        };
+        if !relays_projection(envelope.from) && !relays_projection(envelope.to) {
             self.log.observe_message(self.now, &envelope.message);
         }
         let expander = self.network.report_expanders.entry(envelope.to).or_default();

@@ -2,8 +2,9 @@
 
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::ReadRequest;
-use folkring_protocol::{Message, ShardId};
-use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_protocol::stream::PublisherMessage;
+use folkring_protocol::{Message, Role, ShardId};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 
 use crate::fixture::{Fixture, carries_log, run_configured_scenario};
 
@@ -51,10 +52,65 @@ fn zones_leave_followers_that_receive_no_commit_notices() {
 }
 
 #[test]
+fn storage_relays_forward_entries_before_their_commit() {
+    for relay_count in [1, 3] {
+        run_configured_scenario(
+            |config| config.add_storage_relays(relay_count),
+            |fixture| {
+                let relays = fixture.cluster.list_nodes(Role::STORAGE_RELAY);
+                assert_eq!(relays.len(), 3 * relay_count);
+                fixture.run_for(SECOND);
+                let machine_logs = fixture.cluster.list_nodes(Role::MACHINE_LOG);
+                fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
+                    Message::FromPublisher(PublisherMessage::Tail { .. })
+                        if relays.contains(&envelope.from) =>
+                    {
+                        false
+                    }
+                    message => {
+                        machine_logs.contains(&envelope.to) && matches!(message, Message::FromPublisher(_))
+                    }
+                });
+                let latency = fixture.measure_write_latency();
+                assert!(latency < 15 * MILLISECOND, "latency is {latency} us");
+            },
+        );
+    }
+}
+
+#[test]
+fn writes_continue_with_any_number_of_failed_storage_relays() {
+    run_configured_scenario(
+        |config| config.add_storage_relays(3),
+        |fixture| {
+            for relay in fixture.cluster.list_nodes(Role::STORAGE_RELAY) {
+                fixture.cluster.crash_node(relay, CrashKind::PowerLoss);
+                fixture.run_for(3 * SECOND / 2);
+                assert_writes_are_prompt(fixture);
+            }
+        },
+    );
+}
+
+#[test]
 fn relays_widen_their_slices_for_a_slot_that_moves_to_another_storage_group() {
-    run_configured_scenario(configure_nine_groups, |fixture| {
+    assert_slot_moves_without_disk_reads(configure_nine_groups);
+}
+
+#[test]
+fn lower_storage_relays_widen_their_slices_too() {
+    assert_slot_moves_without_disk_reads(|config| {
+        config.add_storage_relays(3);
+        (config.settings.revision_retention_ms, config.settings.min_projected_bytes) = (500, 0);
+    });
+}
+
+fn assert_slot_moves_without_disk_reads(configure: fn(&mut SimulationConfig)) {
+    run_configured_scenario(configure, |fixture| {
         let slot = fixture.offers[0].offer_id.slot();
-        let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 9);
+        let shard_id = ShardId(
+            (fixture.cluster.map.get_slot_owner(slot).0 + 1) % fixture.cluster.map.shards.len() as u16,
+        );
         // A read of a sequencer's disk would conceal a slice that is too narrow.
         fixture.intercept_messages(MessageFate::Drop, |envelope| {
             matches!(envelope.message, Message::FetchLog { .. })

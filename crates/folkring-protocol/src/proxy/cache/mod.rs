@@ -78,7 +78,7 @@ impl Cache {
         batch.previous == self.position && !batch.starts_generation() && batch.log_time >= self.log_time
     }
 
-    /// `batch` must be whole: neither a slice nor the projection for gateways.
+    /// `batch` must be neither a slice nor the projection for gateways.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
         let (mut group, mut ids) =

@@ -84,12 +84,12 @@ impl Consensus {
         let mut appends: Vec<_> = messages.extract_if(.., |message| self.is_forwardable(message)).collect();
         let is_single_chain = context.now < self.chain_switch.single_chain_until;
         let feeds_storage = |append: &LibraryMessage| {
-            !is_single_chain
-                && self.get_peer(RaftId(append.to)).is_some_and(|peer| context.now < peer.feeds_storage_until)
+            self.get_peer(RaftId(append.to)).is_some_and(|peer| context.now < peer.feeds_storage_until)
         };
         // A slow follower ends its chain, where it delays no other.
         appends.sort_unstable_by_key(|append| {
-            (!feeds_storage(append), self.delays.is_slow_follower(RaftId(append.to)), append.to)
+            let is_slow = self.delays.is_slow_follower(RaftId(append.to));
+            (is_single_chain && is_slow, !feeds_storage(append), is_slow, append.to)
         });
         let feeder_count = appends.iter().filter(|append| feeds_storage(append)).count();
         let chain_count = if is_single_chain {
