@@ -183,6 +183,7 @@ pub(crate) struct Measurements {
     pub resync_s: Option<f64>,
     /// The sampled loops that cleared at their first attempt.
     pub stage_samples: Vec<StageTimes>,
+    pub overload_cancel_stage_samples: Vec<StageTimes>,
     /// By the name of the server.
     pub by_gateway: BTreeMap<String, GatewayMeasurements>,
     /// Scheduled times and observations that wait for the real times of the faults. They stay on their generator.
@@ -222,6 +223,7 @@ impl AddAssign for Measurements {
             *self.by_gateway.entry(name).or_default() += gateway;
         }
         self.stage_samples.extend(other.stage_samples);
+        self.overload_cancel_stage_samples.extend(other.overload_cancel_stage_samples);
         self.deferred_observations.extend(other.deferred_observations);
         self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);
         if let Some(duration_s) = other.resync_s {

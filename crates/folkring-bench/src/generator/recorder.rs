@@ -114,7 +114,14 @@ impl Observer for Recorder<'_> {
                 (&response.outcome, request.purpose, request.attempt_count)
         {
             server.cleared.record_latency(Some(now_us - request.scheduled_us));
-            self.record_stage_times(request, response, now_us);
+            let sample = self.list_stage_times(request, response, now_us);
+            self.records.measurements.stage_samples.extend(sample);
+        }
+        if let Purpose::Trader { series: Series::Cancel | Series::HotCancel, .. } = request.purpose
+            && let Some(sample) = self.list_stage_times(request, response, now_us)
+            && self.schedule.get_phase(request.scheduled_us) == Phase::Overload
+        {
+            self.records.measurements.overload_cancel_stage_samples.push(sample);
         }
         match (&response.outcome, request.purpose) {
             (Outcome::Committed(commit), _) => self.record_commit(request, commit, now_us),
@@ -138,13 +145,20 @@ impl Recorder<'_> {
         Some(server)
     }
 
-    fn record_stage_times(&mut self, request: &PendingRequest, response: &Response, now_us: u64) {
-        if !response.stage_times.is_empty() && self.schedule.measured_us.contains(&request.scheduled_us) {
-            let system_us = response.stage_times.iter().map(|(_, duration_us)| duration_us).sum();
-            let generator =
-                ("generator".to_owned(), (now_us - request.scheduled_us).saturating_sub(system_us));
-            self.records.measurements.stage_samples.push([&[generator], &response.stage_times[..]].concat());
-        }
+    fn list_stage_times(
+        &self,
+        request: &PendingRequest,
+        response: &Response,
+        now_us: u64,
+    ) -> Option<crate::system::StageTimes> {
+        (!response.stage_times.is_empty() && self.schedule.measured_us.contains(&request.scheduled_us)).then(
+            || {
+                let system_us = response.stage_times.iter().map(|(_, duration_us)| duration_us).sum();
+                let generator =
+                    ("generator".to_owned(), (now_us - request.scheduled_us).saturating_sub(system_us));
+                [&[generator], &response.stage_times[..]].concat()
+            },
+        )
     }
 
     fn record_commit(&mut self, request: &PendingRequest, commit: &Commit, now_us: u64) {

@@ -219,6 +219,7 @@ pub struct Report {
     /// By kind of request, without the phases that the ordinary criteria exclude.
     pub latency_ms: BTreeMap<&'static str, LatencySummary>,
     pub stages_ms: Vec<StageSummary>,
+    pub overload_cancel_stages_ms: Vec<StageSummary>,
     /// Every loop that cleared after warmup, as in `timeline`.
     pub all_phases_cleared_latency_ms: Option<LatencySummary>,
     pub spreads: Vec<Spread>,
@@ -263,6 +264,7 @@ impl Report {
                 .collect(),
             all_phases_cleared_latency_ms: LatencySummary::new(&all_cleared),
             stages_ms: stages::summarize_stages(&measurements.stage_samples),
+            overload_cancel_stages_ms: stages::summarize_stages(&measurements.overload_cancel_stage_samples),
             spreads: run_data
                 .spreads
                 .into_iter()

@@ -55,6 +55,15 @@ fn build_latency_table(
     Table::new([title, "count", "p50", "p90", "p99", "p99.9", "max"], rows)
 }
 
+fn build_stage_table(title: &'static str, stages: &[super::StageSummary]) -> Table {
+    let rows = stages.iter().map(|stage| {
+        let [p50, p99, mean, tail_mean] =
+            [stage.p50, stage.p99, stage.mean, stage.tail_mean].map(|time_ms| format!("{time_ms:.2}"));
+        [stage.stage.clone(), stage.count.to_string(), p50, p99, mean, tail_mean]
+    });
+    Table::new([title, "count", "p50", "p99", "mean", "mean of slowest 2%"], rows)
+}
+
 impl Report {
     pub(super) fn format_title(&self) -> String {
         let verdict = if self.passed { "passed" } else { "FAILED" };
@@ -65,11 +74,6 @@ impl Report {
     pub(super) fn list_tables(&self) -> Vec<Table> {
         let gaps =
             self.clearing_gaps.iter().map(|gap| [format!("{:.3}", gap.start_s), gap.duration_ms.to_string()]);
-        let stages = self.stages_ms.iter().map(|stage| {
-            let [p50, p99, mean, tail_mean] =
-                [stage.p50, stage.p99, stage.mean, stage.tail_mean].map(|time_ms| format!("{time_ms:.2}"));
-            [stage.stage.clone(), stage.count.to_string(), p50, p99, mean, tail_mean]
-        });
         let spreads = self.spreads.iter().map(|Spread { group, quantity, values }| {
             let worst =
                 values.iter().take(3).map(|(name, value)| format!("{} ({name})", format_number(*value)));
@@ -85,10 +89,8 @@ impl Report {
             build_latency_table(latency_title, self.latency_ms.clone()),
             build_latency_table("latency in all phases (ms)", all_phases.map(|summary| ("cleared", summary))),
             Table::new(["spread", "median", "worst"], spreads),
-            Table::new(
-                ["stage of cleared (ms)", "count", "p50", "p99", "mean", "mean of slowest 2%"],
-                stages,
-            ),
+            build_stage_table("stage of cleared (ms)", &self.stages_ms),
+            build_stage_table("stage of overload_cancel (ms)", &self.overload_cancel_stages_ms),
             self.build_fault_table(),
             self.build_overload_table(),
             Table::new(["clearing gap at (s)", "length (ms)"], gaps),

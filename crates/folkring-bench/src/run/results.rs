@@ -95,9 +95,12 @@ pub(super) fn merge_results(
 
 fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
     type Getter = fn(&GeneratorResult) -> Option<f64>;
-    let quantities: [(&str, Getter); 12] = [
+    let quantities: [(&str, Getter); 13] = [
         ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
         ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
+        ("overload_cancel_p99_ms", |result| {
+            result.measurements[Series::OverloadCancel].get_quantile_ms(0.99)
+        }),
         ("feed_lag_p99_ms", |result| result.measurements[Series::FeedLag].get_quantile_ms(0.99)),
         ("send_delay_p99_ms", |result| result.measurements[Series::SendDelay].get_quantile_ms(0.99)),
         ("busy_percent", |result| Some(result.load?.busy_percent)),
