@@ -83,6 +83,14 @@ impl RouteSelector {
         }
     }
 
+    /// Treats the current route as slow. Returns false if there is no other.
+    pub fn leave_route(&mut self, now: Instant, routes: &[NodeId]) -> bool {
+        let Some(&next) = routes.get(usize::from(self.get_current_index(routes) == 0)) else { return false };
+        (self.replacement, self.detector) = (Some([routes[0], next]), SlownessDetector::default());
+        self.return_at = self.return_at.max(now + MIN_RETURN_DELAY);
+        true
+    }
+
     /// Ends the latest probe without a comparison.
     pub fn cancel_probe(&mut self) {
         self.probe = None;

@@ -30,6 +30,19 @@ impl SourceMonitor {
         self.selector.get_current_index(&self.sources)
     }
 
+    /// Leaves `source` if it is the current one under `leader`. Returns false if it has no alternate.
+    pub(super) fn avoid_source(
+        &mut self,
+        context: &Context,
+        source: NodeId,
+        leader: NodeId,
+        is_sliced: bool,
+    ) -> bool {
+        self.update_sources(context, Some(leader), is_sliced);
+        self.sources.get(self.get_source_index()) != Some(&source)
+            || self.selector.leave_route(context.now, &self.sources)
+    }
+
     pub(super) fn handle_reply(
         &mut self,
         context: &Context,

@@ -194,10 +194,9 @@ impl Subscriber {
         for link in &mut self.links {
             link.take_if(|link| link.source == leader);
         }
-        // The previous leader now ranks as a follower, but has probably failed.
-        if let Some(&LogSource::Follower(rank)) =
-            context.get_own_spec().and_then(|spec| spec.log_sources.first())
-            && previous_leader == Some(context.map().select_follower(rank, leader))
+        // The previous leader now ranks as a follower, but has probably failed or is slow.
+        if let Some(previous_leader) = previous_leader
+            && !self.source_monitor.avoid_source(context, previous_leader, leader, self.slots.is_some())
         {
             (self.preferred_heard_at, self.alternate_index) = (Instant::default(), 0);
         }

@@ -63,7 +63,7 @@ fn inject_fault(cluster: &mut Cluster, machine_id: MachineId, fault: Fault) {
 }
 
 /// Requires that from 2 s after each fault, every second's p99 is within twice that before it, and no feed lags.
-fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: usize) {
+fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_change_count: usize) {
     for (seed, fault) in (0..).zip(FAULTS) {
         let mut run = start_cluster(seed, MACHINE_COUNT);
         let quiet_p99 = measure_p99(&mut run);
@@ -71,15 +71,15 @@ fn verify_faults(select_node: fn(&Cluster) -> NodeId, expected_handover_count: u
         let spec = cluster.map.nodes[&select_node(cluster)].clone();
         inject_fault(cluster, spec.machine_id, fault);
         let p99s = [(); 4].map(|()| measure_p99(&mut run));
-        let handover_count = get_counter(&run, "sequencer_handovers");
+        let change_count = get_counter(&run, "sequencer_elections_won") - 1;
         let description = format!(
-            "{:?}, {fault:?}: p99 {quiet_p99} us, then {p99s:?}; {handover_count} handovers",
+            "{:?}, {fault:?}: p99 {quiet_p99} us, then {p99s:?}; {change_count} changes of leader",
             spec.role
         );
         println!("{description}");
         assert!(p99s[2..].iter().all(|&p99| p99 <= 2 * quiet_p99), "{description}");
         assert_eq!(count_lagging_gateways(&mut run, 20 * MILLISECOND), 0, "{description}");
-        assert_eq!(handover_count, expected_handover_count, "{description}");
+        assert_eq!(change_count, expected_change_count, "{description}");
     }
 }
 

@@ -23,6 +23,8 @@ const HELLO_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// A handover has helped once the new leader has not been suspected for this many consecutive periods.
 const CONFIRMATION_PERIOD_COUNT: u32 = 8;
+/// A leader is not judged at first, while it commits the backlog of its election.
+pub(super) const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
 /// The pause after a handover that has not helped. It quadruples with each further one.
 const MIN_HANDOVER_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE_EXPONENT: u32 = 4;
@@ -99,6 +101,18 @@ impl Delays {
         }
     }
 
+    /// Leading may be what makes any voter slow.
+    pub fn compute_handover_pause(&self) -> Duration {
+        self.futile_handover_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
+            MIN_HANDOVER_PAUSE * 4_u32.pow(u32::from(exponent).min(MAX_PAUSE_EXPONENT))
+        })
+    }
+
+    /// A change of leader counts as futile until the successor has confirmed it.
+    pub fn count_handover(&mut self) {
+        self.futile_handover_count = self.futile_handover_count.saturating_add(u8::from(!self.is_leaving));
+    }
+
     pub fn is_slow_follower(&self, follower: RaftId) -> bool {
         self.links.get(&follower.node_id()).is_some_and(|link| link.follower_detector.is_slow())
     }
@@ -146,33 +160,37 @@ impl Consensus {
             return;
         }
         self.delays.period_end = now + COMPARISON_PERIOD;
-        let mut round_trips: Vec<_> =
-            self.delays.links.values_mut().filter_map(|link| link.round_trip.take_delay()).collect();
+        let links = self.delays.links.iter_mut();
+        let mut round_trips =
+            Vec::from_iter(links.filter_map(|(&peer, link)| Some((link.round_trip.take_delay()?, peer))));
         round_trips.sort_unstable();
-        let farthest = round_trips.get(peers.len().saturating_sub(1) / 2);
+        let farthest = round_trips.get(peers.len().saturating_sub(1) / 2).map(|&(delay, _)| delay);
+        let to_leader = round_trips.iter().find(|&&(_, peer)| self.get_leader() == Some(peer));
+        self.compare_leader(context, [to_leader.map(|&(delay, _)| delay), farthest]);
         self.delays.quorum_delay =
-            farthest.map(|&delay| delay + estimate_saturation_delay(context) + estimate_host_delay(context));
+            farthest.map(|delay| delay + estimate_saturation_delay(context) + estimate_host_delay(context));
         let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);
         context.set_gauge("sequencer_quorum_delay_us", quorum_delay_us);
         if !self.is_leader() {
             (self.delays.leading_since, self.delays.unsuspected_period_count) = (now, 0);
             self.delays.is_leaving = false;
         }
-        self.compare_voters(context);
-        if self.can_propose() && is_busy && !self.delays.is_overloaded {
+        let is_judged = now >= self.delays.leading_since + MIN_TERM_DURATION && !self.delays.is_overloaded;
+        self.compare_voters(context, is_judged);
+        if self.can_propose() && is_busy && is_judged {
             self.hand_over_if_slow(context);
         }
     }
 
     /// Followers compare too, so that a new leader already knows which voter is slow.
-    fn compare_voters(&mut self, context: &Context) {
-        let (own_delay, is_leader) = (self.delays.quorum_delay, self.is_leader());
+    fn compare_voters(&mut self, context: &Context, is_judged: bool) {
+        let own_delay = self.delays.quorum_delay;
         for link in self.delays.links.values_mut() {
             let peer_delay = link.quorum_delay.take();
             // A handover must first deliver the backlog, so a backlog that lasts counts twice.
             let has_backlog = link.leader_detector.is_suspected() && own_delay > Some(COMPARISON_PERIOD);
             for _ in 0..=u8::from(has_backlog) {
-                link.leader_detector.compare_delays(context, own_delay, peer_delay.filter(|_| is_leader));
+                link.leader_detector.compare_delays(context, own_delay, peer_delay.filter(|_| is_judged));
             }
             link.follower_detector.compare_delays(context, peer_delay, own_delay);
             let bounded_delay = peer_delay.unwrap_or(Duration::MAX).min(COMPARISON_PERIOD);
@@ -187,9 +205,7 @@ impl Consensus {
         if delays.unsuspected_period_count >= CONFIRMATION_PERIOD_COUNT {
             (delays.futile_handover_count, delays.is_leaving) = (0, false);
         }
-        if !delays.is_leaving
-            && context.now < delays.leading_since + compute_handover_pause(delays.futile_handover_count)
-        {
+        if !delays.is_leaving && context.now < delays.leading_since + delays.compute_handover_pause() {
             return;
         }
         let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
@@ -207,18 +223,10 @@ impl Consensus {
             let delays = &mut self.delays;
             tracing::info!(delay = ?delays.quorum_delay, to = successor.node_id().0, "this leader is slow");
             context.count_event("sequencer_slow_leader_handovers");
-            delays.futile_handover_count =
-                delays.futile_handover_count.saturating_add(u8::from(!delays.is_leaving));
+            delays.count_handover();
             delays.is_leaving = true;
         }
     }
-}
-
-/// Leading may be what makes any voter slow.
-fn compute_handover_pause(futile_handover_count: u8) -> Duration {
-    futile_handover_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
-        MIN_HANDOVER_PAUSE * 4_u32.pow(u32::from(exponent).min(MAX_PAUSE_EXPONENT))
-    })
 }
 
 /// A leader with a saturated CPU lengthens the tick, so it delays every write although its messages are prompt.

@@ -8,6 +8,7 @@ mod acceptance;
 mod catch_up;
 mod clock;
 mod delays;
+mod deposition;
 mod durable_mark;
 mod forwarding;
 mod peers;
@@ -29,6 +30,7 @@ use self::catch_up::CatchUpTimers;
 pub(super) use self::clock::CLOCK_TOLERANCE_MS;
 use self::clock::{BoundedClock, JumpDetector};
 use self::delays::Delays;
+use self::deposition::Deposition;
 pub use self::durable_mark::DurableMark;
 use self::durable_mark::MarkQueue;
 use self::forwarding::ChainSwitch;
@@ -70,6 +72,7 @@ pub(super) struct Consensus {
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
     delays: Delays,
+    deposition: Deposition,
     held_messages: VecDeque<HeldMessage>,
     /// The response to the message that is being handled may wait for the next tick.
     may_delay_response: bool,
@@ -104,6 +107,7 @@ impl Consensus {
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
             delays: Delays::default(),
+            deposition: Deposition::default(),
             held_messages: VecDeque::new(),
             may_delay_response: false,
             delayed_response: None,
@@ -199,12 +203,18 @@ impl Consensus {
             return;
         }
         self.observe_peer(context, sender);
-        self.delays.record_message(context, from, timing, self.get_leader() == Some(from));
+        let is_from_leader = self.get_leader() == Some(from)
+            && self.deposition.get_objection(context.now) != Some(self.term());
+        self.delays.record_message(context, from, timing, is_from_leader);
+        if sender.objection.is_some() {
+            self.count_objections(context);
+        }
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
         match body {
             Body::Raft(message) => {
                 if let Some(message) =
                     message.decode(sender.raft_id).filter(|message| message.to == self.raft.id)
+                    && self.deposition.admit_message(context, sender, &message)
                 {
                     self.may_delay_response = route.is_forwarded && route.may_delay_response;
                     self.admit_message(context, sender, is_for_this_incarnation, message);
@@ -361,6 +371,7 @@ impl Consensus {
                 incarnation: context.incarnation,
                 is_recovering: self.is_recovering(),
                 log_end: self.get_log_end(),
+                objection: self.deposition.get_objection(context.now),
                 bounded_clock,
                 wall_clock_lead_ms: context.wall_clock - bounded_clock,
                 tick_clock: context.tick_clock.create_sample(context.now),

@@ -121,7 +121,7 @@ impl Consensus {
         ELECTION_TICKS + (rank + 1) * STAGGER_TICKS + jitter_ticks
     }
 
-    fn send_hellos(&self, context: &mut Context) {
+    pub(super) fn send_hellos(&self, context: &mut Context) {
         for node_id in context.map().clone().list_nodes(Role::Sequencer) {
             if node_id != context.node_id {
                 self.send_hello(context, node_id);

@@ -73,6 +73,8 @@ pub(super) struct Sender {
     pub is_recovering: bool,
     /// The term and index of the last entry, if the sender is a voter in its own membership.
     pub log_end: Option<(u64, u64)>,
+    /// The term whose leader the sender wants to depose.
+    pub objection: Option<u64>,
     pub bounded_clock: UnixMillis,
     /// How far the wall clock is ahead of `bounded_clock`.
     pub wall_clock_lead_ms: u64,
