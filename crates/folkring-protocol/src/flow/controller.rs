@@ -40,8 +40,9 @@ const MAX_LEASE_S: f64 = 1.0;
 /// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
 const DRAIN_RATE_FACTOR: f64 = 0.7;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
-/// The credits fall to zero while the replicas' lag rises through this range. Their reports are up to 200 ms old.
-const REPLICA_LAG_S: std::ops::Range<f64> = 0.35..0.9;
+/// The credits fall to zero while the replicas' lag rises through this range. Their reports are up to 200 ms old,
+/// and at a lag of 1 s their machine logs stop reporting for them, which stalls every write.
+const REPLICA_LAG_S: std::ops::Range<f64> = 0.3..0.75;
 
 struct Sample {
     start: Instant,
@@ -114,6 +115,11 @@ impl CreditController {
     /// Whether the cluster is slow because the load has risen beyond its capacity, rather than because of a fault.
     pub fn is_overloaded(&self) -> bool {
         self.sample_start < self.overloaded_until
+    }
+
+    /// Whether more writes pass the gateways' filters than the cluster is planned to receive.
+    pub fn exceeds_plan(&self, context: &Context) -> bool {
+        self.estimate.peak_weight_per_s > context.map().layout().plan.load.requests_per_s as f64
     }
 
     /// `load_percent` is that of the busiest role.
@@ -327,7 +333,7 @@ mod tests {
         }
         let (minimum, maximum) = (backlogs[2_500..].iter().min(), backlogs.iter().max());
         assert!(
-            minimum > Some(&0) && maximum < Some(&100_000),
+            minimum > Some(&0) && maximum < Some(&75_000),
             "the backlog ranges from {minimum:?} to {maximum:?}"
         );
     }

@@ -54,6 +54,12 @@ pub struct Grant {
     base_latency_us: u64,
 }
 
+impl Grant {
+    pub(crate) fn get_credit_count(self) -> usize {
+        self.credit_count as usize
+    }
+}
+
 /// Divides credits among the senders of one node, and sums their demands.
 #[derive(Default)]
 pub(crate) struct CreditDivider {

@@ -1,7 +1,8 @@
 //! How far the replicas' state is behind what their machines have synced.
 //!
-//! The lag is the time in which the log grew from a replica's applied revision to its durable one. A replica that is
-//! down therefore has none: both revisions soon precede the history. Its shard is fenced instead.
+//! The lag is the time in which the log grew from a replica's applied revision to its shard's durable one. With one
+//! replica down or far behind, the slower of the other two therefore counts. With two down, the durable revision stops
+//! too, so there is no lag, and the shard is fenced instead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -38,11 +39,12 @@ impl ReplicaLagMeter {
             self.history.get(index).map_or(now, |&(time, _)| time)
         };
         let compute_majority_lag = |replicas: [(Revision, Revision); 3]| {
-            let mut lags = replicas.map(|(applied, durable)| {
-                find_commit_time(durable).duration_since(find_commit_time(applied.next()))
-            });
-            lags.sort_unstable();
-            lags[1]
+            let [applied, durable] = [replicas.map(|replica| replica.0), replicas.map(|replica| replica.1)]
+                .map(|mut revisions| {
+                    revisions.sort_unstable();
+                    revisions[1]
+                });
+            find_commit_time(durable).duration_since(find_commit_time(applied.next()))
         };
         self.lag = shards.map(compute_majority_lag).max().unwrap_or_default();
         self.lag
@@ -69,6 +71,8 @@ mod tests {
     fn only_a_running_majority_has_a_lag() {
         assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 901, now)]), 600);
         assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (now - 901, now)]), 0);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 1_200, now - 1_200)]), 600);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (0, 1_000)]), 0);
         assert_eq!(measure_lag_ms(|now| [(now, now), (0, 1_000), (0, 1_000)]), 0);
     }
 }

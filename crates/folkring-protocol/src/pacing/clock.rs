@@ -16,6 +16,8 @@ use crate::{Context, Instant, Settings};
 const INITIAL_TICK_US: u64 = 500;
 const MIN_TICK_US: f64 = 200.0;
 pub const MAX_DERIVED_TICK_US: u64 = 25_000;
+/// An overload lengthens no tick beyond this, because a cancel takes about four ticks in a saturated cluster.
+const MAX_OVERLOAD_TICK_US: u64 = 9_000;
 /// At this load of the busiest role, a tick equals an entry's latency. Small virtual machines stall above 60%.
 const NEUTRAL_LOAD_PERCENT: f64 = 45.0;
 /// The bounds of a tick, in units of an entry's latency.
@@ -116,6 +118,7 @@ impl TickClock {
 /// Derives the tick's length on the leader.
 #[derive(Default)]
 pub(crate) struct TickController {
+    pub is_overloaded: bool,
     latencies: Vec<Duration>,
     period_end: Instant,
     /// Follows the target continuously. The announced length follows it in steps.
@@ -140,6 +143,9 @@ impl TickController {
         let announced_us = context.tick_clock.schedule.length_us;
         let length_us = self.length_us.get_or_insert(announced_us as f64);
         *length_us += (target_us - *length_us) * ADJUSTMENT_GAIN;
+        if self.is_overloaded {
+            *length_us = length_us.min(announced_us.max(MAX_OVERLOAD_TICK_US) as f64);
+        }
         let is_significant = (*length_us / announced_us as f64).ln().abs() >= MIN_CHANGE_FACTOR.ln();
         let next_us = match context.settings.batch_interval_us {
             0 if is_significant => *length_us as u64,

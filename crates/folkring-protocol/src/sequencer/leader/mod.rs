@@ -28,8 +28,6 @@ use crate::{Context, Instant, Message, NodeId, Role};
 const TARGET_ENTRY_BYTES: usize = 512 << 10;
 /// Further batches are dropped, and their proxies submit them again.
 const MAX_UNCOMMITTED_BATCH_COUNT: usize = 16_384;
-/// In an overload, an entry's latency and the load reflect the admitted queue, so they lengthen no tick beyond this.
-const MAX_OVERLOAD_TICK: std::time::Duration = std::time::Duration::from_millis(8);
 
 pub(super) struct Leader {
     pub term: u64,
@@ -257,9 +255,10 @@ impl Leader {
         }
         if let Some(latency) =
             self.verdicts.release_verdicts(context, consensus, &mut self.durability, self.credits.grant())
-            && !(self.credits.is_overloaded() && context.get_tick_length() >= MAX_OVERLOAD_TICK)
         {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
+            self.tick_controller.is_overloaded =
+                self.credits.is_overloaded() || self.credits.exceeds_plan(context);
             self.tick_controller.record_entry(context, latency, load_percent);
         }
     }
