@@ -195,7 +195,8 @@ impl Gateway {
     }
 
     fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
-        let (mut has_reached_leader, mut stage_times) = (false, StageTimes::default());
+        // An empty message says that committed results wait for the shards. A resend would only load those further.
+        let (mut has_reached_leader, mut stage_times) = (responses.is_empty(), StageTimes::default());
         for (task_id, new_times, response) in decode_values::<TimedResponse>(responses) {
             stage_times = new_times.unwrap_or(stage_times);
             has_reached_leader |=

@@ -9,6 +9,7 @@
 //! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
 //! the first attempt, or the certifier's window does.
 
+mod backlog;
 mod cache;
 mod cancel_all;
 mod candidate;
@@ -28,6 +29,7 @@ use std::collections::BTreeMap;
 
 use folkring_book::{Refusal, Revision, WriteResult};
 
+use self::backlog::Backlog;
 pub use self::cache::Cache;
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
@@ -57,6 +59,7 @@ fn allocate_batch_name(context: &Context, last_sequence: &mut u64) -> BatchName 
 
 pub struct Proxy {
     follower: LogFollower,
+    backlog: Backlog,
     /// Requests whose validation starts with the next lookup in the cache.
     unvalidated: Vec<Request>,
     /// Requests that name a revision beyond the cache, each with the time at which it goes to the shards instead.
@@ -89,6 +92,7 @@ impl Proxy {
     pub fn new(context: &Context) -> Self {
         Self {
             follower: LogFollower::new(context),
+            backlog: Backlog::default(),
             unvalidated: Vec::new(),
             awaiting_log: Vec::new(),
             lookup_counts: LookupCounts::default(),
@@ -173,7 +177,11 @@ impl Proxy {
         let request =
             Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
         let needs_read_revision = request.task.needs_read_revision();
-        self.start_attempt(context, request, needs_read_revision);
+        if needs_read_revision || self.backlog.is_empty() {
+            self.start_attempt(context, request, needs_read_revision);
+        } else {
+            self.add_to_backlog(context, request);
+        }
     }
 
     fn start_attempt(&mut self, context: &mut Context, mut request: Request, needs_read_revision: bool) {
@@ -271,6 +279,9 @@ impl RoleMachine for Proxy {
                     context.settings.slow_route_margin() * self.follower.is_warming(context).into();
                 let own_delay = estimate_own_delay(context) + warming_delay;
                 context.send_message(from, Message::PathProbed { origin, tag, has_leader, own_delay });
+                if has_leader {
+                    self.responder.report_held_results(context, origin);
+                }
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
@@ -340,13 +351,14 @@ impl RoleMachine for Proxy {
         if self.awaiting_log.first().is_some_and(|&(_, deadline)| context.now >= deadline) {
             self.resume_awaiting_requests(context);
         }
+        self.release_backlog(context);
         self.look_up_requests(context);
         self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));
         self.send_due_batch(context);
         self.submitter.poll(context);
         for batch in std::mem::take(&mut self.submitter.abandoned) {
             context.request_poll(context.now);
-            batch.writers.into_iter().for_each(|request| self.start_attempt(context, request, false));
+            batch.writers.into_iter().for_each(|request| self.add_to_backlog(context, request));
             batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
         }
         self.validator.poll(context, self.commit_revision);

@@ -115,6 +115,18 @@ impl Responder {
         }
     }
 
+    /// An empty `Responses` tells a gateway that committed results wait for the shards, as they would at any proxy.
+    pub(super) fn report_held_results(&mut self, context: &mut Context, origin: Origin) {
+        let min_wait = context.settings.proxy_timeout() / 3;
+        if self.is_holding_results() && self.waiting_since.is_some_and(|since| context.now > since + min_wait)
+        {
+            let sequence = self.advance_sequence(origin);
+            let message =
+                Message::Responses { origin, sequence, grant: self.grant, responses: Default::default() };
+            context.send_message(origin.gateway, message);
+        }
+    }
+
     pub(super) fn advance_sequence(&mut self, origin: Origin) -> u64 {
         let sequence = self.sequences.entry(origin.gateway).or_default();
         *sequence += 1;

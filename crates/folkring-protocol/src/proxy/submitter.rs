@@ -71,6 +71,10 @@ impl Submitter {
         self.open_batch.is_none() && self.sent_batches.is_empty()
     }
 
+    pub(super) fn count_writers(&self) -> usize {
+        self.sent_batches.values().chain(&self.open_batch).map(|batch| batch.writers.len()).sum()
+    }
+
     /// When the open batch got its first request.
     pub(super) fn get_opening_time(&self) -> Option<Instant> {
         self.open_batch.as_ref().map(|batch| batch.time)
