@@ -20,6 +20,9 @@ pub const SILENCE_TIMEOUT_US: u64 = 250_000;
 const LATENCIES_PER_SILENCE_TIMEOUT: u64 = 3;
 /// Timeouts are checked this often while a write is in flight.
 const CHECK_INTERVAL_US: u64 = 25_000;
+/// [`Route::Alternate`] gets at most one batch in this time. In an overload every tick has retries, and a second message
+/// per tick would double the packets of gateways that are already saturated.
+const ALTERNATE_INTERVAL_US: u64 = 40_000;
 /// A write that has failed this often tries a third gateway, because one partition can cut off the first two.
 const STANDBY_REPLACEMENT_FAILURE_COUNT: u32 = 4;
 /// A tag is the write's sequence number followed by this many bits of its transmission count.
@@ -90,6 +93,7 @@ pub struct WriteScheduler<W> {
     send_time_us: Option<u64>,
     /// Writes by the end of their backoff.
     backoffs: BTreeMap<(u64, u64), Route>,
+    next_alternate_us: u64,
     streams: Vec<Stream>,
     next_check_us: u64,
     /// Departures from a silent gateway since the last commit.
@@ -125,6 +129,7 @@ impl<W> WriteScheduler<W> {
             unsent: Default::default(),
             send_time_us: None,
             backoffs: Default::default(),
+            next_alternate_us: 0,
             streams: Vec::new(),
             next_check_us: 0,
             silence_count: 0,
@@ -209,7 +214,10 @@ impl<W> WriteScheduler<W> {
         };
         let gateway = match route {
             Route::Usual => self.select_gateway(now_us),
-            Route::Alternate => self.selector.select_alternate(now_us),
+            Route::Alternate => {
+                self.next_alternate_us = now_us + ALTERNATE_INTERVAL_US;
+                self.selector.select_alternate(now_us)
+            }
         };
         // With the capacity of an earlier burst, every access to `pending` would miss the CPU's cache.
         if self.pending.capacity() > 8 * self.pending.len().max(16) {
@@ -315,6 +323,10 @@ impl<W> WriteScheduler<W> {
     }
 
     fn queue_write(&mut self, sequence: u64, route: Route, now_us: u64) {
+        if route == Route::Alternate && now_us < self.next_alternate_us && self.has_write_in_flight() {
+            self.backoffs.insert((self.next_alternate_us, sequence), route);
+            return;
+        }
         self.unsent[route as usize].push(sequence);
         let is_lone_write = !self.has_planned_batch() && !self.has_write_in_flight();
         if is_lone_write || self.unsent[route as usize].len() >= self.max_batch_write_count {
