@@ -14,8 +14,10 @@ use crate::{MILLISECOND, Microseconds, Random, SECOND};
 /// A tunnelled network forgets a path that has carried nothing for this long.
 pub const CONNECTION_IDLE_TIMEOUT: Microseconds = 30 * SECOND;
 
-/// A real link fails when its data stays unacknowledged for this long.
-const MAX_TRANSMISSION_BACKLOG: Microseconds = 3 * SECOND / 2;
+/// A real link fails when its output queue is full.
+const MAX_TRANSMISSION_BACKLOG: Microseconds = 4 * SECOND;
+/// The queue that all connections of a limited interface share. TCP keeps the rest of a backlog in each connection's socket.
+const MAX_INTERFACE_QUEUE: Microseconds = 50 * MILLISECOND;
 
 const RETRANSMISSION_DELAY: Microseconds = 30 * MILLISECOND;
 
@@ -50,8 +52,36 @@ pub struct Traffic {
 /// The network interface of a machine with a bandwidth limit.
 struct Interface {
     mbit_per_s: f64,
-    /// When the messages that it has accepted are transmitted: those that it sends, and those that it receives.
-    idle_times: [Microseconds; 2],
+    /// For what it sends, and for what it receives.
+    backlogs: [Backlog; 2],
+}
+
+/// One direction of an [`Interface`]. The peers that have a backlog share the bandwidth equally.
+#[derive(Default)]
+struct Backlog {
+    /// When all accepted messages are transmitted, and when those of each peer are.
+    idle_time: Microseconds,
+    peer_idle_times: BTreeMap<MachineId, Microseconds>,
+}
+
+impl Backlog {
+    /// `duration` is the message's transmission time on an idle interface. Returns when its transmission ends.
+    fn add_message(
+        &mut self,
+        now: Microseconds,
+        peer: MachineId,
+        duration: Microseconds,
+    ) -> Option<Microseconds> {
+        self.peer_idle_times.retain(|_, idle_time| *idle_time > now);
+        let start = *self.peer_idle_times.entry(peer).or_insert(now);
+        if start > now + MAX_TRANSMISSION_BACKLOG {
+            return None;
+        }
+        self.idle_time = now.max(self.idle_time) + duration;
+        let end = self.idle_time.min(start + duration * self.peer_idle_times.len() as u64);
+        self.peer_idle_times.insert(peer, end);
+        Some(end.max(self.idle_time.min(now + MAX_INTERFACE_QUEUE)))
+    }
 }
 
 type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
@@ -124,7 +154,7 @@ impl Network {
 
     /// Limits what the machine sends to all others, and separately what it receives from them.
     pub fn limit_bandwidth(&mut self, machine_id: MachineId, mbit_per_s: f64) {
-        self.interfaces.insert(machine_id, Interface { mbit_per_s, idle_times: [0; 2] });
+        self.interfaces.insert(machine_id, Interface { mbit_per_s, backlogs: Default::default() });
     }
 
     pub fn remove_bandwidth_limit(&mut self, machine_id: MachineId) {
@@ -175,17 +205,15 @@ impl Network {
         message: &Message,
     ) -> Option<Microseconds> {
         let mut end_time = now;
-        for (direction_index, machine_id) in [sender, recipient].iter().enumerate() {
+        for (direction_index, (machine_id, peer)) in
+            [(sender, recipient), (recipient, sender)].iter().enumerate()
+        {
             let Some(interface) = self.interfaces.get_mut(machine_id).filter(|_| sender != recipient) else {
                 continue;
             };
-            let idle_time = &mut interface.idle_times[direction_index];
-            if *idle_time > now + MAX_TRANSMISSION_BACKLOG {
-                return None;
-            }
             let duration = encode_value(message).len() as f64 * 8.0 / interface.mbit_per_s;
-            *idle_time = now.max(*idle_time) + duration.ceil() as Microseconds;
-            end_time = end_time.max(*idle_time);
+            let backlog = &mut interface.backlogs[direction_index];
+            end_time = end_time.max(backlog.add_message(now, *peer, duration.ceil() as Microseconds)?);
         }
         Some(end_time)
     }
