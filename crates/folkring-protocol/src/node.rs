@@ -6,7 +6,7 @@ use folkring_book::UnixMillis;
 use folkring_storage::{FileSystem, StorageError};
 use thiserror::Error;
 
-use crate::delay::estimate_own_delay;
+use crate::delay::{estimate_host_delay, estimate_own_delay};
 use crate::gateway::Gateway;
 use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
 use crate::machine_log::MachineLog;
@@ -168,7 +168,10 @@ impl Node {
 
     fn report_health(&mut self) {
         self.role.publish_counters(&mut self.context);
-        self.context.set_gauge(OWN_DELAY_GAUGE, estimate_own_delay(&self.context).as_micros() as u64);
+        // A forwarded or paced append keeps the leader's clock sample, so its lateness says nothing about this machine.
+        let is_sequencer = self.context.get_own_spec().is_some_and(|spec| spec.role == Role::Sequencer);
+        let estimate_delay = if is_sequencer { estimate_host_delay } else { estimate_own_delay };
+        self.context.set_gauge(OWN_DELAY_GAUGE, estimate_delay(&self.context).as_micros() as u64);
         let status = self.get_status();
         let message =
             Message::Health { map_version: status.map_version, nodes: vec![NodeHealth::new(&status)] };

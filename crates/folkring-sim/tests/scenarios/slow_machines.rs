@@ -110,6 +110,22 @@ fn slow_follower_is_bypassed() {
 }
 
 #[test]
+fn followers_do_not_report_the_stalls_of_their_forwarder_as_their_own() {
+    let mut run = start_cluster(0, MACHINE_COUNT);
+    let cluster = &mut run.simulation.cluster;
+    let mut followers = cluster.list_nodes(Role::Sequencer);
+    followers.retain(|&node_id| Some(node_id) != cluster.find_leader());
+    let last_follower = followers.pop().unwrap();
+    for follower in followers {
+        inject_fault(cluster, cluster.hosts[&follower].machine_id, Fault::StolenShare(0.1));
+    }
+    for _ in 0..3 {
+        run.measure_traffic(SECOND);
+        assert!(run.simulation.cluster.get_process_counter(last_follower, "own_delay_us") < 2_000);
+    }
+}
+
+#[test]
 fn slow_proxy_is_bypassed() {
     verify_faults(|cluster| cluster.find_busiest_proxy().unwrap(), 0);
 }

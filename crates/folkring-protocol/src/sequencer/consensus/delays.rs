@@ -21,8 +21,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer round trip results from the timestamps of an earlier process.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
-/// A handover has helped once the new leader has not been suspected for this many consecutive periods.
-const CONFIRMATION_PERIOD_COUNT: u32 = 8;
+/// A handover has helped once the new leader has not been suspected for this many consecutive periods. Its CPU load
+/// and its stolen time take up to 3 s to show what leading costs.
+const CONFIRMATION_PERIOD_COUNT: u32 = 27;
 /// A leader is not judged at first, while it commits the backlog of its election.
 pub(super) const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
 /// The pause after a handover that has not helped. It quadruples with each further one.

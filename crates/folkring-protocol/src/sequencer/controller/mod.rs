@@ -50,6 +50,7 @@ struct Assessment {
     dead_nodes: BTreeSet<NodeId>,
     voters: BTreeSet<NodeId>,
     leader: Option<NodeId>,
+    leader_load_percent: u8,
     /// The highest `own_delay` among each machine's nodes.
     machine_delays: BTreeMap<MachineId, Duration>,
     slow_machines: BTreeSet<MachineId>,
@@ -186,7 +187,12 @@ impl Controller {
         let Observations { state, health, reports, .. } = *observations;
         let previous_index = self.previous_index.replace(state.index()).unwrap_or(state.index());
         let voters = state.membership.list_voters().map(|voter| voter.node_id()).collect();
-        let mut assessment = Assessment { voters, leader: Some(context.node_id), ..Assessment::default() };
+        let mut assessment = Assessment {
+            voters,
+            leader: Some(context.node_id),
+            leader_load_percent: context.load_percent,
+            ..Assessment::default()
+        };
         let previous_silences = std::mem::take(&mut self.silences);
         for (&node_id, spec) in &state.map.nodes {
             let Some(node_health) = health.get_report(context, node_id) else {

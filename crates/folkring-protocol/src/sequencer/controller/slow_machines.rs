@@ -3,7 +3,8 @@
 //! Each node's estimate of its own delay is compared with that of a typical machine, by the rule of [`crate::delay`].
 //! A slow write gateway or active proxy gives its job to a spare within a few runs. Relays and proxies also move to
 //! other machines, but more slowly: that costs a new process, and their users have already routed around them.
-//! A majority hides one slow follower of four, so a follower moves only when a second one is slow.
+//! A majority hides one slow follower of four, so a follower moves only when a second one is slow. Its successor copies
+//! the whole log from the leader, so only one moves at a time, and only while the leader has CPU time to spare.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 /// Processes move only this often, since each move ends a gateway, whose clients must reconnect.
 pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(20);
 const MACHINES_PER_MOVE: usize = 100;
+const MAX_LEADER_LOAD_PERCENT: u8 = 60;
 const MIN_IMPROVEMENT_FACTOR: u32 = 3;
 /// A new map disturbs more than a new route does, so it must gain more.
 const MAP_CHANGE_COST: Duration = Duration::from_millis(1);
@@ -80,6 +82,7 @@ pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Ass
     };
     let sequencers = Vec::from_iter(map.list_nodes(Role::Sequencer));
     let may_move_sequencer = sequencers.len() > MIN_VOTER_COUNT
+        && assessment.leader_load_percent <= MAX_LEADER_LOAD_PERCENT
         && sequencers.iter().filter(|&&node_id| is_slow(node_id)).count() >= 2
         && sequencers.iter().all(|node_id| assessment.healthy_nodes.contains(node_id));
     let is_movable = |role| match role {
@@ -91,6 +94,7 @@ pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Ass
         .map(|(&node_id, spec)| (node_id, spec.role, spec.machine_id))
         .collect();
     nodes.sort_by_key(|&(_, role, source)| Reverse((role == Role::Sequencer, placement.get_delay(source))));
+    nodes.dedup_by(|(_, role, _), _| *role == Role::Sequencer);
     nodes.truncate(map.machines.len().div_ceil(MACHINES_PER_MOVE));
     for (node_id, role, source) in nodes {
         if let Some(host) = placement.select_host(role, Some(node_id))
