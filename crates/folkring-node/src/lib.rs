@@ -11,6 +11,7 @@ mod faults;
 mod logging;
 mod machine_monitor;
 mod mark_file;
+mod opening;
 pub mod supervisor;
 mod time_slice;
 
@@ -85,14 +86,15 @@ pub fn run_node(
     tracing::info!(node_id = node_id.0, ?role, map_version = map.version, is_first_start, "node starting");
     let stop_record = StopRecord::new(&machine, node_id);
     let stopped_commit_index = stop_record.read_commit_index();
-    let mut node = Node::open(NodeConfig {
+    let node_config = NodeConfig {
         node_id,
         settings: Arc::new(config.build_settings(&map)?),
         map,
         file_system: volatile_file_system.clone().map_or(real_file_system, |volatile| volatile),
         seed: rand::random(),
         is_first_start,
-    })?;
+    };
+    let mut node = opening::open_node(node_config, config.cluster_id.as_u128())?;
     node.context.machine_memory_bytes = folkring_host::host_usage::read_memory_bytes();
     if let Some(commit_index) = stopped_commit_index
         && let Some((sequencer, _)) = node.as_role::<Sequencer>()

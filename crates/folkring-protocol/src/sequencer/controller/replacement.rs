@@ -17,6 +17,30 @@ fn must_leave(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -> boo
         || map.retired_machines.contains_key(&map.nodes[&node_id].machine_id)
 }
 
+/// A successor of a replica with slots needs a healthy replica to copy. While there is none, the cause is shared, and
+/// the replicas that return will need their machines for themselves.
+fn has_copy_source(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -> bool {
+    let Role::Shard(shard_id) = map.nodes[&node_id].role else { return true };
+    map.get_replicas(shard_id).iter().any(|replica| assessment.healthy_nodes.contains(replica))
+        || !map.slot_owners.contains(&shard_id)
+}
+
+/// Whether `predecessor` is a replica that works again, in a zone without another node of its shard but `successor`.
+fn is_copy_needless(
+    map: &ClusterMap,
+    assessment: &Assessment,
+    predecessor: NodeId,
+    successor: NodeId,
+) -> bool {
+    let role = map.nodes[&successor].role;
+    let is_in_same_zone =
+        |peer| ![predecessor, successor].contains(&peer) && map.get_zone(peer) == map.get_zone(predecessor);
+    matches!(role, Role::Shard(_))
+        && assessment.healthy_nodes.contains(&predecessor)
+        && !must_leave(map, assessment, predecessor)
+        && !map.list_nodes(role).any(is_in_same_zone)
+}
+
 pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessment) {
     let map = &*placement.map;
     let max_receiver_count = (map.machines.len() / MACHINES_PER_RECEIVER).max(MIN_RECEIVER_COUNT);
@@ -35,6 +59,7 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
         // Selecting a host visits every machine, so the best conceivable host is tested first.
         let best_zone_index = (0..REPLICA_COUNT).min_by_key(|&index| peer_counts[index]).unwrap_or(0);
         if should_move(best_zone_index, true)
+            && has_copy_source(placement.map, assessment, node_id)
             && let Some(host) = placement.select_host(role, Some(node_id))
             && should_move(placement.get_zone_index(host), placement.hosts[&host].is_empty())
             && (receivers.len() < max_receiver_count || receivers.contains(&host))
@@ -80,7 +105,8 @@ fn needs_own_machine(placement: &Placement, node_id: NodeId) -> bool {
         })
 }
 
-/// Completes each join whose node has caught up, and abandons each one whose node has died or must leave.
+/// Completes each join whose node has caught up, and abandons each one whose node has died, must leave or
+/// is no longer needed.
 pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
     for (node_id, predecessor) in map.joining_nodes.clone() {
         let role = map.nodes[&node_id].role;
@@ -90,7 +116,9 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
             (Role::Sequencer, None) if compute_voter_count(map) == MIN_VOTER_COUNT => true,
             _ => assessment.healthy_nodes.contains(&node_id),
         };
-        if !is_ready && !must_leave(map, assessment, node_id) {
+        let is_needless =
+            predecessor.is_some_and(|predecessor| is_copy_needless(map, assessment, predecessor, node_id));
+        if !is_ready && !is_needless && !must_leave(map, assessment, node_id) {
             continue;
         }
         map.joining_nodes.remove(&node_id);

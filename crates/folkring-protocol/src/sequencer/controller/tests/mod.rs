@@ -63,6 +63,32 @@ fn replacement_continues_after_its_target_and_the_leader_fail() {
 }
 
 #[test]
+fn replicas_are_replaced_only_when_one_of_their_shard_is_healthy() {
+    let mut model = Model::new(30);
+    let replicas = model.state.map.shards[0].replicas;
+    model.down_machines = replicas.map(|replica| model.get_machine(replica)).into();
+    model.run_for(120);
+    assert!(model.state.map.joining_nodes.is_empty());
+    model.down_machines.pop_first();
+    model.run_for(20);
+    model.assert_repaired();
+}
+
+#[test]
+fn replacement_ends_when_the_replica_returns_before_its_successor_has_caught_up() {
+    let mut model = Model::new(30);
+    let before = model.state.map.clone();
+    model.down_machines.insert(model.get_machine(before.shards[0].replicas[0]));
+    while model.state.map.joining_nodes.is_empty() {
+        model.run_for(1);
+    }
+    model.down_machines.clear();
+    model.run_for(20);
+    assert_eq!(model.state.map.shards, before.shards);
+    assert!(model.state.map.nodes.keys().eq(before.nodes.keys()));
+}
+
+#[test]
 fn brief_outage_of_a_zone_and_any_outage_of_most_machines_move_no_node() {
     let mut model = Model::new(100);
     model.stop_zone(1);
