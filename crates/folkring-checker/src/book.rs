@@ -144,6 +144,13 @@ impl Book {
         self.member_offers.entry(member_id).or_default();
     }
 
+    /// Keeps only the closed offers, other than those that `is_reopened`, so that a snapshot can supply the others.
+    pub fn forget_open_offers(&mut self, is_reopened: impl Fn(u64) -> bool) {
+        self.offers.retain(|&offer_id, offer| offer.status != Status::Open && !is_reopened(offer_id));
+        self.member_offers.values_mut().for_each(Vec::clear);
+        (self.open_offers, self.has_whole_feed, self.has_snapshot) = Default::default();
+    }
+
     pub fn get_offer(&self, offer_id: u64) -> Option<&Offer> {
         self.offers.get(&offer_id)
     }

@@ -63,7 +63,7 @@ fn find_related_attempts(input: ReplayInput, revisions: &[u64]) -> Result<Vec<Un
     for block in input.recording.list_blocks(BlockKind::Attempt) {
         block.visit_events(|_, attempt: Attempt| {
             if is_cancel_all(&attempt) || keys.contains(&MatchKey::from_operation(&attempt.operation)) {
-                attempts.push(UnresolvedWrite { attempt, history_index: block.history_index });
+                attempts.push(UnresolvedWrite::new(attempt, block.history_index));
             }
         })?;
     }

@@ -10,6 +10,7 @@ use crate::Error;
 use crate::event::{FeedEvent, OfferState, Transaction};
 use crate::excerpt::expand_excerpt;
 use crate::format::BlockKind;
+use crate::generations::GenerationStart;
 use crate::history::Recording;
 use crate::partition::CHUNK_REVISION_COUNT;
 use crate::report::{Report, ViolationKind};
@@ -24,6 +25,7 @@ pub(crate) type ChunkDigests = BTreeMap<(u64, u64), u64>;
 pub(crate) struct ReferenceFeed<'a> {
     pub recording: &'a Recording<'a>,
     pub subscriber_key: SubscriberKey,
+    pub generation_starts: Vec<GenerationStart>,
 }
 
 impl ReferenceFeed<'_> {

@@ -19,6 +19,7 @@ pub mod event;
 mod excerpt;
 mod feed;
 mod format;
+mod generations;
 mod history;
 mod json_lines;
 mod partition;
@@ -38,6 +39,7 @@ use std::path::{Path, PathBuf};
 
 pub use excerpt::ReceivedFrame;
 pub use format::FORMAT_VERSION;
+pub use generations::find_generation_start;
 pub use report::{Counts, Report, Violation, ViolationKind};
 pub use summary::{Summary, merge_summaries};
 pub use writer::HistoryWriter;

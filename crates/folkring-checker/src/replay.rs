@@ -14,10 +14,13 @@ use crate::Error;
 use crate::book::{Book, Share};
 use crate::event::{Attempt, Commit, Operation, Partition, Read, Status, Transaction};
 use crate::feed::ReferenceFeed;
+use crate::generations::GenerationStart;
 use crate::history::{Location, Recording};
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
-use crate::requests::{AcknowledgedWrite, Requests, UnresolvedWrite, get_commit, is_cancel_all};
+use crate::requests::{
+    AcknowledgedWrite, Requests, UnresolvedWrite, get_commit, is_cancel_all, list_affected_offer_ids,
+};
 use crate::rules::{Failure, compute_effect, list_offer_ids, require};
 use crate::timeline::Timeline;
 
@@ -28,6 +31,8 @@ const MAX_THREAD_COUNT: usize = 8;
 pub(crate) struct ReplayInput<'a> {
     pub recording: &'a Recording<'a>,
     pub partition: Partition,
+    /// Whether `requests` has every write of the run.
+    pub has_all_requests: bool,
     pub feed: &'a ReferenceFeed<'a>,
     pub requests: &'a Requests,
     pub reads: &'a ReadIndex,
@@ -50,6 +55,7 @@ pub(crate) fn replay_feed(input: ReplayInput) -> Result<ReplayOutput, Error> {
     let replay_share = |thread_index| {
         let mut replay = Replay::new(input, Share { partition: input.partition, thread_index, thread_count });
         input.feed.visit_transactions(|transaction| replay.apply_transaction(transaction))?;
+        replay.start_generations_before(u64::MAX);
         replay.skip_revisions(u64::MAX);
         Ok(replay.output)
     };
@@ -89,6 +95,7 @@ struct Replay<'a> {
     initial_revision: Option<u64>,
     remaining_writes: Peekable<std::vec::IntoIter<&'a AcknowledgedWrite>>,
     remaining_reads: &'a [(u64, Location)],
+    remaining_generations: Peekable<std::slice::Iter<'a, GenerationStart>>,
     unresolved_indices: FxHashMap<MatchKey, Vec<usize>>,
     output: ReplayOutput,
 }
@@ -121,6 +128,7 @@ impl<'a> Replay<'a> {
             initial_revision: None,
             remaining_writes: writes.into_iter().peekable(),
             remaining_reads: &input.reads.reads,
+            remaining_generations: input.feed.generation_starts.iter().peekable(),
             unresolved_indices,
             output: ReplayOutput::default(),
         }
@@ -133,6 +141,7 @@ impl<'a> Replay<'a> {
             self.book.has_whole_feed = revision == 1;
             self.check_reads_at(revision - 1);
         }
+        self.start_generations_before(revision);
         self.skip_revisions(revision - 1);
         let mut is_acknowledged = false;
         while let Some(write) = self.remaining_writes.next_if(|write| write.revision == revision) {
@@ -152,6 +161,15 @@ impl<'a> Replay<'a> {
             self.book.apply_change(revision, state, &mut self.output.report);
         }
         self.check_reads_at(revision);
+    }
+
+    fn start_generations_before(&mut self, revision: u64) {
+        while let Some(start) = self.remaining_generations.next_if(|start| start.start_revision < revision) {
+            self.skip_revisions(start.start_revision - 1);
+            let reads = self.take_reads(start.start_revision);
+            start.check_snapshot(self.input, reads, &mut self.book, &mut self.output.report);
+            check_reads(self.input.recording, reads, &mut self.book, &mut self.output.report);
+        }
     }
 
     /// Reports the remaining writes and reads up to `last_revision`, which the recorded feed lacks.
@@ -278,8 +296,7 @@ impl<'a> Replay<'a> {
 }
 
 fn track_attempt(book: &mut Book, attempt: &Attempt) {
-    let result_offer_id = get_commit(attempt).and_then(|commit| Some(commit.offer.as_ref()?.offer_id));
-    list_offer_ids(&attempt.operation).chain(result_offer_id).for_each(|offer_id| book.track_offer(offer_id));
+    list_affected_offer_ids(attempt).for_each(|offer_id| book.track_offer(offer_id));
     if let Operation::CancelAll { member_id } = attempt.operation {
         book.track_member(member_id);
     }

@@ -4,12 +4,15 @@
 //! ones). A rejected or refused attempt is in neither list, so any effect of it is an unexplained
 //! transaction. Only a fixed-size entry of each attempt is kept in memory; bodies stay in the file.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 use crate::Error;
 use crate::event::{Attempt, Commit, Operation, Outcome, RequestKey};
 use crate::format::BlockKind;
+use crate::generations::GenerationStart;
 use crate::history::{Block, Location, Recording};
 use crate::report::{Report, ViolationKind};
 use crate::rules::list_offer_ids;
@@ -33,6 +36,14 @@ pub(crate) struct AcknowledgedWrite {
 pub(crate) struct UnresolvedWrite {
     pub attempt: Attempt,
     pub history_index: usize,
+    /// A request can cause one transaction in each log generation that it spans.
+    pub revisions: Range<u64>,
+}
+
+impl UnresolvedWrite {
+    pub fn new(attempt: Attempt, history_index: usize) -> Self {
+        Self { attempt, history_index, revisions: 0..u64::MAX }
+    }
 }
 
 #[derive(Default)]
@@ -50,8 +61,16 @@ struct AttemptSummary {
     has_unknown_effect: bool,
 }
 
+impl AttemptSummary {
+    /// Also returns the index of the attempt's history.
+    fn decode_attempt(&self, recording: &Recording) -> (Attempt, usize) {
+        (recording.decode_event(self.write.location), recording.get_history_index(self.write.location))
+    }
+}
+
 pub(crate) fn check_requests(
     recording: &Recording,
+    generation_starts: &[GenerationStart],
     timelines: &mut [Timeline],
     report: &mut Report,
 ) -> Result<Requests, Error> {
@@ -69,6 +88,7 @@ pub(crate) fn check_requests(
     let mut requests = Requests::default();
     for group in entries.chunk_by(|left, right| left.request_key == right.request_key) {
         report.counts.request_count += 1;
+        let first_index = requests.unresolved.len();
         match group {
             [entry] if entry.is_committed && !entry.has_unknown_effect => {
                 requests.acknowledged.push(entry.write)
@@ -77,6 +97,16 @@ pub(crate) fn check_requests(
                 check_group(recording, group, &mut requests, report);
             }
             _ => {}
+        }
+        let indexes = first_index..requests.unresolved.len();
+        for start in generation_starts {
+            let attempts = Vec::from_iter(group.iter().map(|entry| entry.decode_attempt(recording)));
+            for write in start.list_interrupted_writes(&attempts) {
+                requests.unresolved[indexes.clone()]
+                    .iter_mut()
+                    .for_each(|later| later.revisions.start = start.start_revision);
+                requests.unresolved.push(write);
+            }
         }
     }
     requests.acknowledged.par_sort_unstable_by_key(|write| (write.revision, write.location));
@@ -125,6 +155,12 @@ pub(crate) fn get_commit(attempt: &Attempt) -> Option<&Commit> {
     }
 }
 
+/// The offers that `attempt` names, or the one that it has posted.
+pub(crate) fn list_affected_offer_ids(attempt: &Attempt) -> impl Iterator<Item = u64> {
+    let commit = get_commit(attempt).filter(|_| matches!(attempt.operation, Operation::Post(_)));
+    list_offer_ids(&attempt.operation).chain(commit.and_then(|commit| Some(commit.offer.as_ref()?.offer_id)))
+}
+
 /// Checks the attempts of one request id.
 fn check_group(
     recording: &Recording,
@@ -132,9 +168,7 @@ fn check_group(
     requests: &mut Requests,
     report: &mut Report,
 ) {
-    let decode_entry = |entry: &AttemptSummary| -> (Attempt, usize) {
-        (recording.decode_event(entry.write.location), recording.get_history_index(entry.write.location))
-    };
+    let decode_entry = |entry: &AttemptSummary| entry.decode_attempt(recording);
     let Some(committed) = group.iter().find(|entry| entry.is_committed) else {
         let unresolved = find_unresolved_writes(group.iter().map(decode_entry).collect());
         report.counts.unresolved_count += u64::from(!unresolved.is_empty());
@@ -157,7 +191,7 @@ fn check_group(
     requests.acknowledged.push(write);
     if is_cancel_all(&original) {
         let attempt = Attempt { sent_at_us: write.sent_at_us, ..original };
-        requests.unresolved.push(UnresolvedWrite { attempt, history_index: original_history_index });
+        requests.unresolved.push(UnresolvedWrite::new(attempt, original_history_index));
     }
 }
 
@@ -183,6 +217,6 @@ fn find_unresolved_writes(attempts: Vec<(Attempt, usize)>) -> Vec<UnresolvedWrit
     unknown
         .into_iter()
         .filter(|(attempt, _)| !rejected_bodies.contains(&attempt.operation))
-        .map(|(attempt, history_index)| UnresolvedWrite { attempt, history_index })
+        .map(|(attempt, history_index)| UnresolvedWrite::new(attempt, history_index))
         .collect()
 }

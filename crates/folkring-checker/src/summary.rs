@@ -18,7 +18,7 @@ use crate::history::{History, Recording};
 use crate::reads::index_reads;
 use crate::replay::{ReplayInput, replay_feed};
 use crate::report::{Report, ViolationKind};
-use crate::requests::{check_requests, is_cancel_all};
+use crate::requests::{UnresolvedWrite, check_requests, is_cancel_all};
 use crate::subscribers::check_subscribers;
 use crate::timeline::Timeline;
 use crate::{Error, FORMAT_VERSION};
@@ -60,13 +60,22 @@ impl Summary {
         let mut report = Report::default();
         let mut timelines = vec![Timeline::default(); histories.len()];
         let feed = &check_subscribers(recording, &mut timelines, &mut report)?;
-        let requests = &check_requests(recording, &mut timelines, &mut report)?;
+        let requests = &check_requests(recording, &feed.generation_starts, &mut timelines, &mut report)?;
         let reads = &index_reads(recording, &mut timelines)?;
         timelines.iter_mut().for_each(|timeline| timeline.check_order(&mut report));
 
-        let input = ReplayInput { recording, partition, feed, requests, reads, timelines: &timelines };
-        let mut causes = collect_causes(input, &mut report)?;
         let has_all_writes = histories.iter().all(|history| history.header.has_all_writes);
+        let has_all_requests = has_all_writes && partition == Partition::WHOLE;
+        let input = ReplayInput {
+            recording,
+            partition,
+            has_all_requests,
+            feed,
+            requests,
+            reads,
+            timelines: &timelines,
+        };
+        let mut causes = collect_causes(input, &mut report)?;
         let mut chunk_digests = Vec::new();
         if partition == Partition::WHOLE {
             let causes = std::mem::take(&mut causes);
@@ -95,10 +104,10 @@ fn collect_causes(input: ReplayInput, report: &mut Report) -> Result<Causes, Err
     report.merge_report(output.report);
     let mut unresolved: BTreeMap<_, Vec<u64>> = BTreeMap::new();
     for (index, revision) in output.matches {
-        let attempt = &input.requests.unresolved[index].attempt;
+        let UnresolvedWrite { attempt, revisions, .. } = &input.requests.unresolved[index];
         // A cancel-all may cause several transactions, so each of its matches counts as a request of its own.
         let part = is_cancel_all(attempt).then_some(revision);
-        unresolved.entry((attempt.request_key, part)).or_default().push(revision);
+        unresolved.entry((attempt.request_key, revisions.end, part)).or_default().push(revision);
     }
     let mut causes = Causes::default();
     (causes.requested, causes.unresolved) = (output.requested_revisions, unresolved.into_values().collect());

@@ -3,6 +3,7 @@
 mod builder;
 mod excerpts;
 mod files;
+mod generations;
 mod initial_book;
 mod valid;
 mod violations;
