@@ -86,11 +86,12 @@ pub fn decode_offers(encoded: &[u8]) -> Result<Vec<Offer>, ConversionError> {
     Ok(offers)
 }
 
+#[inline]
 fn decode_flags(flags: u8) -> Result<OfferStatus, ConversionError> {
     decode_status(i32::from(flags & !HAS_TERMS_FLAG))
 }
 
-#[inline]
+#[inline(always)]
 fn read_terms(terms: &TermsColumns, index: usize, first_want_index: usize) -> Offer {
     let want_indexes = first_want_index..first_want_index + terms.want_counts[index] as usize;
     let read_want = |want_index: usize| Want {
@@ -102,7 +103,12 @@ fn read_terms(terms: &TermsColumns, index: usize, first_want_index: usize) -> Of
         member_id: MemberId(terms.member_ids[index]),
         give_good: Good(terms.give_goods[index]),
         quantity: terms.quantities[index],
-        wants: want_indexes.map(read_want).collect(),
+        // Collecting is several times slower than filling the inline buffer.
+        wants: if want_indexes.len() == 1 {
+            [read_want(first_want_index)].into()
+        } else {
+            want_indexes.map(read_want).collect()
+        },
         lot_size: terms.lot_sizes[index],
         minimum_fill: terms.minimum_fills[index],
         expires_at: Some(terms.expires_at_ms[index]).filter(|unix_ms| *unix_ms != 0),

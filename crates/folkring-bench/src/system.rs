@@ -34,7 +34,8 @@ pub trait System: Send + Sync + 'static {
         ClientCounters::default()
     }
 
-    /// Streams every change after `after_revision`. After an error the generator resumes from its position.
+    /// Streams every change after `after_revision`. After an error the generator resumes from its position,
+    /// unless the error is a [`NewGeneration`].
     fn follow_feed(&self, reader: Reader, after_revision: u64) -> BoxStream<'static, Result<FeedFrame>>;
 
     /// Streams the open offers at one revision, in at least one chunk. Without `minimum_revision` the read
@@ -54,6 +55,18 @@ pub trait System: Send + Sync + 'static {
         revision: Option<u64>,
     ) -> BoxStream<'static, Result<SnapshotChunk>> {
         self.read_snapshot(reader, revision)
+    }
+}
+
+/// The feed has ended for good, and the system's revisions continue after `start_revision`.
+#[derive(Clone, Copy, Debug)]
+pub struct NewGeneration {
+    pub start_revision: u64,
+}
+
+impl std::fmt::Display for NewGeneration {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "a new log generation starts after revision {}", self.start_revision)
     }
 }
 

@@ -145,22 +145,26 @@ fn decode_offer(offer: &v1::Offer) -> OfferState {
     OfferState { offer_id, version, filled_quantity, status, terms: Some(terms) }
 }
 
+#[inline(always)]
 fn convert_change(change: OfferChange) -> OfferState {
     let (offer_id, version, filled_quantity, status, terms) = match change {
         OfferChange::Progress { offer_id, version, filled_quantity, status } => {
             (offer_id, version, filled_quantity, status, None)
         }
         OfferChange::Whole(offer) => {
-            let wants = offer.wants.iter().map(|want| Want {
+            let convert_want = |want: &folkring_book::Want| Want {
                 good: want.good.0,
                 limit_give: want.limit_give,
                 limit_receive: want.limit_receive,
-            });
+            };
             let terms = Terms {
                 member_id: offer.member_id.0,
                 give_good: offer.give_good.0,
                 quantity: offer.quantity,
-                wants: wants.collect(),
+                wants: match &offer.wants[..] {
+                    [want] => [convert_want(want)].into(),
+                    wants => wants.iter().map(convert_want).collect(),
+                },
                 lot_size: offer.lot_size,
                 minimum_fill: offer.minimum_fill,
                 expires_at_ms: offer.expires_at.unwrap_or(0),

@@ -13,7 +13,8 @@ use anyhow::Result;
 use folkring_api::columns::Decoder;
 use folkring_api::v1;
 use folkring_checker::event::Partition;
-use folkring_client::{Client, ClientOptions};
+use folkring_checker::find_generation_start;
+use folkring_client::{Client, ClientOptions, Feed};
 use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
 use folkring_host::token::Role;
 use futures::future::try_join_all;
@@ -28,7 +29,9 @@ use self::link::ClientLink;
 pub use self::machines::ClusterMachines;
 use crate::clock::ms_to_us;
 use crate::options::RunOptions;
-use crate::system::{ClientCounters, FeedFrame, Link, Reader, ResponseSender, Sender, SnapshotChunk, System};
+use crate::system::{
+    ClientCounters, FeedFrame, Link, NewGeneration, Reader, ResponseSender, Sender, SnapshotChunk, System,
+};
 use crate::workload::Workload;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(3 * 24 * 60 * 60);
@@ -154,6 +157,17 @@ impl ClusterSystem {
     }
 }
 
+async fn receive_frame(client: &Client, feed: &mut Feed) -> Result<v1::FeedFrame> {
+    let frame = feed.next_frame().await;
+    if frame.as_ref().is_err_and(|error| error.reason == v1::Reason::RevisionExpired)
+        && let Some(position) = feed.position()
+        && let Some(start_revision) = find_generation_start(position, client.get_revision().await?)
+    {
+        anyhow::bail!(NewGeneration { start_revision });
+    }
+    Ok(frame?)
+}
+
 impl System for ClusterSystem {
     fn get_endpoint_count(&self) -> usize {
         self.clients.options.endpoints.len()
@@ -197,8 +211,13 @@ impl System for ClusterSystem {
         let (client, mut decoder) =
             (self.get_fleet_client(reader), reader.needs_offers.then(Decoder::default));
         let call = async move {
-            let feed = client.await?.follow_feed(Some(after_revision));
-            let frames = stream::unfold(feed, |mut feed| async { Some((feed.next_frame().await, feed)) });
+            let client = client.await?;
+            let frames = stream::unfold(
+                (client.follow_feed(Some(after_revision)), client),
+                |(mut feed, client)| async {
+                    Some((receive_frame(&client, &mut feed).await, (feed, client)))
+                },
+            );
             anyhow::Ok(frames.map(move |frame| {
                 let v1::FeedFrame { after_revision, last_revision, change_count, columns, .. } = frame?;
                 Ok(FeedFrame {

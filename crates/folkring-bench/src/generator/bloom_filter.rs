@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Gives about 1% of false positives.
 const KEYS_PER_WORD: u64 = 4;
 const MAX_WORD_COUNT: u64 = 1 << 23;
+/// The pages of this many words fit in the first-level TLB.
+pub(crate) const PREFETCH_LENGTH: usize = 32;
 
 pub(crate) struct BloomFilter(Vec<AtomicU64>);
 
@@ -34,8 +36,10 @@ impl BloomFilter {
         word.load(Ordering::Acquire) & mask == mask
     }
 
-    /// Loads the words of `keys` in a loop without branches, so that their cache misses overlap.
+    /// Loads the words of up to `PREFETCH_LENGTH` keys. The hashing precedes the loads, so that their cache misses overlap.
     pub fn prefetch_keys(&self, keys: impl Iterator<Item = u64>) {
-        std::hint::black_box(keys.fold(0, |sum, key| sum ^ self.locate_bits(key).0.load(Ordering::Relaxed)));
+        let mut words = [&self.0[0]; PREFETCH_LENGTH];
+        words.iter_mut().zip(keys).for_each(|(word, key)| *word = self.locate_bits(key).0);
+        std::hint::black_box(words.iter().fold(0, |sum, word| sum ^ word.load(Ordering::Relaxed)));
     }
 }

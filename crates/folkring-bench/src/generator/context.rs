@@ -76,6 +76,13 @@ impl Context {
         self.own_posts.as_ref().is_none_or(|posts| posts.may_contain(get_post_key(terms)))
     }
 
+    /// Makes [`Self::may_have_posted`] faster for `terms`.
+    pub fn prefetch_posts<'a>(&self, terms: impl Iterator<Item = &'a Terms>) {
+        if let Some(posts) = &self.own_posts {
+            posts.prefetch_keys(terms.map(get_post_key));
+        }
+    }
+
     /// The hot ranks that a worker keeps occupied.
     pub fn list_owned_ranks(&self, worker_index: usize) -> impl DoubleEndedIterator<Item = u32> + use<> {
         (worker_index as u32..self.market.hot_rank_count()).step_by(self.worker_count)

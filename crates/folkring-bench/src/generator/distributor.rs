@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use folkring_checker::event::OfferState;
 
-use super::bloom_filter::BloomFilter;
+use super::bloom_filter::{BloomFilter, PREFETCH_LENGTH};
 use super::market::Change;
 use super::{ChangeBatch, Context};
 
@@ -33,9 +33,18 @@ impl ChangeDistributor {
         Self { context, hot_offer_ids, worker_changes, entry_count: 0 }
     }
 
-    /// Makes [`Self::add_entry`] faster for `offers`.
-    pub fn prefetch_entries(&self, offers: &[OfferState]) {
-        self.hot_offer_ids.prefetch_keys(offers.iter().map(|offer| offer.offer_id));
+    /// Adds the entries of a feed frame. Returns for each whether a request of this generator may name or have posted it.
+    pub fn add_frame(&mut self, offers: &[OfferState]) -> Vec<bool> {
+        let mut may_be_named = Vec::with_capacity(offers.len());
+        for offers in offers.chunks(PREFETCH_LENGTH) {
+            self.hot_offer_ids.prefetch_keys(offers.iter().map(|offer| offer.offer_id));
+            self.context.prefetch_posts(offers.iter().filter_map(|offer| offer.terms.as_ref()));
+            may_be_named.extend(offers.iter().map(|offer| {
+                self.add_entry(offer)
+                    || offer.terms.as_ref().is_some_and(|terms| self.context.may_have_posted(terms))
+            }));
+        }
+        may_be_named
     }
 
     /// Returns whether a worker of this generator may retain the offer.

@@ -45,6 +45,9 @@ use crate::workload::Workload;
 /// One worker thread is started for each of these base and peak request rates.
 const BASE_REQUESTS_PER_WORKER_S: f64 = 45_000.0;
 const PEAK_REQUESTS_PER_WORKER_S: f64 = 80_000.0;
+/// The feed of this many requests of other generators costs a worker as much as `BASE_REQUESTS_PER_WORKER_S`.
+const FOREIGN_REQUESTS_PER_WORKER_S: f64 = 2_500_000.0;
+const MIN_FREE_SHARE: f64 = 0.25;
 /// A client's message costs the generator as much as this many requests.
 const REQUESTS_PER_MESSAGE: f64 = 5.0;
 /// A larger machine often runs the servers too.
@@ -182,8 +185,12 @@ fn choose_worker_count(workload: &Workload, options: &RunOptions, system: &dyn S
         if system.has_client_per_sender() { messages_per_s * REQUESTS_PER_MESSAGE } else { 0.0 };
     let base_rate = (workload.get_requests_per_s() + message_cost) / options.generator_count as f64;
     let peak_rate = (workload.find_peak_requests_per_s() + message_cost) / options.generator_count as f64;
+    // Each worker also applies the changes of hot offers that the other generators cause.
+    let foreign_rate = workload.get_requests_per_s() * (1.0 - 1.0 / options.generator_count as f64);
+    let free_share = (1.0 - foreign_rate / FOREIGN_REQUESTS_PER_WORKER_S).max(MIN_FREE_SHARE);
     let required_count =
-        (base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S).ceil();
+        ((base_rate / BASE_REQUESTS_PER_WORKER_S).max(peak_rate / PEAK_REQUESTS_PER_WORKER_S) / free_share)
+            .ceil();
     // On a large machine a worker shares one core with its link thread, and the workers may use half of the cores.
     let half_count = if count_cores() > MAX_SMALL_MACHINE_CORE_COUNT { count_cores() / 2 } else { 0 };
     let max_count = count_cores().div_ceil(3).max(half_count - half_count % endpoint_count.max(1));

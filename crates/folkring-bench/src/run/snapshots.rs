@@ -65,17 +65,22 @@ pub(super) async fn download_snapshot(
     }
 }
 
-/// Records the chunks of a linearizable snapshot. Create it before the snapshot is requested.
+/// Records the chunks of a snapshot. Create it before the snapshot is requested.
 pub(super) struct SnapshotRecorder<'a> {
     history: &'a mut History,
     clock: &'a Clock,
     sent_at_us: u64,
     attempt_index: u64,
+    is_linearizable: bool,
 }
 
 impl<'a> SnapshotRecorder<'a> {
     pub fn new(history: &'a mut History, clock: &'a Clock) -> Self {
-        Self { history, clock, sent_at_us: clock.get_time_us(), attempt_index: 0 }
+        Self { history, clock, sent_at_us: clock.get_time_us(), attempt_index: 0, is_linearizable: true }
+    }
+
+    pub fn for_past_revision(history: &'a mut History, clock: &'a Clock) -> Self {
+        Self { is_linearizable: false, ..Self::new(history, clock) }
     }
 
     pub fn record_event(&mut self, event: SnapshotEvent) {
@@ -95,7 +100,7 @@ impl<'a> SnapshotRecorder<'a> {
             sent_at_us: self.sent_at_us,
             received_at_us: self.clock.get_time_us(),
             revision,
-            is_linearizable: true,
+            is_linearizable: self.is_linearizable,
             offers,
             missing_offer_ids: Vec::new(),
             snapshot: Some(SnapshotPage { snapshot_id: self.sent_at_us + self.attempt_index, is_last }),

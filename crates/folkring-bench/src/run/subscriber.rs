@@ -13,14 +13,14 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use super::lag::LagMeter;
-use super::snapshots::{SnapshotRequest, download_snapshot};
+use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
 use super::workers::ChangeSender;
 use crate::clock::{ms_to_us, seconds_to_us};
 use crate::generator::Context;
 use crate::history_file::History;
 use crate::measurements::{Measurements, Series};
 use crate::schedule::{Schedule, ScheduledEvent};
-use crate::system::{FeedFrame, Reader, System};
+use crate::system::{FeedFrame, NewGeneration, Reader, System};
 use crate::workload::EventKind;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -151,6 +151,9 @@ impl Subscriber {
                     failure => {
                         if let Some(Err(error)) = failure {
                             *self.feeds.last_error.lock() = format!("{error:#}");
+                            if let Some(&NewGeneration { start_revision }) = error.downcast_ref() {
+                                self.enter_generation(start_revision).await;
+                            }
                         }
                         frames = self.resubscribe().await;
                     }
@@ -186,6 +189,39 @@ impl Subscriber {
             self.set_position(revision);
         }
         self.feeds.system.follow_feed(self.reader, self.revision)
+    }
+
+    /// After a failure the position stays, so the feed reports the new generation again.
+    async fn enter_generation(&mut self, start_revision: u64) {
+        let revision = match self.workers {
+            Some(_) => self.replace_replicas(start_revision).await,
+            None => self.download_book(&mut futures::stream::empty().boxed()).await,
+        };
+        revision.into_iter().for_each(|revision| self.set_position(revision));
+    }
+
+    /// Gives the workers the book at `revision`, and records the offers that this generator's check needs.
+    async fn replace_replicas(&mut self, revision: u64) -> Option<u64> {
+        let (workers, Feeds { context, system, partition, .. }) = (self.workers.as_mut()?, &*self.feeds);
+        let mut recorder = SnapshotRecorder::for_past_revision(&mut self.history, &context.clock);
+        let request = SnapshotRequest::Part { partition: Partition::WHOLE, revision: Some(revision) };
+        workers.clear_replicas();
+        let download = download_snapshot(&**system, self.reader, request, |mut event| {
+            match &mut event {
+                SnapshotEvent::Chunk(chunk) => {
+                    chunk.offers.retain(|offer| {
+                        workers.distributor.add_entry(offer) || partition.contains_offer(offer.offer_id)
+                    });
+                    workers.send_changes(revision, true);
+                }
+                SnapshotEvent::Restart => workers.clear_replicas(),
+            }
+            recorder.record_event(event);
+        });
+        download.await.inspect_err(|error| *self.feeds.last_error.lock() = format!("{error:#}")).ok()?;
+        recorder.finish(revision);
+        self.feeds.forwarded_revision.store(revision, Ordering::Release);
+        Some(revision)
     }
 
     /// Downloads a snapshot and returns its revision. Like the client library, the fleet receives `frames`
@@ -304,12 +340,9 @@ impl Subscriber {
         let subscriber_id = self.get_subscriber_id();
         let Some(workers) = &mut self.workers else { return };
         let FeedFrame { after_revision, last_revision, ref offers } = *frame;
-        workers.distributor.prefetch_entries(offers);
+        let mut may_be_named = workers.distributor.add_frame(offers).into_iter();
         let frame = ReceivedFrame { subscriber_id, received_at_us, after_revision, last_revision, offers };
-        let excerpts = frame.extract_excerpts(self.feeds.partition, |offer| {
-            workers.distributor.add_entry(offer)
-                || offer.terms.as_ref().is_some_and(|terms| self.feeds.context.may_have_posted(terms))
-        });
+        let excerpts = frame.extract_excerpts(self.feeds.partition, |_| may_be_named.next() == Some(true));
         workers.send_changes(last_revision, false);
         self.feeds.forwarded_revision.store(last_revision, Ordering::Release);
         excerpts.into_iter().for_each(|excerpt| self.history.record_feed_event(&FeedEvent::Excerpt(excerpt)));

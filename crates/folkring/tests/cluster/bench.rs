@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::support::{build_command, start_cluster};
 
-const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/workloads/hot-herd.toml");
+pub const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/workloads/hot-herd.toml");
 
 /// Runs a small workload and returns its report, whose history must pass the check.
 #[track_caller]

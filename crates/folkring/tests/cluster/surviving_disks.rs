@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_host::status::NodeStatus;
 use folkring_protocol::MachineId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -20,34 +22,22 @@ fn commit_write(api: &Api, path: &str, body: &Value) -> Value {
     }
 }
 
-#[test]
-fn keeps_acknowledged_writes_that_no_sequencer_has() {
-    let cluster = start_cluster();
-    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory());
-    let status = wait_until_healthy(directory);
-    let nodes = status
-        .machines
-        .iter()
-        .flat_map(|machine| machine.nodes.iter().map(|node| (machine.machine_id, node)));
+/// Returns the sequencers with their machine ids, the leader last.
+fn list_sequencers(directory: &ClusterDirectory) -> Vec<(u32, NodeStatus)> {
+    let machines = wait_until_healthy(directory).machines.into_iter();
+    let nodes =
+        machines.flat_map(|machine| machine.nodes.into_iter().map(move |node| (machine.machine_id, node)));
     let mut sequencers: Vec<_> = nodes.filter(|(_, node)| node.role == "sequencer").collect();
     sequencers.sort_by_key(|(_, node)| node.is_leader);
-    let pause_process = |pid: u32| kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
+    sequencers
+}
 
-    pause_process(sequencers[0].1.pid.unwrap());
-    let mut writes = Vec::new();
-    for _ in 0..10 {
-        let offers = [(0, 2), (1, 0), (2, 1)].map(|(give_good, good)| {
-            let wants = json!([{ "good": good, "limit_give": 1, "limit_receive": 1 }]);
-            let post = create_post(json!({ "give_good": give_good, "wants": wants }));
-            let offer = commit_write(&api, "/v1/offers", &post)["offer"].take();
-            writes.push(("/v1/offers", post, "offer", offer.clone()));
-            offer
-        });
-        let proposal = create_proposal(&offers, 3);
-        let receipt = commit_write(&api, "/v1/proposals", &proposal)["receipt"].take();
-        writes.push(("/v1/proposals", proposal, "receipt", receipt));
-    }
-    let last_revision = parse_u64(&writes.last().unwrap().3["revision"]);
+fn pause_process(pid: u32) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
+}
+
+/// Deletes the logs of all `sequencers` but the first, and accepts the surviving disks.
+fn recover_without_logs(directory: &ClusterDirectory, sequencers: &[(u32, NodeStatus)]) {
     for (machine_id, node) in &sequencers[1..] {
         pause_process(node.pid.unwrap());
         let path = directory
@@ -63,6 +53,29 @@ fn keeps_acknowledged_writes_that_no_sequencer_has() {
         let result = run_command(directory, "cluster accept-surviving-disks --confirm");
         result.inspect_err(|message| eprint!("{message}")).is_ok()
     });
+}
+
+#[test]
+fn keeps_acknowledged_writes_that_no_sequencer_has() {
+    let cluster = start_cluster();
+    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory());
+    let sequencers = list_sequencers(directory);
+    pause_process(sequencers[0].1.pid.unwrap());
+    let mut writes = Vec::new();
+    for _ in 0..10 {
+        let offers = [(0, 2), (1, 0), (2, 1)].map(|(give_good, good)| {
+            let wants = json!([{ "good": good, "limit_give": 1, "limit_receive": 1 }]);
+            let post = create_post(json!({ "give_good": give_good, "wants": wants }));
+            let offer = commit_write(&api, "/v1/offers", &post)["offer"].take();
+            writes.push(("/v1/offers", post, "offer", offer.clone()));
+            offer
+        });
+        let proposal = create_proposal(&offers, 3);
+        let receipt = commit_write(&api, "/v1/proposals", &proposal)["receipt"].take();
+        writes.push(("/v1/proposals", proposal, "receipt", receipt));
+    }
+    let last_revision = parse_u64(&writes.last().unwrap().3["revision"]);
+    recover_without_logs(directory, &sequencers);
     let post = create_post(json!({}));
     let offer = commit_write(&api, "/v1/offers", &post)["offer"].take();
     assert!(parse_u64(&offer["version"]) > last_revision, "{offer} reuses a revision");
@@ -83,4 +96,27 @@ fn keeps_acknowledged_writes_that_no_sequencer_has() {
         assert_eq!(api.get("/v1/changes?after_revision=1").body["reason"], "REVISION_EXPIRED");
     }
     assert_no_panic(directory.path());
+}
+
+#[test]
+fn bench_verifies_the_writes_of_a_new_log_generation() {
+    let cluster = start_cluster();
+    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory());
+    let sequencers = list_sequencers(directory);
+    pause_process(sequencers[0].1.pid.unwrap());
+    let mut command = build_command(
+        "bench --json --quiet --exclusive --scale 0.003 --warmup-s 0 --duration-s 15 --feed-count 3",
+    );
+    command.arg(crate::bench::WORKLOAD).arg("--directory").arg(directory.path());
+    let output = std::thread::scope(|scope| {
+        let bench = scope.spawn(|| command.output().unwrap());
+        wait_until(|| api.get("/v1/receipts?page_size=1").body["receipts"][0].is_object());
+        recover_without_logs(directory, &sequencers);
+        bench.join().unwrap()
+    });
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let check = &report["check"];
+    assert_eq!(check["violation_count"], 0, "{check}");
+    // The initial book, the first book of the new generation and the final book all equal the replayed feed.
+    assert_eq!(check["counts"]["snapshot_count"], 3, "{check}");
 }
