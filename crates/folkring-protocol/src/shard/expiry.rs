@@ -66,8 +66,10 @@ impl RateLimiter {
         let insert_count = state.offers.expiry_insert_count();
         let new_count =
             insert_count.saturating_sub(std::mem::replace(&mut self.expiry_insert_count, insert_count));
-        self.available_count += (elapsed.as_secs_f64() * rate as f64) as usize + new_count as usize;
-        self.available_count = self.available_count.min(MAX_OUTSTANDING_OFFER_COUNT);
+        // All shards begin a mass expiry at the same instant, so each stores the tokens of at most one check.
+        let (elapsed_s, tick_s) = (elapsed.as_secs_f64(), context.settings.shard_tick().as_secs_f64());
+        let stored_count = (self.available_count as f64 + elapsed_s * rate as f64).min(tick_s * rate as f64);
+        self.available_count = (stored_count + new_count as f64 * (tick_s / elapsed_s).min(1.0)) as usize;
     }
 }
 

@@ -205,6 +205,13 @@ impl Cluster {
         self.received.remove(self.received.iter().position(is_reply).unwrap()).1
     }
 
+    pub fn finish_archive_reads(&mut self, replica: NodeId) {
+        let is_read = |(lane, _): &(DiskLane, DiskJob)| matches!(lane, DiskLane::ArchiveRead(_));
+        while self.stalled_lane.is_none() && self.processes[&replica].jobs.iter().any(is_read) {
+            self.run_process(replica);
+        }
+    }
+
     fn run_step(&mut self) {
         self.now_ms += STEP_MS;
         self.generator.log_time += STEP_MS;

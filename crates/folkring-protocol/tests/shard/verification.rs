@@ -41,11 +41,15 @@ impl Cluster {
 
     /// Repeats each check while it waits for the disk.
     pub fn validate_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
-        let max_attempt_count = if self.archive.is_none() { 10 } else { 30 + checks.len() };
-        (0..max_attempt_count)
-            .map(|_| self.send_checks(replica, checks))
+        (0..10)
+            .map(|_| {
+                if self.archive.is_some() {
+                    self.finish_archive_reads(replica);
+                }
+                self.send_checks(replica, checks)
+            })
             .find(|answers| answers.as_ref().is_none_or(|answers| !answers.contains(&Answer::Loading)))
-            .expect("a check is still loading after max_attempt_count attempts")
+            .expect("a check is still loading after 10 attempts")
     }
 
     pub fn query_replica(&mut self, replica: NodeId, revision: Revision, query: ShardQuery) -> ShardReply {

@@ -18,9 +18,9 @@ const POST_BATCH_SIZE: usize = 200;
 /// The offers in the notices of each replica.
 type NoticeCounts = Rc<RefCell<BTreeMap<NodeId, usize>>>;
 
-/// Returns a cluster of one shard at the instant at which `offer_count` offers expire. Each notice has `fate`.
-fn start_mass_expiry(offer_count: usize, fate: MessageFate) -> (Fixture, NoticeCounts) {
-    let mut fixture = Fixture::new(SimulationConfig::new(0, 3, 1));
+/// Returns a cluster at the instant at which `offer_count` offers expire. Each notice has `fate`.
+fn start_mass_expiry(shard_count: usize, offer_count: usize, fate: MessageFate) -> (Fixture, NoticeCounts) {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 3, shard_count));
     let expiry_time: Microseconds = fixture.cluster.now + 20 * SECOND;
     for _ in 0..offer_count / POST_BATCH_SIZE {
         let delay = expiry_time - fixture.cluster.now;
@@ -47,7 +47,7 @@ fn count_expiring_offers(fixture: &Fixture) -> usize {
 
 #[test]
 fn mass_expiry_is_paced_and_reported_once_and_delays_no_other_expiry() {
-    let (mut fixture, notice_counts) = start_mass_expiry(OFFER_COUNT, MessageFate::Deliver);
+    let (mut fixture, notice_counts) = start_mass_expiry(1, OFFER_COUNT, MessageFate::Deliver);
     let offer = post_expiring_offer(&mut fixture, 200);
     fixture.run_for(500 * MILLISECOND);
     assert_eq!(get_offer_status(&fixture, &offer), OfferStatus::Expired);
@@ -60,8 +60,17 @@ fn mass_expiry_is_paced_and_reported_once_and_delays_no_other_expiry() {
 }
 
 #[test]
+fn mass_expiry_on_many_shards_begins_without_a_burst() {
+    let (mut fixture, notice_counts) = start_mass_expiry(8, 16_000, MessageFate::Deliver);
+    fixture.run_for(200 * MILLISECOND);
+    // Each shard reports 4,000 offers per second, and has stored the tokens of 100 ms.
+    let counts = notice_counts.take();
+    assert!(counts.values().max().is_some_and(|&count| count <= 1_200), "{counts:?}");
+}
+
+#[test]
 fn notices_nearly_stop_while_no_offer_closes_and_resume_without_the_first_replica() {
-    let (mut fixture, notice_counts) = start_mass_expiry(10_000, MessageFate::Drop);
+    let (mut fixture, notice_counts) = start_mass_expiry(1, 10_000, MessageFate::Drop);
     fixture.run_for(2 * SECOND);
     notice_counts.take();
     fixture.run_for(SECOND);
