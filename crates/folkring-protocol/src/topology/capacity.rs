@@ -9,7 +9,6 @@
 
 use super::compute_voter_count;
 use super::costs::{Costs, PEAK_FACTOR};
-use super::storage_links::plan_storage_relays;
 use crate::ClusterMap;
 use crate::map::{Load, Plan, REPLICA_COUNT};
 
@@ -118,7 +117,7 @@ impl Model {
             + costs.build_storage().sum_utilization(group_count) * ZONE_COUNT as f64
             + proxy.sum_utilization(proxy_count);
         let commit_cores = (2.0 * commit_utilization / overcommit).ceil() as usize;
-        let mut storage_relay_levels = plan_storage_relays(plan.load, group_count, serial_budget);
+        let mut storage_relay_levels = costs.plan_storage_relays(group_count, serial_budget);
         let dedicated_count =
             voter_count + count_relays(&storage_relay_levels) + group_count * ZONE_COUNT + proxy_count;
         let shared_count = (commit_cores.div_ceil(core_count))

@@ -17,6 +17,8 @@ const MAX_PACKETS_PER_S: f64 = 3_500.0;
 const CPU_S_PER_PACKET: f64 = 100e-6;
 const CPU_S_PER_MEGABYTE: f64 = 6e-3;
 const LOG_MEGABYTES_PER_S: f64 = 2.0;
+/// The projections of the log for proxies and for gateways.
+const CACHE_MEGABYTES_PER_S: f64 = 1.2;
 const FEED_MEGABYTES_PER_S: f64 = 1.1;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
@@ -145,14 +147,14 @@ impl Costs {
     pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
         Job {
             repeated: self.compute_tick_work(2)
-                + self.compute_stream_work(LOG_MEGABYTES_PER_S, FOLLOWING_LOAD),
+                + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD),
             divided: self.compute_tick_work(2 * write_gateway_count) + self.compute_data_work(9.6, 0.11),
         }
     }
 
-    /// The storage machines of one zone. A sync counts as four packets.
+    /// The storage machines of one zone. A sync counts as four packets, and the replicas' wakeups as seven.
     pub fn build_storage(&self) -> Job {
-        Job { repeated: self.compute_tick_work(7), divided: self.compute_data_work(5.0, 0.27) }
+        Job { repeated: self.compute_tick_work(14), divided: self.compute_data_work(5.0, 0.27) }
     }
 
     pub fn build_sequencer(&self, proxy_count: usize, group_count: usize) -> Job {
@@ -163,9 +165,28 @@ impl Costs {
         }
     }
 
+    /// The fewest storage relays of one zone, by level, with which no source of slices exceeds `budget`.
+    pub fn plan_storage_relays(&self, group_count: usize, budget: f64) -> Vec<usize> {
+        // Half of the log's bytes are traders' writes. The others are loops, each of which has about six slots.
+        let share = 1.0 / group_count as f64;
+        let slice_megabytes_per_s = LOG_MEGABYTES_PER_S / 2.0 * (share + 1.0 - (1.0 - share).powi(6));
+        let log = self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0);
+        let relay = log
+            + self.compute_stream_work(slice_megabytes_per_s, 0.0) * group_count as f64
+            + self.compute_stream_work(CACHE_MEGABYTES_PER_S, 0.0);
+        // A follower also forwards the log, and writing it to disk costs about as much.
+        if group_count == 1 || (relay + log * 2.0).get_utilization() <= budget {
+            Vec::new()
+        } else if group_count == 2 || relay.get_utilization() <= budget {
+            vec![1]
+        } else {
+            vec![1, 2]
+        }
+    }
+
     /// The children that a zone relay and a feed relay with `budget` can serve.
     pub fn compute_fan_outs(&self, budget: f64) -> [usize; 2] {
-        [LOG_MEGABYTES_PER_S, FEED_MEGABYTES_PER_S].map(|megabytes_per_s| {
+        [CACHE_MEGABYTES_PER_S, FEED_MEGABYTES_PER_S].map(|megabytes_per_s| {
             let stream_count = budget / self.compute_stream_work(megabytes_per_s, 0.0).get_utilization();
             (stream_count as usize).saturating_sub(1).max(2)
         })

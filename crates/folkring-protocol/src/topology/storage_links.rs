@@ -3,33 +3,13 @@
 //! A loop touches about six shards, so the slices of many storage groups together have three times the log's bytes. If a
 //! follower cannot send that much, *storage relays* cut them. See `journal/leader-roofline.md`.
 
-use super::costs::PEAK_FACTOR;
 use super::links::{SPARE_RANK, get_spec, list_serving_nodes};
 use super::parents::{ParentLists, compute_distance};
-use crate::map::{Load, LogSource, REPLICA_COUNT, SlotSet};
+use crate::map::{LogSource, REPLICA_COUNT, SlotSet};
 use crate::{ClusterMap, NodeId, Role};
 
 /// With more storage machines, followers send the slices, which costs a hop and saves the leader's packets.
 const MAX_LEADER_FED_MACHINE_COUNT: usize = REPLICA_COUNT;
-
-/// The fewest storage relays of one zone, by level, with which no source of slices exceeds `budget`, which is in cores.
-pub(super) fn plan_storage_relays(load: Load, group_count: usize, budget: f64) -> Vec<usize> {
-    /// The copies of the log of scale 1 that one core can receive and send, which are 100 MB/s.
-    const COPIES_PER_CORE: f64 = 50.0;
-    let max_copy_count = COPIES_PER_CORE * budget / (load.get_request_scale() * PEAK_FACTOR);
-    // Half of the log's bytes are traders' writes. The others are loops, each of which has about six slots.
-    let groups_per_loop = group_count as f64 * (1.0 - (1.0 - 1.0 / group_count as f64).powi(6));
-    // A source receives the log, and sends the slices and the proxies' projection.
-    let copy_count = 1.0 + (1.0 + groups_per_loop) / 2.0 + 0.6;
-    // A follower also forwards the log, and writing it to disk costs about as much.
-    if group_count == 1 || copy_count + 2.0 <= max_copy_count {
-        Vec::new()
-    } else if group_count == 2 || copy_count <= max_copy_count {
-        vec![1]
-    } else {
-        vec![1, 2]
-    }
-}
 
 /// `storage_levels` has the storage relays that serve, by level from the top.
 pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<NodeId>]) {

@@ -65,7 +65,10 @@ fn gateways_resend_nothing_during_an_election() {
 
 #[test]
 fn failed_follower_with_several_subscribers_does_not_depose_the_leader() {
-    let mut run = BudgetRun::new(450, 0.02);
+    // For a higher load, a storage relay would be the follower's only subscriber.
+    let mut config = BudgetRun::build_config(450);
+    config.topology.plan.load = folkring_protocol::map::Load::from_scale(3);
+    let mut run = BudgetRun::from_simulation(folkring_sim::Simulation::new(config), 0.02);
     let (map, leader) = (run.simulation.cluster.map.clone(), run.simulation.cluster.find_leader().unwrap());
     let subscribers =
         map.nodes.values().filter(|spec| spec.log_sources.first() == Some(&LogSource::Follower(1)));

@@ -1,10 +1,14 @@
 //! A cluster whose zones subscribe to followers, and whose machine logs receive slices.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use folkring_protocol::admin::AdminCommand;
+use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::ReadRequest;
 use folkring_protocol::stream::PublisherMessage;
 use folkring_protocol::{Message, Role, ShardId};
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use crate::fixture::{Fixture, carries_log, run_configured_scenario};
 
@@ -124,4 +128,34 @@ fn assert_slot_moves_without_disk_reads(configure: fn(&mut SimulationConfig)) {
         fixture.assert_loop_cleared_once();
         assert_writes_are_prompt(fixture);
     });
+}
+
+#[test]
+fn stalled_follower_of_the_single_chain_adds_little_to_the_bytes_that_the_leader_sends() {
+    let mut config = BudgetRun::build_config(30);
+    config.settings.single_chain_bytes_per_s = 0;
+    // As at scale 15, the budget is a quarter of the log's rate.
+    config.settings.catch_up_bytes_per_s = 100_000;
+    let mut run = BudgetRun::from_simulation(Simulation::new(config), 0.25);
+    let (leader, sent_bytes) = (run.simulation.cluster.find_leader().unwrap(), Rc::new(Cell::new(0)));
+    let counter = sent_bytes.clone();
+    run.simulation.cluster.network.set_filter(move |envelope| {
+        if envelope.from == leader && matches!(envelope.message, Message::Sequencer(_)) {
+            counter.set(counter.get() + encode_value(&envelope.message).len());
+        }
+        MessageFate::Deliver
+    });
+    run.measure_traffic(SECOND);
+    let usual_bytes = sent_bytes.take() as f64;
+    let followers =
+        run.simulation.cluster.list_nodes(Role::Sequencer).into_iter().filter(|&node_id| node_id != leader);
+    for follower in followers {
+        for (is_paused, duration) in [(true, 200 * MILLISECOND), (false, 800 * MILLISECOND)] {
+            run.simulation.cluster.set_paused(follower, is_paused);
+            let report = run.measure_traffic(duration);
+            assert!(*report.latencies.last().unwrap() < 200 * MILLISECOND, "{report}");
+        }
+        let copy_count = sent_bytes.take() as f64 / usual_bytes;
+        assert!(copy_count < 1.5, "the leader sent {copy_count} copies when {follower} stalled");
+    }
 }
