@@ -153,7 +153,7 @@ impl Settings {
         Self {
             health_interval_ms: 1_000,
             health_timeout_ms: 4_000,
-            single_chain_bytes_per_s: 13 << 20,
+            single_chain_bytes_per_s: 9 << 20,
             min_in_flight_requests: 256,
             catch_up_bytes_per_s: 8 << 20,
             stream_buffer_bytes: 128 << 20,

@@ -26,7 +26,7 @@ const WRITE_PATH_JOBS: [&str; 5] = ["sequencer", "machine log", "proxy", "standb
 #[test]
 fn write_path_follows_the_load_and_not_the_number_of_machines() {
     for machine_count in [70, 100, 300, 650] {
-        assert_eq!(count_jobs(&plan_scale(machine_count, 1, 1), WRITE_PATH_JOBS), [5, 3, 3, 3, 18]);
+        assert_eq!(count_jobs(&plan_scale(machine_count, 1, 1), WRITE_PATH_JOBS), [5, 6, 3, 3, 18]);
     }
     let [_, storage_count, proxy_count, _, gateway_count] =
         count_jobs(&plan_scale(650, 1, 10), WRITE_PATH_JOBS);

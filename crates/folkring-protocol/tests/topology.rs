@@ -84,7 +84,10 @@ fn fan_out_does_not_grow_with_the_cluster() {
             subscribers.iter().filter(|(source, _)| !source.starts_with("Relay")).map(|(_, &count)| count);
         let direct_count =
             if machine_count < 50 { sequencer_counts.max().unwrap() } else { sequencer_counts.sum() };
-        assert!(direct_count <= 9 && subscribers["Leader"] <= 3, "{machine_count} machines: {subscribers:?}");
+        assert!(
+            direct_count <= 9 && subscribers.get("Leader").is_none_or(|&count| count <= 3),
+            "{machine_count} machines: {subscribers:?}"
+        );
         assert!(
             subscribers.values().chain(submitters.values()).all(|&count| count <= 18),
             "{machine_count} machines"

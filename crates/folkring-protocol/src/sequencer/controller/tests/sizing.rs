@@ -165,7 +165,7 @@ fn filling_disks_take_no_spare_machine_unless_machines_are_added() {
     assert_eq!(model.state.map.version, 1);
     model.run_command(build_add_command(3)).unwrap();
     model.run_for(100);
-    assert_eq!(count_write_path_jobs(&model)[0], 6);
+    assert_eq!(count_write_path_jobs(&model)[0], 9);
 }
 
 #[test]
