@@ -114,8 +114,8 @@ fn brief_outage_of_a_zone_and_any_outage_of_most_machines_move_no_node() {
     );
     model.run_for(600);
     assert_eq!(
-        model.state.map.version, 3,
-        "the jobs of gateways and proxies leave the zone once and return once"
+        model.state.map.version, 4,
+        "the jobs leave the zone once and return once, and spares replace the write gateways that return last"
     );
 }
 
