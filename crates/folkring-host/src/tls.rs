@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -33,7 +33,7 @@ pub struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self> {
-        Ok(Self { key: KeyPair::generate()? })
+        Ok(Self { key: generate_key()? })
     }
 
     pub fn from_key_pem(key_pem: &str) -> Result<Self> {
@@ -56,7 +56,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate =
             parameters.signed_by(&key, &Issuer::new(self.build_root_parameters()?, &self.key))?;
         Ok(certificate.pem() + &key.serialize_pem())
@@ -70,6 +70,12 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         Ok(parameters)
     }
+}
+
+/// P-256 is as strong as the key exchange. With the library's default, P-384, a handshake takes milliseconds of CPU time,
+/// and a failover needs many at once.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn build_parameters(common_name: &str, alternative_names: Vec<String>) -> Result<CertificateParams> {
@@ -164,5 +170,26 @@ impl MachineCredentials {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let machine_id = certificate.and_then(read_machine_id);
         Ok((stream, machine_id.ok_or_else(|| io::Error::other("the peer's certificate names no machine"))?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn new_keys_use_p256_and_work_with_the_p384_authority_of_an_older_cluster() {
+        assert_eq!(CertificateAuthority::generate().unwrap().key.algorithm(), &PKCS_ECDSA_P256_SHA256);
+        let old_key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+        let authority = CertificateAuthority::from_key_pem(&old_key.serialize_pem()).unwrap();
+        let machine_pem = authority.issue_machine_certificate(7, "localhost").unwrap();
+        let key = KeyPair::try_from(&PrivateKeyDer::from_pem_slice(machine_pem.as_bytes()).unwrap()).unwrap();
+        assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
+
+        let root_pem = authority.issue_root_certificate().unwrap();
+        let credentials = MachineCredentials::from_pem(&root_pem, &machine_pem).unwrap();
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let links = tokio::try_join!(credentials.connect_link(7, client), credentials.accept_link(server));
+        assert_eq!(links.unwrap().1.1, 7);
     }
 }
