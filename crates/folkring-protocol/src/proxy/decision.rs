@@ -3,6 +3,9 @@
 //! The certifier can decide every request. The proxy rejects one itself only when the cause is permanent
 //! and the request id was absent at a revision no older than that cause. Otherwise the retry of a cleared
 //! loop would be rejected as stale because of its own fills.
+//!
+//! A cache or a replica can lack an acknowledged edit. A stale or closed offer stays so, but that edit can have removed
+//! any other cause, such as an exceeded quantity. The proxy reports those only from a state at `read_revision` or later.
 
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
@@ -145,8 +148,12 @@ impl WriteDecider<'_> {
             self.check_leg_state(proposal, leg_index, state)?;
             ring.push(*terms);
         }
-        check_ring(&proposal.legs, &ring)
-            .map_err(|rejection| respond_with(WriteResult::Rejected(rejection)))?;
+        check_ring(&proposal.legs, &ring).map_err(|rejection| {
+            match self.is_current_cause(&rejection.cause) {
+                true => respond_with(WriteResult::Rejected(rejection)),
+                false => Decision::ReadRevision,
+            }
+        })?;
         if proposal.dry_run {
             let revision =
                 self.offers.iter().map(|observation| observation.revision).min().unwrap_or_default();
@@ -155,7 +162,14 @@ impl WriteDecider<'_> {
         Ok(())
     }
 
-    /// A failure that is not permanent is left to the certifier, which sees the newest state.
+    /// Whether `cause`, which the observations show, also held at some time after the request's arrival.
+    fn is_current_cause(&self, cause: &RejectionCause) -> bool {
+        use RejectionCause::{DuplicateMember, OfferClosed, StaleVersion};
+        self.read_revision.is_some()
+            || matches!(cause, StaleVersion { .. } | OfferClosed { .. } | DuplicateMember { .. })
+    }
+
+    /// A failure that is not permanent or not current is left to the certifier, which sees the newest state.
     fn check_leg_state(&self, proposal: &Proposal, leg_index: usize, state: &OfferState) -> CheckResult {
         let (leg, observation) = (&proposal.legs[leg_index], &self.offers[leg_index]);
         let operation = leg.to_operation(proposal.version_check);
@@ -163,7 +177,8 @@ impl WriteDecider<'_> {
         else {
             return Ok(());
         };
-        if !proposal.dry_run && !state.is_rejection_permanent(&operation, &cause) {
+        let is_final = proposal.dry_run || state.is_rejection_permanent(&operation, &cause);
+        if !is_final || !self.is_current_cause(&cause) {
             return Ok(());
         }
         let rejection = Rejection::new(cause).with_leg(leg_index).with_offer(leg.offer_id).with_state(state);

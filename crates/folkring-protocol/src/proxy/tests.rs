@@ -150,6 +150,35 @@ fn lagging_replica_never_causes_a_rejection() {
 }
 
 #[test]
+fn reason_that_an_edit_can_remove_needs_a_state_from_after_the_arrival() {
+    // The quantities of all legs exceed the offers, and that of one leg also exceeds its price limit.
+    for (quantities, expected_reason, is_certified) in [
+        ([10, 10, 10], RejectionReason::QuantityExceeded, true),
+        ([1, 10, 1], RejectionReason::QuantityExceeded, false),
+        ([1, 2, 1], RejectionReason::PriceLimitExceeded, false),
+    ] {
+        let mut request = build_request(9, 5, 9);
+        if let Task::Write(write) = &mut request.task
+            && let Operation::Propose(proposal) = &mut write.request.operation
+        {
+            proposal.legs.iter_mut().zip(quantities).for_each(|(leg, quantity)| leg.quantity = quantity);
+        }
+        match decide_next_step(&request, Revision(9)) {
+            Decision::Certify => assert!(is_certified, "{quantities:?}"),
+            Decision::ReadRevision => assert!(!is_certified, "{quantities:?}"),
+            _ => panic!(
+                "quantities {quantities:?} were rejected on a state that can lack an acknowledged edit"
+            ),
+        }
+        request.read_revision = Some(Revision(9));
+        assert!(matches!(
+            decide_next_step(&request, Revision(9)),
+            Decision::Respond(Response::Write(WriteResult::Rejected(rejection))) if rejection.reason() == expected_reason
+        ));
+    }
+}
+
+#[test]
 fn commit_is_held_until_exactly_the_touched_shards_are_durable() {
     let context = &mut build_context(Role::Proxy, Settings::default());
     let id_slot = prepare_proposal("fleet", "id", 5, VersionCheck::Exact).digest.key.slot;

@@ -153,6 +153,10 @@ fn is_rejection_justified(log: &CommittedLog, rejection: &Rejection, sent_at: Mi
         RejectionCause::StaleVersion { version } => offer.version != version || was_in_future(version),
         RejectionCause::OfferClosed { status: OfferStatus::Expired } => offer.expires_at.is_some(),
         RejectionCause::OfferClosed { status } => offer.status == status,
-        _ => true,
+        // A later version can lack any other cause, so the reported state must have lasted until `sent_at`.
+        _ => rejection.current.is_none_or(|(current_version, _)| {
+            let next = log.offers[&offer.offer_id].iter().find(|later| later.version > current_version);
+            next.is_none_or(|next| was_in_future(next.version))
+        }),
     }
 }

@@ -87,6 +87,34 @@ fn restarted_proxy_needs_no_shard_once_it_is_warm() {
 }
 
 #[test]
+fn lagging_cache_gives_no_reason_that_an_acknowledged_edit_has_removed() {
+    run_configured_scenario(disable_stale_filter, |fixture| {
+        let (member_id, offer_id) = (fixture.offers[0].member_id, fixture.offers[0].offer_id);
+        let excessive = Workload::create_proposal(&fixture.offers, fixture.offers[0].quantity + 1);
+        let mut underpaid = Workload::create_proposal(&fixture.offers, 1);
+        underpaid.legs[0].quantity = 10;
+        let reject_proposals = |fixture: &mut Fixture| {
+            [&excessive, &underpaid].map(|proposal| {
+                let request = create_timed_request(fixture, Operation::Propose(proposal.clone()), 0);
+                expect_rejection(fixture.execute_write(&request, None))
+            })
+        };
+        let expected_reasons = [RejectionReason::QuantityExceeded, RejectionReason::PriceLimitExceeded];
+        assert_eq!(reject_proposals(fixture), expected_reasons);
+        fixture.run_for(2 * SECOND);
+        let proxies = fixture.cluster.list_nodes(Role::Proxy);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && proxies.contains(&envelope.to)
+        });
+        let mut edit = Edit { wants: Some(fixture.offers[0].wants.clone()), ..Edit::default() };
+        edit.wants.iter_mut().flatten().for_each(|want| want.limit_give = 100);
+        edit.state.quantity = Some(1_000);
+        commit_timed_operation(fixture, Operation::Edit { member_id, offer_id, edit });
+        assert_eq!(reject_proposals(fixture), [RejectionReason::StaleVersion; 2]);
+    });
+}
+
+#[test]
 fn cache_answers_again_after_the_log_time_was_set_back() {
     run_configured_scenario(disable_stale_filter, |fixture| {
         for offset_ms in [365 * 86_400_000, 0] {
