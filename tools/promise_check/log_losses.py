@@ -14,6 +14,7 @@ from .record import Exchange, Record, Subscription
 GENERATION_GAP = 2**32
 # How long a write can be visible without being acknowledged, and how long a gateway can lag the recovery.
 MARGIN_S = 2.0
+LINEARIZABLE_KINDS = ("offers", "snapshot", "member_offers", "member_fills")
 
 
 @dataclass
@@ -26,6 +27,12 @@ class LogLoss:
 
     def overlaps(self, start: float, end: float) -> bool:
         return start <= self.ended_at and end >= self.started_at
+
+    def can_affect(self, exchange: Exchange) -> bool:
+        """A linearizable read asks the leader, so a gateway that lags the recovery does not affect it."""
+        request = exchange.request
+        is_linearizable = request.kind in LINEARIZABLE_KINDS and request.arguments.get("revision") is None
+        return self.overlaps(exchange.sent_at + MARGIN_S * is_linearizable, exchange.received_at)
 
 
 def find_log_losses(record: Record) -> list[LogLoss]:
@@ -53,7 +60,7 @@ def exclude_uncertain_observations(record: Record, losses: list[LogLoss]) -> Rec
             exchange.outcome == "COMMITTED"
             or not exchange.is_final
             or exchange.request.kind in ("lookup", "receipts", "fill_stream")
-            or not any(loss.overlaps(exchange.sent_at, exchange.received_at) for loss in losses)
+            or not any(loss.can_affect(exchange) for loss in losses)
         )
 
     def truncate_subscription(subscription: Subscription) -> Subscription:

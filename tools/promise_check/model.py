@@ -101,37 +101,46 @@ class Book:
             return {
                 (reason, leg_index)
                 for leg_index in range(len(body["legs"]))
-                for reason in self.find_leg_errors(body, leg_index, revision)
+                for reason in self.find_leg_errors(request, leg_index, revision)
             }
         if "offer_id" not in request.arguments:
             return set()
         offer = self.get_offer(request.arguments["offer_id"], revision)
         if offer is None:
             return {("OFFER_NOT_FOUND", None)}
-        reasons = find_fill_errors(offer, body["quantity"]) if request.kind == "fill" else []
+        reasons = self.find_state_errors(request, 0, offer)
         if offer.member_id != body["member_id"]:
             reasons.append("NOT_OWNER")
-        if request.kind == "edit" and offer.status != "OPEN":
-            reasons.append("OFFER_CLOSED")
-        if body.get("expected_version", offer.version) != offer.version:
-            reasons.append("STALE_VERSION")
         return {(reason, None) for reason in reasons}
 
-    def find_leg_errors(self, proposal: Json, leg_index: int, revision: int) -> list[str]:
-        leg, previous_leg = proposal["legs"][leg_index], proposal["legs"][leg_index - 1]
+    def find_state_errors(self, request: Request, leg_index: int, offer: Offer) -> list[str]:
+        """Returns the reasons that depend only on `offer`, a version of the offer of leg `leg_index`."""
+        body = request.body or {}
+        if "legs" in body:
+            leg = body["legs"][leg_index]
+            reasons = find_fill_errors(offer, leg["quantity"])
+            later_versions = self.list_versions(offer.offer_id, leg["version"], offer.version)
+            has_same_terms = (
+                body["version_check"] == "SAME_TERMS"
+                and leg["version"] <= offer.version
+                and offer.status == "OPEN"
+                and self.terms_revisions.isdisjoint(later_versions)
+            )
+            is_stale = leg["version"] != offer.version and not has_same_terms
+        else:
+            reasons = find_fill_errors(offer, body["quantity"]) if request.kind == "fill" else []
+            if request.kind == "edit" and offer.status != "OPEN":
+                reasons.append("OFFER_CLOSED")
+            is_stale = body.get("expected_version", offer.version) != offer.version
+        return reasons + ["STALE_VERSION"] * is_stale
+
+    def find_leg_errors(self, request: Request, leg_index: int, revision: int) -> list[str]:
+        leg, previous_leg = request.list_legs()[leg_index], request.list_legs()[leg_index - 1]
         offer = self.get_offer(leg["offer_id"], revision)
         giver = self.get_offer(previous_leg["offer_id"], revision)
         if offer is None or giver is None:
             return ["OFFER_NOT_FOUND"]
-        reasons = find_fill_errors(offer, leg["quantity"])
-        has_same_terms = (
-            proposal["version_check"] == "SAME_TERMS"
-            and leg["version"] <= offer.version
-            and offer.status == "OPEN"
-            and self.terms_revisions.isdisjoint(self.list_versions(offer.offer_id, leg["version"], revision))
-        )
-        if leg["version"] != offer.version and not has_same_terms:
-            reasons.append("STALE_VERSION")
+        reasons = self.find_state_errors(request, leg_index, offer)
         good, limit_give, limit_receive = offer.wants[leg["want_index"]]
         if good != giver.give_good:
             reasons.append("GOODS_MISMATCH")

@@ -14,6 +14,7 @@ MECHANISM_COUNTERS = (
     "machine_log_suffixes_dropped",
     "sequencer_elections_won",
     "shard_archive_uploaded_bytes",
+    "shard_history_evictions",
 )
 
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from datetime import datetime
 from itertools import accumulate
 
-from .model import Book, Cause, Offer, find_fill_errors, parse_offer
+from .model import Book, Cause, Offer, parse_offer
 from .record import WRITE_KINDS, Exchange, Json, Record, Request
 
 MAX_REVISION = 2**64
@@ -135,16 +135,24 @@ class WriteVerifier:
             causes = set().union(*self.list_possible_causes(rejection, write.first_sent_at))
             if cause[0] == "OFFER_CLOSED" and self.is_expiry_pending(rejection):
                 causes.add(cause)
-            if ("STALE_VERSION", cause[1]) in causes and cause[1] is not None:
-                # The leg is stale, but a lagging proxy can name another permanent cause in its own state.
-                leg = write.request.list_legs()[cause[1]]
-                version = max(leg["version"], int(rejection.response.get("current_version", 0)))
-                offer = self.book.get_offer(leg["offer_id"], version)
-                if offer and cause[0] in find_fill_errors(offer, leg["quantity"]):
-                    causes.add(cause)
             if is_id_reused:
                 causes.add(("ID_CONFLICT", None))
             self.check_rule("rejection_is_justified", cause in causes, causes, rejection)
+            if "current_version" in rejection.response:
+                self.check_rejection_state(rejection, cause)
+
+    def check_rejection_state(self, rejection: Exchange, cause: Cause) -> None:
+        """`current_version` and `remaining_quantity` must be a state of the offer that has `cause`."""
+        version = int(rejection.response["current_version"])
+        offer = self.book.get_offer(rejection.request.list_legs()[cause[1] or 0]["offer_id"], version)
+        holds = offer is not None and offer.version == version
+        if offer and holds:
+            remaining_quantity = (offer.quantity - offer.filled_quantity) * (offer.status == "OPEN")
+            holds = int(rejection.response["remaining_quantity"]) == remaining_quantity and (
+                cause[0] in self.book.find_state_errors(rejection.request, cause[1] or 0, offer)
+                or (cause[0] == "OFFER_CLOSED" and self.is_expiry_pending(rejection))
+            )
+        self.check_rule("rejection_state_matches_book", holds, offer, rejection)
 
     def is_expiry_pending(self, rejection: Exchange) -> bool:
         """An offer is closed from `expires_at` until its expiry commits, and must never trade again."""

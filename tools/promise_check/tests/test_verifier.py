@@ -82,6 +82,13 @@ def reject_without_cause(record: Record) -> None:
     rejection.response["reason"] = "OFFER_NOT_FOUND"
 
 
+def report_named_version_as_current(record: Record) -> None:
+    for exchange in record.exchanges:
+        if exchange.request.kind == "propose" and "current_version" in exchange.response:
+            leg = exchange.request.list_legs()[exchange.response["leg_index"]]
+            exchange.response["current_version"] = str(leg["version"])
+
+
 def omit_offer_from_snapshot(record: Record) -> None:
     next(page for page in list_successes(record, "snapshot")[-1].response["pages"] if page["offers"])[
         "offers"
@@ -178,6 +185,7 @@ SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
     "retry_returns_original": commit_retry_again,
     "rejection_is_final": reject_committed_loop,
     "rejection_is_justified": reject_without_cause,
+    "rejection_state_matches_book": report_named_version_as_current,
     "snapshot_matches_book": omit_offer_from_snapshot,
     "read_is_linearizable": serve_stale_read,
     "lookup_matches_result": forget_proposal,
