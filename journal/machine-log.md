@@ -72,6 +72,6 @@ lagging replicas have unit tests instead.
 
 - A machine log that has not noticed its replica's failure reports for it for up to one second.
 - If a replica is ahead of every machine log and sequencer, a later term could have started unseen. Replicas therefore report
-  their last 4,096 positions, which decide the unconfirmed entries by hash; without them, about one random seed in 5,000 ended in a
+  their last 1,024 positions, which decide the unconfirmed entries by hash; without them, about one random seed in 5,000 ended in a
   refusal. A restarted replica knows only the positions that it logged, so a refusal remains possible. The model does not include this case.
 - Kept entries count toward the 24 MiB that a [recovery](log-recovery.md) can move. Replicas first apply the confirmed ones themselves.

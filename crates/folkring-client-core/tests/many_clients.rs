@@ -263,7 +263,9 @@ fn slow_gateway_delays_few_batches_and_overloads_no_other() {
 
 #[test]
 fn moving_among_busy_gateways_costs_less_than_staying_and_ends_evenly() {
-    for (busy_percent, max_move_count) in [(55, CLIENT_COUNT), (80, CLIENT_COUNT), (90, 2 * CLIENT_COUNT)] {
+    for busy_percent in [55, 72, 80, 81, 90] {
+        // The disturbance leaves 85% of the capacity. Beyond that load, the clients of every gateway have a reason to move.
+        let max_move_count = if busy_percent < 85 { CLIENT_COUNT } else { 2 * CLIENT_COUNT };
         let [mut moving, mut staying] = [busy_percent; 2].map(Model::start_loaded);
         for (index, client) in staying.clients.iter_mut().enumerate() {
             client.selector = GatewaySelector::new(0, vec![index % GATEWAY_COUNT], Vec::new(), 0);
