@@ -23,7 +23,7 @@ pub fn initialize_machine(machine: &Machine) -> Result<bool> {
     {
         return Ok(false);
     }
-    if machine.list_nodes(&map).any(|(_, role)| role == Role::Sequencer) {
+    if machine.list_nodes(&map).any(|(_, role)| matches!(role, Role::Sequencer | Role::Shard(_))) {
         let operator = Operator::new(&machine.bundle, map.clone())?.with_long_timeout();
         let reports = operator.fetch_reports(map.list_nodes(Role::Sequencer))?;
         let first_revision = Revision::from_epoch(map.epoch);

@@ -6,7 +6,7 @@
 //! data_directory/logs/
 //! run_directory/supervisor.lock  locked by the running supervisor
 //! run_directory/processes.json   the supervisor's view of its nodes
-//! run_directory/first-start-N    present until sequencer N of a new cluster has initialized its state
+//! run_directory/first-start-N    present until sequencer or replica N of a new cluster has initialized its state
 //! run_directory/stopped-N.json   the files of sequencer N when `cluster stop` ended it
 //! ```
 
@@ -99,11 +99,11 @@ impl Machine {
         read_json::<ProcessTable>(&self.processes_file()).ok().filter(|table| table.supervisor_pid == pid)
     }
 
-    /// Permits this machine's sequencer to start from an empty state once.
+    /// Permits this machine's sequencer to start from an empty state once, and tells its replicas that they have lost nothing.
     pub fn mark_first_start(&self, map: &ClusterMap) -> Result<()> {
         create_private_directory(&self.run_directory)?;
         (self.list_nodes(map))
-            .filter(|(_, role)| *role == Role::Sequencer)
+            .filter(|(_, role)| matches!(role, Role::Sequencer | Role::Shard(_)))
             .try_for_each(|(node_id, _)| write_file(&self.first_start_file(node_id), ""))
     }
 

@@ -84,7 +84,10 @@ impl Node {
             Role::MACHINE_LOG => Box::new(MachineLog::open(&mut context, &config)?),
             Role::Relay(_) => Box::new(Relay::new(&context)),
             Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
-            Role::Shard(shard_id) => Box::new(Shard::open(&mut context, &config, shard_id)?),
+            Role::Shard(shard_id) => {
+                crate::shard::inspection::mark_original_disk(&config)?;
+                Box::new(Shard::open(&mut context, &config, shard_id)?)
+            }
         };
         Ok(Self {
             context,

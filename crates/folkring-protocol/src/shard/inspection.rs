@@ -17,14 +17,15 @@ use folkring_storage::{
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::replica::JobOutcome;
+use super::replica::{Generation, JobOutcome};
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
 use crate::codec::{decode_value, encode_value};
 use crate::machine_log::Suffix;
 use crate::map::SlotSet;
-use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId};
+use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeConfig, NodeId};
 
 const GENERATION_NAME: &str = "log-generation";
+const ORIGINAL_DISK_NAME: &str = "original-disk";
 /// A pause ends after this many `health_timeout`s without a request.
 const PAUSE_TIMEOUT_COUNT: u32 = 4;
 /// An excerpt must fit in one message.
@@ -69,6 +70,8 @@ pub struct ReplicaState {
     /// The replica or its machine log started without data and has not caught up since, so they may lack what was
     /// reported as durable.
     pub has_lost_data: bool,
+    /// The replica has had this disk since the creation of the cluster, and has stored no entry yet.
+    pub is_unused: bool,
     pub reserved_generation: LogGeneration,
     /// The unconfirmed entries after `position`.
     pub suffix: Suffix,
@@ -142,7 +145,16 @@ struct Pause {
     suffix: Option<Suffix>,
 }
 
+/// Lets a recovery tell a replica that has stored nothing yet from one that has lost its disk.
+pub(crate) fn mark_original_disk(config: &NodeConfig) -> Result<()> {
+    if config.is_first_start && config.map.version == 1 && config.map.epoch == 0 {
+        write_atomic_file(&config.file_system, ORIGINAL_DISK_NAME, &[])?;
+    }
+    Ok(())
+}
+
 pub(super) struct Inspection {
+    has_original_disk: bool,
     was_opened_empty: bool,
     /// The highest generation that an attempt has reserved, and the id of that attempt.
     reservation: (LogGeneration, u64),
@@ -158,7 +170,14 @@ impl Inspection {
             result => result?,
         };
         let reservation = contents.map(|contents| decode_value(&contents)).unwrap_or_default();
-        Ok(Self { was_opened_empty: position.index == 0, reservation, is_reading: false, pause: None })
+        let has_original_disk = file_system.list_files()?.iter().any(|name| name == ORIGINAL_DISK_NAME);
+        Ok(Self {
+            has_original_disk,
+            was_opened_empty: position.index == 0,
+            reservation,
+            is_reading: false,
+            pause: None,
+        })
     }
 
     fn get_active_pause(&self, context: &Context) -> Option<&Pause> {
@@ -276,6 +295,11 @@ impl Shard {
             slots: state.slots().required.clone(),
             has_data,
             has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up || suffix.is_incomplete,
+            // A replica that discards corrupt files continues in another generation.
+            is_unused: self.inspection.has_original_disk
+                && self.replica.generation == Generation::default()
+                && state.position().index == 0
+                && !self.integrity.is_quarantined(),
             reserved_generation: self.inspection.reservation.0,
             suffix,
             reserving_attempt_id: self.inspection.reservation.1,

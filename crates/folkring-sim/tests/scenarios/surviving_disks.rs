@@ -6,7 +6,7 @@ use folkring_protocol::{
     Message, NodeId, Role, admin::AdminCommand, batch::LogGeneration, gateway::ReadRequest,
     map::TokenIdentity, stream::PublisherMessage,
 };
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, run_configured_scenario, run_scenario,
@@ -133,6 +133,48 @@ fn shards_reveal_that_a_majority_of_sequencers_lacks_acknowledged_writes() {
         assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
         fixture.assert_branch_reached("sequencer_log_generations_started");
     });
+}
+
+#[test]
+fn shards_that_have_stored_nothing_yet_continue_but_a_shard_that_lost_two_disks_is_refused() {
+    for (seed, (unused_shard_count, wiped_count)) in (0..).zip([(1, 0), (1, 1), (3, 0), (1, 2)]) {
+        let mut simulation = Simulation::new(SimulationConfig::new(seed, 3, 3));
+        let map = simulation.cluster.map.clone();
+        let replicas =
+            Vec::from_iter(map.shards.iter().take(unused_shard_count).flat_map(|shard| shard.replicas));
+        simulation
+            .cluster
+            .network
+            .intercept_messages(MessageFate::Drop, move |envelope| replicas.contains(&envelope.to));
+        simulation.run_for(SECOND);
+        simulation.submit_expiring_offers(20, 1_000 * SECOND, 0);
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.cluster.log.get_last_revision().0 > 0, unused_shard_count == 1);
+
+        map.nodes.keys().for_each(|&node_id| simulation.cluster.crash_node(node_id, CrashKind::PowerLoss));
+        for node_id in
+            map.list_nodes(Role::Sequencer).chain(map.shards[0].replicas.into_iter().take(wiped_count))
+        {
+            simulation.cluster.get_damaged_disk(node_id).wipe_disk();
+        }
+        // The machine logs would otherwise supply the log after the restart.
+        simulation.cluster.clear_faults();
+        simulation
+            .cluster
+            .network
+            .intercept_messages(MessageFate::Drop, |envelope| carries_log(&envelope.message));
+        simulation.run_for(2 * SECOND);
+        let result = simulation.execute_disk_acceptance().unwrap();
+        if wiped_count == 2 {
+            assert!(result.unwrap_err().contains("no replica of shard 0 has its data"));
+            continue;
+        }
+        result.unwrap();
+        simulation.cluster.clear_faults();
+        simulation.wait_until_healthy();
+        simulation.post_offers(3);
+        simulation.recover_and_verify();
+    }
 }
 
 #[test]

@@ -47,8 +47,10 @@ impl Survey {
         map.list_shards().try_for_each(|shard_id| check_quorum(map, states, shard_id))?;
         let reserved_generation = states.values().map(|state| state.reserved_generation).max();
         let get_generation = |state: &ReplicaState| LogGeneration::from_index(state.position.index);
-        let mut states = states.clone();
-        states.retain(|replica, state| state.has_data && map.nodes.contains_key(replica));
+        let (unused_replicas, mut states) = (list_unused_majorities(map, states), states.clone());
+        states.retain(|replica, state| {
+            (state.has_data || unused_replicas.contains(replica)) && map.nodes.contains_key(replica)
+        });
         let generation = states.values().map(get_generation).max().unwrap_or_default();
         // A replica of an earlier generation may have transactions that the previous recovery abandoned.
         states.retain(|_, state| get_generation(state) == generation);
@@ -133,6 +135,14 @@ impl Survey {
         self.shards.values().for_each(|extent| filter.add_slots(extent.start.index, &extent.slots));
         Ok(filter)
     }
+}
+
+/// The replicas that show that their shard has acknowledged nothing, so that its empty state is complete.
+fn list_unused_majorities(map: &ClusterMap, states: &ReplicaStates) -> Vec<NodeId> {
+    let is_unused = |replica: &NodeId| states.get(replica).is_some_and(|state| state.is_unused);
+    let unused_replicas =
+        map.shards.iter().map(|shard| Vec::from_iter(shard.replicas.into_iter().filter(is_unused)));
+    unused_replicas.filter(|replicas| replicas.len() > REPLICA_COUNT / 2).flatten().collect()
 }
 
 fn check_quorum(map: &ClusterMap, states: &ReplicaStates, shard_id: ShardId) -> Result<(), String> {
