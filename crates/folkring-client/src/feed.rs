@@ -16,7 +16,7 @@ use folkring_client_core::feed_silence::{CHECK_INTERVAL_US, SilenceMonitor};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
 use crate::pool::{Gateway, GatewayPool};
@@ -25,13 +25,17 @@ use crate::{Client, Error, Result};
 
 /// A second stream that has not overtaken the first within this time is closed.
 const RACE_DURATION_US: u64 = 1_500_000;
+/// A lead is measured in timer ticks, so that a pause of the client itself counts as only one.
+const LEAD_TICK_COUNT: u64 = 4;
 
 struct Subscription {
     gateway: Arc<Gateway>,
     frames: BoxStream<'static, Result<v1::FeedFrame>>,
     opened_us: u64,
-    /// Frames that arrived during a race and are ahead of the other stream, with their times of arrival.
-    early_frames: VecDeque<(Instant, v1::FeedFrame)>,
+    /// Frames that arrived during a race and are ahead of the other stream, with the `tick_count` at that time.
+    early_frames: VecDeque<(u64, v1::FeedFrame)>,
+    ticks: Interval,
+    tick_count: u64,
 }
 
 impl Subscription {
@@ -40,45 +44,48 @@ impl Subscription {
         let call = async move {
             Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
         };
+        let mut ticks = tokio::time::interval(Duration::from_micros(REQUIRED_LEAD_US / LEAD_TICK_COUNT));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             gateway,
             frames: call.try_flatten_stream().boxed(),
             opened_us: pool.get_time_us(),
             early_frames: VecDeque::new(),
+            ticks,
+            tick_count: 0,
         }
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {
         match self.early_frames.pop_front() {
             Some((_, frame)) => Ok(frame),
-            None => self.read_stream().await,
+            None => read_frame(&mut self.frames).await,
         }
-    }
-
-    async fn read_stream(&mut self) -> Result<v1::FeedFrame> {
-        let frame = self.frames.next().await;
-        frame.unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the feed stream ended")))
     }
 
     /// Returns the first changes after `position`, once this stream has had them for `REQUIRED_LEAD_US`. Safe to cancel.
     async fn wait_for_lead(&mut self, position: Option<u64>) -> Result<v1::FeedFrame> {
         loop {
-            self.early_frames.retain(|(_, frame)| Some(frame.last_revision) > position);
-            let frame = match self.early_frames.front() {
-                None => self.read_stream().await?,
-                Some(&(arrival_time, _)) => {
-                    let deadline = arrival_time + Duration::from_micros(REQUIRED_LEAD_US);
-                    match timeout_at(deadline, self.read_stream()).await {
-                        Ok(frame) => frame?,
-                        Err(_) => {
-                            return remove_changes_until(self.receive_frame().await?, position.unwrap_or(0));
-                        }
-                    }
-                }
-            };
-            self.early_frames.push_back((Instant::now(), frame));
+            while self.early_frames.pop_front_if(|(_, frame)| Some(frame.last_revision) <= position).is_some()
+            {
+            }
+            if self
+                .early_frames
+                .front()
+                .is_some_and(|&(tick_count, _)| self.tick_count > tick_count + LEAD_TICK_COUNT)
+            {
+                return remove_changes_until(self.receive_frame().await?, position.unwrap_or(0));
+            }
+            tokio::select! {
+                frame = read_frame(&mut self.frames) => self.early_frames.push_back((self.tick_count, frame?)),
+                _ = self.ticks.tick() => self.tick_count += 1,
+            }
         }
     }
+}
+
+async fn read_frame(frames: &mut BoxStream<'static, Result<v1::FeedFrame>>) -> Result<v1::FeedFrame> {
+    frames.next().await.unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the feed stream ended")))
 }
 
 /// Two gateways divide the same changes into different frames.
