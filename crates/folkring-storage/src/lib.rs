@@ -23,6 +23,7 @@ pub use file_system::{
 pub use history::{
     HistoryEntry, HistoryJob, HistoryKey, HistoryManifest, HistoryOptions, HistoryStore, HistoryView,
     Indexing, MergeCursor, OwnedEntry, RunExtent, RunFamily, RunFile, RunWriter, TimeRanges, Version1Entry,
+    log_runs, transfer,
 };
 pub use log::{Log, LogIterator, LogOptions, LogPosition, LogRecord};
 pub use object_cache::CachedObjectStore;

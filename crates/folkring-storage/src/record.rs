@@ -157,6 +157,11 @@ impl RecordReader {
         self.is_cached = false;
     }
 
+    /// Sets the size of the next read.
+    pub fn set_read_ahead(&mut self, byte_count: usize) {
+        self.read_ahead_bytes = byte_count;
+    }
+
     pub fn report_corruption(&self, reason: &'static str) -> StorageError {
         self.file.report_corruption(self.offset, reason)
     }

@@ -37,6 +37,10 @@ impl ShardState {
             self.metadata.horizons.record_time_boundary(self.metadata.position.revision);
         }
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
+        match self.is_history_stored {
+            true => self.history.skip_to_revision(batch.position.revision.0),
+            false => self.history.mark_revision(batch.position.revision.0),
+        }
         if self.recent_positions.len() == RECENT_POSITION_COUNT {
             self.recent_positions.pop_front();
         }
@@ -48,7 +52,10 @@ impl ShardState {
                     self.history.request_rewrite();
                     self.has_dropped_slots = true;
                 }
-                dropped_slots.into_iter().for_each(|slot| self.clear_slot(slot));
+                for slot in dropped_slots {
+                    self.clear_slot(slot);
+                    self.metadata.copied_revisions.remove(&slot);
+                }
             }
             Some(Control::IdHorizon(horizon)) => self.set_id_horizon(*horizon, batch.log_time),
             Some(Control::FillHorizon(horizon)) => {
@@ -80,6 +87,7 @@ impl ShardState {
         let mut buffer = Vec::with_capacity(512);
         let mut group = Vec::with_capacity(PREFETCH_GROUP_SIZE);
         let mut writer = EntryWriter::new(&mut self.history, &mut self.ledger.hashes, batch.log_time);
+        writer.skips_data = self.is_history_stored;
         let mut transaction_count = 0;
         while !reader.rest().is_empty() {
             group.clear();

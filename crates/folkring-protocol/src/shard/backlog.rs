@@ -1,10 +1,11 @@
-//! The slices that commit while a replica copies a peer.
+//! The slices that a rebuild has received but not applied.
 //!
-//! A large copy can outlast the sequencers' log. A replica that requested these slices only afterwards would find
-//! them truncated, and start another copy, indefinitely.
+//! They wait until a peer has applied them, and while the new generation writes its first checkpoint. A replica that
+//! requested them only afterwards could find them truncated, and start another copy, indefinitely.
 
 use std::collections::VecDeque;
 
+use super::state::ShardState;
 use crate::batch::CommittedBatch;
 use crate::stream::{StreamEvent, Subscriber};
 
@@ -18,6 +19,22 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    /// Discards the slices, and subscribes to those after `state`.
+    pub fn restart_subscription(&mut self, subscriber: &mut Subscriber, state: &ShardState) {
+        *self = Self::default();
+        subscriber.restart_at(Some(state.position()), Some((state.shard_id, state.slots().required.clone())));
+    }
+
+    pub fn list_indexes(&self) -> impl Iterator<Item = u64> {
+        self.slices.iter().map(|slice| slice.position.index)
+    }
+
+    pub fn take_slice_up_to(&mut self, last_index: u64) -> Option<CommittedBatch> {
+        let slice = self.slices.pop_front_if(|slice| slice.position.index <= last_index)?;
+        self.received_bytes -= slice.count_bytes();
+        Some(slice)
+    }
+
     pub fn receive_slices(&mut self, subscriber: &mut Subscriber) {
         while self.received_bytes < MAX_BACKLOG_BYTES
             && let Some(event) = subscriber.take_event()
@@ -31,7 +48,7 @@ impl Backlog {
 
     /// Returns the oldest event of the backlog, or else of `subscriber`.
     pub fn take_event(&mut self, subscriber: &mut Subscriber) -> Option<StreamEvent> {
-        let Some(slice) = self.slices.pop_front() else { return subscriber.take_event() };
+        let Some(slice) = self.take_slice_up_to(u64::MAX) else { return subscriber.take_event() };
         if self.slices.is_empty() {
             *self = Self::default();
         }

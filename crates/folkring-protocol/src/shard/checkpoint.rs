@@ -25,6 +25,8 @@ const SUMMARY_RECORD: u8 = 1;
 /// These two are absent in storage format 2.
 const DELETED_IDS_RECORD: u8 = 2;
 const LEDGER_RECORD: u8 = 3;
+/// Present only during a copy of slots.
+const COPIED_REVISIONS_RECORD: u8 = 4;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -43,28 +45,26 @@ pub struct CheckpointSummary {
     pub needs_history_upgrade: bool,
 }
 
-/// Decodes `StoredOffer`s, and keeps their terms encoded.
-fn decode_offers(mut data: &[u8]) -> impl Iterator<Item = OfferRecord> {
-    let mut buffer = Vec::new();
-    std::iter::from_fn(move || {
-        let (offer_id, state) = (!data.is_empty()).then(|| take_value(&mut data))?;
-        let start = data;
-        take_value::<(OfferIdentity, Wants)>(&mut data);
-        let terms = &start[..start.len() - data.len()];
-        Some(OfferRecord::from_encoded(offer_id, &state, &mut buffer, |buffer| {
-            buffer.extend_from_slice(terms)
-        }))
-    })
+/// Decodes a `StoredOffer`, and keeps its terms encoded. `buffer` is scratch space.
+pub fn take_offer(data: &mut &[u8], buffer: &mut Vec<u8>) -> OfferRecord {
+    let (offer_id, state) = take_value(data);
+    let start = *data;
+    take_value::<(OfferIdentity, Wants)>(data);
+    let terms = &start[..start.len() - data.len()];
+    OfferRecord::from_encoded(offer_id, &state, buffer, |buffer| buffer.extend_from_slice(terms))
 }
 
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
     let (mut deleted_ids, mut ledger) = (None, None);
+    let (mut copied_revisions, mut buffer) = Default::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
-            Some((&OFFERS_RECORD, data)) => {
-                decode_offers(data).try_for_each(|offer| offers.insert_offer(offer)).map_err(|_| {
+            Some((&OFFERS_RECORD, mut data)) => {
+                let mut records =
+                    std::iter::from_fn(|| (!data.is_empty()).then(|| take_offer(&mut data, &mut buffer)));
+                records.try_for_each(|offer| offers.insert_offer(offer)).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "an offer is invalid or out of order")
                 })?
             }
@@ -78,6 +78,11 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the ledger does not decode")
                 })?)
             }
+            Some((&COPIED_REVISIONS_RECORD, data)) => {
+                copied_revisions = postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the copied revisions do not decode")
+                })?
+            }
             Some((&SUMMARY_RECORD, data)) => {
                 let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
@@ -85,6 +90,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                 let id_horizon = summary.metadata.horizons.id_time;
                 summary.metadata.deleted_ids =
                     deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
+                summary.metadata.copied_revisions = copied_revisions;
                 summary.needs_history_upgrade = ledger.is_none();
                 summary.ledger = ledger.unwrap_or_default();
                 return Ok(Some((summary, offers)));
@@ -179,6 +185,9 @@ impl CheckpointFile {
         assert!(!summary.manifest.has_buffered_runs(), "a checkpoint lists a run that is only in memory");
         self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
         self.write_record(&encode_value(&(LEDGER_RECORD, &summary.ledger)))?;
+        if !summary.metadata.copied_revisions.is_empty() {
+            self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.metadata.copied_revisions)))?;
+        }
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()
     }

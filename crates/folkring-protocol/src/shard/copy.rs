@@ -1,29 +1,95 @@
-//! Copies slots from another replica, page by page, at the revision that it has applied.
+//! The messages with which one replica copies slots from another.
+//!
+//! Most of a slot is its history, which never changes. That is copied first, as the stored blocks of whole [`runs`],
+//! and may take any time. Only the open offers, the id index and the newest history need one revision, and
+//! are copied as [`pages`], for a few slots at a time. The source's side is the [`server`].
 
-use folkring_book::{Revision, SLOT_COUNT, Slot};
+pub mod pages;
+pub mod runs;
+pub mod server;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use folkring_book::{Revision, Slot};
+use folkring_storage::transfer::{BlockCursor, RunSummary};
 use serde::{Deserialize, Serialize};
 
+use self::runs::RunList;
 use super::ShardMessage;
 use super::history::ledger::Ledger;
-use super::query::get_slot_start;
-use super::replica::Replica;
 use super::state::StateMetadata;
+use crate::background::BackgroundBudget;
 use crate::map::SlotSet;
-use crate::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+use crate::query::{Scan, ScanCursor};
 use crate::{Context, Instant, Message, NodeId};
 
-/// Consecutive requests without progress after which a copy fails.
+/// Consecutive requests without a reply after which another source is sought.
 const MAX_ATTEMPT_COUNT: u32 = 5;
-/// The round trip of a smaller page is mostly network delay, which needs no pause.
-const MIN_PACED_PAGE_BYTES: usize = 16 << 10;
 
 /// The state that a replica has pinned for a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopySource {
     pub(super) metadata: StateMetadata,
     pub(super) oldest_revision: Revision,
+    /// Its runs hold the history before this revision.
+    pub(super) flushed_revision_end: u64,
     /// The copied entries are not hashed. A scrub later compares them with these hashes.
     pub(super) ledger: Ledger,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyRequest {
+    /// The source keeps the listed runs readable for the sender.
+    ListRuns {
+        slots: Box<SlotSet>,
+        first_revision: u64,
+    },
+    ReadBlocks {
+        slots: Box<SlotSet>,
+        run: RunSummary,
+        cursor: BlockCursor,
+    },
+    /// The page omits other slots than `slots`, and the history of `copied_revisions`.
+    ReadPage {
+        slots: Box<SlotSet>,
+        revision: Revision,
+        scan: Scan,
+        copied_revisions: Range<u64>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyReply {
+    Runs(Box<RunList>),
+    Blocks {
+        blocks: Vec<Bytes>,
+        next_cursor: Option<BlockCursor>,
+    },
+    Page {
+        chunks: Vec<(Slot, Bytes)>,
+        next_cursor: ScanCursor,
+    },
+    /// The source no longer has the run, the revision or the slots.
+    Unavailable,
+}
+
+impl CopyReply {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Blocks { blocks, .. } => blocks.iter().map(Bytes::len).sum(),
+            Self::Page { chunks, .. } => chunks.iter().map(|(_, chunk)| chunk.len()).sum(),
+            Self::Runs(_) | Self::Unavailable => 0,
+        }
+    }
+
+    /// Charges what producing or storing the reply costs a small machine. Of that, 6 ns per byte are for the network.
+    pub fn charge_cpu_time(&self, context: &Context, budget: &mut BackgroundBudget) {
+        let ns_per_byte = if matches!(self, Self::Page { .. }) { 15 } else { 8 };
+        let cpu_time = Duration::from_nanos(100_000 + ns_per_byte * self.count_bytes() as u64);
+        budget.charge_step(context.now, context.load_percent, cpu_time);
+    }
 }
 
 /// Asks candidates in turn, one per tick, until one describes its state. A reply is judged by its
@@ -32,12 +98,18 @@ pub struct CopySource {
 pub struct SourceSearch {
     pub attempt_count: usize,
     next_attempt_at: Instant,
+    /// With the number of times that it is still asked before the other candidates.
+    preferred: Option<(NodeId, u32)>,
 }
 
 impl SourceSearch {
-    /// Makes the next poll ask the last candidate again, without delay.
-    pub fn repeat_last_attempt(&mut self) {
-        *self = Self { attempt_count: self.attempt_count.saturating_sub(1), ..Self::default() };
+    /// Makes the next poll ask `source`, without delay. Its runs continue those that were copied from it.
+    pub fn prefer_source(&mut self, source: NodeId) {
+        (self.preferred, self.next_attempt_at) = (Some((source, MAX_ATTEMPT_COUNT)), Instant::default());
+    }
+
+    pub fn pause_until(&mut self, time: Instant) {
+        (self.preferred, self.next_attempt_at) = (None, time);
     }
 
     pub fn poll(&mut self, context: &mut Context, list_candidates: impl FnOnce(&Context) -> Vec<NodeId>) {
@@ -46,6 +118,10 @@ impl SourceSearch {
         }
         self.next_attempt_at = context.now + context.settings.shard_tick();
         context.request_poll(self.next_attempt_at);
+        if let Some((source, remaining_count @ 1..)) = &mut self.preferred {
+            *remaining_count -= 1;
+            return context.send_message(*source, Message::Shard(ShardMessage::BeginCopy));
+        }
         self.attempt_count += 1;
         let candidates = list_candidates(context);
         if let Some(index) = (self.attempt_count + context.node_id.0 as usize).checked_rem(candidates.len()) {
@@ -61,94 +137,48 @@ pub enum CopyStatus {
     Failed,
 }
 
+/// Sends one request at a time to a source, and repeats it until there is a reply.
 #[derive(Debug)]
-pub struct SlotCopy {
-    source: NodeId,
-    pub slots: SlotSet,
-    pub revision: Revision,
-    /// The next page, or `None` after the last.
-    scan: Option<Scan>,
+pub struct SourceLink {
+    pub source: NodeId,
+    /// Of the unanswered request. Equal requests have equal tags, so the reply to any attempt is accepted.
+    tag: Option<u64>,
     attempt_count: u32,
     next_attempt_at: Instant,
-    requested_at: Instant,
-    /// The pause after a page, as a multiple of its round trip. A busy source or destination lengthens both.
-    pub pause_factor: u32,
 }
 
-/// Returns a scan of the first consecutive members of `slots` at or after `cursor`.
-fn select_scan(slots: &SlotSet, cursor: ScanCursor) -> Option<Scan> {
-    let mut candidates = (cursor.slot.0..SLOT_COUNT as u16).map(Slot);
-    let cursor = cursor.max(get_slot_start(candidates.find(|&slot| slots.contains(slot))?));
-    let end_slot = candidates.find(|&slot| !slots.contains(slot)).unwrap_or(Slot(SLOT_COUNT as u16));
-    Some(Scan { table: ScanTable::Backup, cursor, end_slot, limit: u32::MAX })
-}
+impl SourceLink {
+    fn new(source: NodeId) -> Self {
+        Self { source, tag: None, attempt_count: 0, next_attempt_at: Instant::default() }
+    }
 
-impl SlotCopy {
-    pub fn new(source: NodeId, slots: SlotSet, revision: Revision) -> Self {
-        let scan = select_scan(&slots, ScanCursor::default());
-        Self {
-            source,
-            slots,
-            revision,
-            scan,
-            attempt_count: 0,
-            next_attempt_at: Instant::default(),
-            requested_at: Instant::default(),
-            pause_factor: 0,
+    /// Returns `true` once for each request.
+    pub fn accept_reply(&mut self, from: NodeId, tag: u64) -> bool {
+        let is_expected = (from, Some(tag)) == (self.source, self.tag);
+        if is_expected {
+            *self = Self::new(from);
         }
+        is_expected
     }
 
-    /// Equal requests have equal tags, so the reply to any attempt is accepted, and only once.
-    fn compute_tag(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&crate::codec::encode_value(&(self.revision, self.scan)))
-    }
-
-    pub fn handle_reply(
+    fn poll(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
-        tag: u64,
-        reply: ShardReply,
-    ) {
-        if tag != self.compute_tag() {
-            return;
-        }
-        let ShardReply::Scan { items: ScanItems::Backup(chunks), next_cursor } = reply else {
-            self.next_attempt_at = self.next_attempt_at.min(context.now + context.settings.shard_tick());
-            return;
-        };
-        let page_bytes: usize = chunks.iter().map(|(_, chunk)| chunk.len()).sum();
-        context.add_to_counter("shard_copied_bytes", page_bytes as u64);
-        for (slot, chunk) in chunks {
-            replica.state.import_chunk(slot, &chunk).expect("a replica exports valid offers in id order");
-        }
-        self.scan = select_scan(&self.slots, next_cursor);
-        let pause = context.now.duration_since(self.requested_at)
-            * self.pause_factor
-            * u32::from(page_bytes >= MIN_PACED_PAGE_BYTES);
-        (self.attempt_count, self.next_attempt_at) =
-            (0, context.now + pause.min(context.settings.shard_tick() * 2));
-    }
-
-    pub fn poll(&mut self, context: &mut Context, replica: &Replica) -> CopyStatus {
-        let Some(scan) = self.scan else { return CopyStatus::Complete };
-        if replica.is_waiting_for_disk(&context.settings) || !context.is_due(self.next_attempt_at) {
+        budget: &BackgroundBudget,
+        build_request: impl FnOnce() -> CopyRequest,
+    ) -> CopyStatus {
+        if !context.is_due(self.next_attempt_at.max(budget.get_next_step_time())) {
             return CopyStatus::Running;
         }
         if self.attempt_count == MAX_ATTEMPT_COUNT {
-            context.count_event("shard_copies_failed");
             return CopyStatus::Failed;
         }
         self.attempt_count += 1;
-        self.requested_at = context.now;
         self.next_attempt_at = context.now + context.settings.shard_wait_timeout();
         context.request_poll(self.next_attempt_at);
-        let message = Message::Query {
-            tag: self.compute_tag(),
-            revision: self.revision,
-            query: ShardQuery::Scan(scan),
-        };
-        context.send_message(self.source, message);
+        let request = Box::new(build_request());
+        let tag = *self.tag.insert(xxhash_rust::xxh3::xxh3_64(&crate::codec::encode_value(&request)));
+        context.send_message(self.source, Message::Shard(ShardMessage::CopyRequest { tag, request }));
         CopyStatus::Running
     }
 }

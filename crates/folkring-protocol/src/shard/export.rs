@@ -12,18 +12,19 @@
 //! | The slot's three tables | The table's number in the top two bits, then `high` and `low` |
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 
 use folkring_book::store::{InvariantError, StoredOffer};
-use folkring_book::{Revision, Slot, UnixMillis};
+use folkring_book::{OfferId, Revision, Slot, UnixMillis};
 use folkring_storage::{HistoryEntry, HistoryKey, OwnedEntry, Version1Entry};
 use serde::{Deserialize, Serialize};
 
+use super::checkpoint::take_offer;
 use super::history::deleted_ids::DeletedIdTimes;
-use super::history::encoding::insert_entry;
+use super::history::encoding::expand_entry;
 use super::history::keys::{SLOTS_PER_GROUP, TABLE_BITS, Table, parse_id_index_key, parse_key};
 use super::history::ledger::ArchivedSlot;
-use super::history::reader::{HistoryReader, ReadResult};
+use super::history::reader::{HistoryReader, overlaps_revisions};
 use super::history::upgrade::convert_entry;
 use super::query::{QueryPlan, get_slot_start};
 use super::state::{Horizons, ShardState};
@@ -33,6 +34,10 @@ use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor, ScanItems, ShardReply};
 
 const LOW_BITS: u32 = u64::BITS - TABLE_BITS;
+/// The first byte of an encoded [`SlotRecord::OpenOffer`].
+const OPEN_OFFER_VARIANT_INDEX: u8 = 0;
+/// A page ends early if its offers are larger than this on average.
+const OFFER_BYTES_PER_ITEM: usize = 64;
 const RECEIPTS_WORD: u64 = 1;
 const FIRST_ID_INDEX_WORD: u64 = 2;
 /// Each part of a page's history is bounded by this size for each unit of `Scan::limit`.
@@ -147,79 +152,145 @@ fn list_key_ranges(cursor: ScanCursor, last_slot: Slot) -> Vec<RangeInclusive<Hi
     ranges
 }
 
-/// Adds the history from `scan.cursor` on to `chunks`, and returns where it ends, which is at most `end_cursor`.
-fn export_history(
-    history: &HistoryReader,
+/// The records of `slots` from `scan.cursor` up to `end_cursor`.
+#[derive(Clone)]
+pub struct ExportPage {
     revision: Revision,
     scan: Scan,
-    mut end_cursor: ScanCursor,
-    chunks: &mut BTreeMap<Slot, Vec<u8>>,
-) -> ReadResult<ScanCursor> {
-    let slots: SlotSet = (scan.cursor.slot.0..end_cursor.slot.0).map(Slot).collect();
-    let unarchived = history
-        .select_revisions(&slots, &(history.coverage.find_common_revision(&slots).next().0..=revision.0))?;
-    let (mut encoded, mut records) = (Vec::new(), Vec::new());
-    for range in list_key_ranges(scan.cursor, Slot(end_cursor.slot.0 - 1)) {
-        let is_id_index = range.start().table == HistoryKey::INDEX_TABLE;
-        let mut scanned_bytes = 0;
-        let next_cursor =
-            if is_id_index { &history.local } else { &unarchived }.scan_range(range, |entry| {
-                let (cursor, (slot, _)) = (encode_cursor(entry.key, scan.cursor.slot), parse_key(entry.key));
-                if cursor >= end_cursor || scanned_bytes >= scan.limit as usize * HISTORY_BYTES_PER_ITEM {
-                    return ControlFlow::Break(cursor);
-                }
-                let is_exported = match is_id_index {
-                    true => *parse_id_index_key(entry.key).start() <= revision.0,
-                    false => {
-                        slots.contains(slot)
-                            && (history.coverage.get_archived_revision(slot).next().0..=revision.0)
-                                .contains(&entry.revision)
-                    }
-                };
-                scanned_bytes +=
-                    if is_exported { EXPORTED_ENTRY_BYTES + entry.text.len() } else { SKIPPED_ENTRY_BYTES };
-                if is_exported {
-                    let start = encoded.len();
-                    append_value(&mut encoded, &SlotRecord::<HistoryEntry>::History(entry));
-                    records.push((ScanCursor { slot, ..cursor }, start..encoded.len()));
-                }
-                ControlFlow::Continue(())
-            })?;
-        end_cursor = end_cursor.min(next_cursor.unwrap_or(end_cursor));
-    }
-    for (cursor, range) in records.into_iter().filter(|(cursor, _)| *cursor < end_cursor) {
-        chunks.entry(cursor.slot).or_default().extend_from_slice(&encoded[range]);
-    }
-    Ok(end_cursor)
+    end_cursor: ScanCursor,
+    slots: SlotSet,
+    chunks: BTreeMap<Slot, Vec<u8>>,
 }
 
-fn build_reply(chunks: BTreeMap<Slot, Vec<u8>>, next_cursor: ScanCursor) -> ShardReply {
-    let chunks = chunks.into_iter().filter(|(slot, _)| *slot <= next_cursor.slot);
-    let items = ScanItems::Backup(chunks.map(|(slot, chunk)| (slot, chunk.into())).collect());
-    ShardReply::Scan { items, next_cursor }
+impl ExportPage {
+    pub fn needs_history(&self) -> bool {
+        self.end_cursor.slot > self.scan.cursor.slot
+    }
+
+    /// Adds the history that is neither archived nor in `copied_revisions`. If that is large, the page ends earlier.
+    pub fn add_history(
+        self,
+        history: &HistoryReader,
+        copied_revisions: Range<u64>,
+    ) -> folkring_storage::Result<Self> {
+        let Self { revision, scan, mut end_cursor, slots, mut chunks } = self;
+        let slots: SlotSet =
+            slots.iter().filter(|slot| (scan.cursor.slot..end_cursor.slot).contains(slot)).collect();
+        let get_first_revision = |slot| match history.coverage.get_archived_revision(slot).next().0 {
+            first if copied_revisions.contains(&first) => copied_revisions.end,
+            first => first,
+        };
+        // The local files have all that is not archived.
+        let revisions = slots.iter().map(get_first_revision).min().unwrap_or(0)..=revision.0;
+        let runs =
+            history.local.list_data_runs().filter(|run| overlaps_revisions(&run.revisions(), &revisions));
+        let unarchived = history.local.replace_runs(runs.cloned());
+        let (mut encoded, mut records) = (Vec::new(), Vec::new());
+        for range in list_key_ranges(scan.cursor, Slot(end_cursor.slot.0 - 1)) {
+            let is_id_index = range.start().table == HistoryKey::INDEX_TABLE;
+            let mut scanned_bytes = 0;
+            let next_cursor =
+                if is_id_index { &history.local } else { &unarchived }.scan_range(range, |entry| {
+                    let (cursor, (slot, _)) =
+                        (encode_cursor(entry.key, scan.cursor.slot), parse_key(entry.key));
+                    if cursor >= end_cursor || scanned_bytes >= scan.limit as usize * HISTORY_BYTES_PER_ITEM {
+                        return ControlFlow::Break(cursor);
+                    }
+                    let is_exported = match is_id_index {
+                        true => slots.contains(slot) && *parse_id_index_key(entry.key).start() <= revision.0,
+                        false => {
+                            slots.contains(slot)
+                                && (get_first_revision(slot)..=revision.0).contains(&entry.revision)
+                        }
+                    };
+                    scanned_bytes += if is_exported {
+                        EXPORTED_ENTRY_BYTES + entry.text.len()
+                    } else {
+                        SKIPPED_ENTRY_BYTES
+                    };
+                    if is_exported {
+                        let start = encoded.len();
+                        append_value(&mut encoded, &SlotRecord::<HistoryEntry>::History(entry));
+                        records.push((ScanCursor { slot, ..cursor }, start..encoded.len()));
+                    }
+                    ControlFlow::Continue(())
+                })?;
+            end_cursor = end_cursor.min(next_cursor.unwrap_or(end_cursor));
+        }
+        for (cursor, range) in records.into_iter().filter(|(cursor, _)| *cursor < end_cursor) {
+            chunks.entry(cursor.slot).or_default().extend_from_slice(&encoded[range]);
+        }
+        Ok(Self { revision, scan, end_cursor, slots, chunks })
+    }
+
+    pub fn into_chunks(self) -> (Vec<(Slot, bytes::Bytes)>, ScanCursor) {
+        let chunks = self.chunks.into_iter().filter(|(slot, _)| *slot <= self.end_cursor.slot);
+        (chunks.map(|(slot, chunk)| (slot, chunk.into())).collect(), self.end_cursor)
+    }
+
+    fn into_reply(self) -> ShardReply {
+        let (chunks, next_cursor) = self.into_chunks();
+        ShardReply::Scan { items: ScanItems::Backup(chunks), next_cursor }
+    }
 }
 
 impl ShardState {
     pub fn plan_export(&self, revision: Revision, scan: Scan) -> QueryPlan {
-        let mut chunks: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
-        let mut append_record =
-            |slot, record: &SlotRecord| append_value(chunks.entry(slot).or_default(), record);
-        // The page ends at `end_cursor`, unless the history before it is too large.
+        let page =
+            self.export_offers(revision, scan, (scan.cursor.slot.0..scan.end_slot.0).map(Slot).collect());
+        if !page.needs_history() {
+            return QueryPlan::Reply(page.into_reply());
+        }
+        self.plan_read(DiskLane::Background, move |history| {
+            Ok(page.clone().add_history(history, 0..0)?.into_reply())
+        })
+    }
+
+    /// Visits up to `scan.limit` offers, copies their encoded terms, and returns the cursor at which to continue.
+    fn encode_open_offers(
+        &self,
+        revision: Revision,
+        scan: Scan,
+        slots: &SlotSet,
+        chunks: &mut BTreeMap<Slot, Vec<u8>>,
+    ) -> ScanCursor {
+        let (mut visited_count, mut byte_count) = (0, 0);
+        // A client's page token can hold any key.
+        let mut first_revision = Revision(scan.cursor.key.1.min(revision.next().0));
+        for slot in (scan.cursor.slot.0..scan.end_slot.0).map(Slot).filter(|&slot| slots.contains(slot)) {
+            let first_id = OfferId::new(std::mem::take(&mut first_revision), slot);
+            for record in self.offers.scan_offers(first_id, None, revision) {
+                if visited_count >= scan.limit || byte_count > OFFER_BYTES_PER_ITEM * scan.limit as usize {
+                    return ScanCursor { slot, key: (0, record.offer_id().post_revision().0) };
+                }
+                visited_count += 1;
+                if record.is_open() {
+                    let chunk = chunks.entry(slot).or_default();
+                    let start = chunk.len();
+                    chunk.push(OPEN_OFFER_VARIANT_INDEX);
+                    record.append_stored_offer(chunk);
+                    byte_count += chunk.len() - start;
+                }
+            }
+        }
+        get_slot_start(scan.end_slot)
+    }
+
+    /// Returns the part of a page that is in memory.
+    pub fn export_offers(&self, revision: Revision, scan: Scan, slots: SlotSet) -> ExportPage {
+        let mut chunks = BTreeMap::new();
         let end_cursor = match decode_cursor(scan.cursor) {
             Some(_) => get_slot_start(Slot(scan.cursor.slot.0 + 1)),
-            None => self.visit_open_offers(revision, &scan, scan.limit as usize, |offer| {
-                append_record(offer.offer_id.slot(), &SlotRecord::OpenOffer(offer));
-            }),
+            None => self.encode_open_offers(revision, scan, &slots, &mut chunks),
         };
-        if end_cursor.slot == scan.cursor.slot {
-            return QueryPlan::Reply(build_reply(chunks, end_cursor));
-        }
+        let mut append_record =
+            |slot, record: &SlotRecord| append_value(chunks.entry(slot).or_default(), record);
         let horizons = SlotRecord::Horizons {
             log_time: self.metadata.log_time,
             horizons: self.metadata.horizons.clone(),
             deleted_ids: self.metadata.deleted_ids.clone(),
         };
-        for slot in (scan.cursor.slot.0..end_cursor.slot.0).map(Slot) {
+        for slot in (scan.cursor.slot.0..end_cursor.slot.0).map(Slot).filter(|&slot| slots.contains(slot)) {
             append_record(slot, &horizons);
             if let Some(archived) = self.ledger.coverage.slots.get(&slot) {
                 assert!(
@@ -230,21 +301,22 @@ impl ShardState {
                 append_record(slot, &SlotRecord::Archived(archived.clone()));
             }
         }
-        self.plan_read(DiskLane::Background, move |history| {
-            let mut chunks = chunks.clone();
-            let next_cursor = export_history(history, revision, scan, end_cursor, &mut chunks)?;
-            Ok(build_reply(chunks, next_cursor))
-        })
+        ExportPage { revision, scan, end_cursor, slots, chunks }
     }
 
-    fn import_horizons(&mut self, log_time: UnixMillis, horizons: Horizons, deleted_ids: DeletedIdTimes) {
+    pub fn import_horizons(&mut self, log_time: UnixMillis, horizons: Horizons, deleted_ids: DeletedIdTimes) {
         self.imported_log_time = self.imported_log_time.max(log_time);
         self.metadata.horizons.merge(horizons);
         self.metadata.deleted_ids.merge(deleted_ids);
     }
 
     /// A slot's chunks must arrive in order, once each, into an empty slot. The caller then sets its hashes in the ledger.
-    pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), InvariantError> {
+    pub fn import_chunk(&mut self, slot: Slot, mut chunk: &[u8]) -> Result<(), InvariantError> {
+        let mut buffer = Vec::new();
+        while let Some(rest) = chunk.strip_prefix(&[OPEN_OFFER_VARIANT_INDEX]) {
+            chunk = rest;
+            self.offers.insert_offer(take_offer(&mut chunk, &mut buffer))?;
+        }
         for record in decode_chunk(chunk) {
             match record {
                 SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
@@ -263,7 +335,10 @@ impl ShardState {
                 }
                 SlotRecord::History(entry) => {
                     let entry = entry.as_entry();
-                    insert_entry(&mut self.history, &entry, |entry| self.loader.invalidate_key(entry.key));
+                    expand_entry(&entry, |entry| {
+                        self.history.insert(entry);
+                        self.loader.invalidate_key(entry.key);
+                    });
                     self.added_permanent_id_count += u64::from(is_permanent_result(&entry));
                 }
                 SlotRecord::Archived(archived) => {

@@ -1,74 +1,117 @@
-//! Obtains required slots that the replica does not hold: those that are moving to its shard, and those
-//! whose move ended while it was behind.
+//! Obtains required slots that the replica does not hold: those that are moving to its shard, those
+//! whose move ended while it was behind, and all slots of a rebuild.
 //!
-//! The replica keeps following the log. It buffers the transactions of a few missing slots, copies them
-//! from a replica that is at or after the buffer's start, and applies the buffered transactions that the
-//! copy does not contain.
+//! The replica keeps following the log, and works in rounds. A round first copies the source's new runs, for all missing
+//! slots. It then buffers the transactions of a few slots, copies the rest of those slots from a replica that is at or
+//! after the buffer's start, and applies the buffered transactions that the copy does not contain. A failure repeats
+//! only the current run or round, from any source.
 
+use std::ops::Range;
+
+use folkring_book::Slot;
 use folkring_book::store::InvariantError;
 
-use super::copy::{CopySource, CopyStatus, SlotCopy, SourceSearch};
-use super::history::ledger::Ledger;
+use super::copy::pages::PageCopy;
+use super::copy::runs::{RunCopy, RunWrite};
+use super::copy::{CopyReply, CopySource, CopyStatus, SourceSearch};
+use super::disk_space::SLOW_TICK_COUNT;
 use super::integrity::list_peers;
 use super::replica::Replica;
+use super::state::ShardState;
+use crate::background::BackgroundBudget;
 use crate::batch::{CommittedBatch, Position, slice_batch};
 use crate::map::SlotSet;
-use crate::query::ShardReply;
 use crate::{Context, NodeId};
 
-/// Bounds the buffer, and the pause in which it is applied.
+/// Bounds the buffer, the pause in which it is applied, and the time for which the source pins a revision.
 const SLOTS_PER_ROUND: usize = 32;
-/// Unlike a rebuild, a move restores no redundancy, so clearing takes precedence.
-const COPY_PAUSE_FACTOR: u32 = 7;
 /// After this many requests without a source, another round tries other slots.
 const SEARCH_ATTEMPT_COUNT: usize = 8;
 
 #[derive(Debug)]
 struct Round {
     slots: SlotSet,
+    /// The same for all of `slots`.
+    copied_revisions: Range<u64>,
     /// `buffered` holds the slots' transactions after this position.
     start: Position,
     buffered: Vec<CommittedBatch>,
     last_search_attempt: usize,
-    copy: Option<SlotCopy>,
-    /// Of the source, at the revision of the copy.
-    ledger: Ledger,
+    copy: Option<PageCopy>,
+}
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Runs(Box<RunCopy>),
+    Pages(Box<Round>),
 }
 
 #[derive(Debug, Default)]
 pub struct SlotImporter {
-    search: SourceSearch,
-    round: Option<Round>,
+    pub search: SourceSearch,
+    stage: Stage,
+    /// Runs were copied since the last slots. A source that keeps producing them cannot delay the next slots.
+    has_copied_runs: bool,
+    budget: BackgroundBudget,
+}
+
+fn get_copied_revisions(state: &ShardState, slot: Slot) -> Range<u64> {
+    state.metadata.copied_revisions.get(&slot).cloned().unwrap_or_default()
+}
+
+fn list_missing_slots(state: &ShardState) -> impl Iterator<Item = Slot> {
+    state.slots().required.iter().filter(|&slot| !state.slots().held.contains(slot))
 }
 
 impl SlotImporter {
     /// Call it after `batch` was applied.
-    pub fn observe_batch(&mut self, replica: &mut Replica, batch: &CommittedBatch) {
-        let Some(round) = &mut self.round else { return };
-        if !round.slots.is_subset(&replica.state.slots().required) {
-            return self.abort_round(replica);
-        }
-        round
-            .buffered
-            .extend(Some(slice_batch(batch, &round.slots)).filter(|slice| !slice.transactions.is_empty()));
-    }
-
-    fn abort_round(&mut self, replica: &mut Replica) {
-        if let Some(round) = self.round.take() {
-            round.slots.iter().for_each(|slot| replica.state.clear_slot(slot));
+    pub fn observe_batch(&mut self, context: &Context, replica: &mut Replica, batch: &CommittedBatch) {
+        self.budget.observe_batch(context.now, batch);
+        let required = &replica.state.slots().required;
+        match &mut self.stage {
+            Stage::Runs(copy) if copy.slots.is_subset(required) => {}
+            Stage::Pages(round) if round.slots.is_subset(required) => {
+                let slice = slice_batch(batch, &round.slots);
+                round.buffered.extend((!slice.transactions.is_empty()).then_some(slice));
+            }
+            _ => self.abort_stage(replica),
         }
     }
 
-    pub fn handle_source(&mut self, from: NodeId, source: &CopySource) {
-        let Some(round) = self.round.as_mut().filter(|round| round.copy.is_none()) else { return };
-        let position = source.metadata.position;
-        let slots: SlotSet =
-            round.slots.iter().filter(|&slot| source.metadata.slots.held.contains(slot)).collect();
+    fn abort_stage(&mut self, replica: &mut Replica) {
+        match std::mem::take(&mut self.stage) {
+            Stage::Idle => {}
+            Stage::Runs(copy) => copy.discard(replica),
+            Stage::Pages(round) => round.slots.iter().for_each(|slot| replica.state.clear_slot(slot)),
+        }
+    }
+
+    fn fail_stage(&mut self, context: &mut Context, replica: &mut Replica, pause_tick_count: u32) {
+        context.count_event("shard_copies_failed");
+        self.abort_stage(replica);
+        self.search.pause_until(context.now + context.settings.shard_tick() * pause_tick_count);
+        context.request_poll(context.now);
+    }
+
+    pub fn handle_source(&mut self, state: &ShardState, from: NodeId, source: CopySource) {
+        let Stage::Pages(round) = &mut self.stage else { return };
+        let (position, held) = (source.metadata.position, &source.metadata.slots.held);
+        let slots: SlotSet = round.slots.iter().filter(|&slot| held.contains(slot)).collect();
         // While a new log generation starts, a source can have a higher index and a lower revision.
         let is_current = position.index >= round.start.index && position.revision >= round.start.revision;
-        if is_current && slots != SlotSet::default() {
-            round.copy.insert(SlotCopy::new(from, slots, position.revision)).pause_factor = COPY_PAUSE_FACTOR;
-            round.ledger = source.ledger.clone();
+        if round.copy.is_some() || !is_current || slots == SlotSet::default() {
+            return;
+        }
+        let copied_revisions = round.copied_revisions.clone();
+        if self.has_copied_runs || source.flushed_revision_end <= copied_revisions.end {
+            round.copy = Some(PageCopy::new(from, source, slots, copied_revisions));
+        } else {
+            let is_included =
+                |&slot: &Slot| held.contains(slot) && get_copied_revisions(state, slot) == copied_revisions;
+            let slots = list_missing_slots(state).filter(is_included).collect();
+            self.stage = Stage::Runs(Box::new(RunCopy::new(from, slots, copied_revisions)));
         }
     }
 
@@ -76,59 +119,122 @@ impl SlotImporter {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        tag: u64,
-        reply: ShardReply,
+        (from, tag): (NodeId, u64),
+        reply: CopyReply,
     ) {
-        if let Some(Round { copy: Some(copy), .. }) = &mut self.round {
-            copy.handle_reply(context, replica, tag, reply);
-        }
-    }
-
-    fn begin_round(&mut self, replica: &Replica) -> Round {
-        let slots = replica.state.slots();
-        let mut missing: Vec<_> = slots.required.iter().filter(|&slot| !slots.held.contains(slot)).collect();
-        let round_count = missing.len().div_ceil(SLOTS_PER_ROUND);
-        missing.rotate_left(self.search.attempt_count / SEARCH_ATTEMPT_COUNT % round_count * SLOTS_PER_ROUND);
-        Round {
-            slots: missing.into_iter().take(SLOTS_PER_ROUND).collect(),
-            start: replica.state.position(),
-            buffered: Vec::new(),
-            last_search_attempt: self.search.attempt_count + SEARCH_ATTEMPT_COUNT,
-            copy: None,
-            ledger: Ledger::default(),
-        }
-    }
-
-    pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) -> Result<(), InvariantError> {
-        if self.round.is_none() && !replica.state.slots().has_required_slots() {
-            self.round = Some(self.begin_round(replica));
-        }
-        let Some(round) = &mut self.round else { return Ok(()) };
-        let Some(copy) = &mut round.copy else {
-            self.search.poll(context, |context| {
-                let owner = round.slots.iter().next().map(|slot| context.map().get_slot_owner(slot));
-                owner.map_or_else(Vec::new, |owner| list_peers(context, owner))
-            });
-            if self.search.attempt_count > round.last_search_attempt {
-                self.round = Some(self.begin_round(replica));
-            }
-            return Ok(());
+        let link = match &mut self.stage {
+            Stage::Idle => None,
+            Stage::Runs(copy) => Some(&mut copy.link),
+            Stage::Pages(round) => round.copy.as_mut().map(|copy| &mut copy.link),
         };
-        match copy.poll(context, replica) {
-            CopyStatus::Complete if replica.state.revision() >= copy.revision => {
-                replica.state.ledger.adopt_hashes(&round.ledger, &copy.slots);
-                for batch in &round.buffered {
-                    replica.state.apply_transactions(batch, Some(&copy.slots), copy.revision)?;
-                }
-                replica.state.metadata.slots.add_copied_slots(&copy.slots, copy.revision);
-                context.add_to_counter("shard_slots_imported", copy.slots.iter().count() as u64);
-                self.round = None;
-                self.search.repeat_last_attempt();
-                context.request_poll(context.now);
+        if !link.is_some_and(|link| link.accept_reply(from, tag)) {
+            return;
+        }
+        context.add_to_counter("shard_copied_bytes", reply.count_bytes() as u64);
+        reply.charge_cpu_time(context, &mut self.budget);
+        let insert_count = replica.state.history.insert_count();
+        let status = match &mut self.stage {
+            Stage::Idle => None,
+            Stage::Runs(copy) => Some(copy.handle_reply(context, replica, reply)),
+            Stage::Pages(round) => {
+                round.copy.as_mut().map(|copy| copy.handle_reply(&mut replica.state, reply))
             }
-            CopyStatus::Failed => self.abort_round(replica),
-            CopyStatus::Running | CopyStatus::Complete => {}
+        };
+        context.add_to_counter("shard_copied_entries", replica.state.history.insert_count() - insert_count);
+        if status == Some(CopyStatus::Failed) {
+            self.fail_stage(context, replica, 1);
+        }
+    }
+
+    /// A full disk only postpones the copy. Any other error is returned.
+    pub fn finish_write(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        write: Box<RunWrite>,
+        result: folkring_storage::Result<()>,
+    ) -> folkring_storage::Result<()> {
+        match (result, &mut self.stage) {
+            (Err(error), _) if error.is_disk_full() => self.fail_stage(context, replica, SLOW_TICK_COUNT),
+            (Ok(()), Stage::Runs(copy)) => copy.finish_write(context, &mut replica.state, write),
+            (result, _) => result?,
         }
         Ok(())
     }
+
+    fn begin_round(&mut self, state: &ShardState) {
+        let mut missing = Vec::from_iter(list_missing_slots(state));
+        let round_count = missing.len().div_ceil(SLOTS_PER_ROUND);
+        missing.rotate_left(self.search.attempt_count / SEARCH_ATTEMPT_COUNT % round_count * SLOTS_PER_ROUND);
+        let copied_revisions = get_copied_revisions(state, missing[0]);
+        let slots = missing.into_iter().filter(|&slot| get_copied_revisions(state, slot) == copied_revisions);
+        self.stage = Stage::Pages(Box::new(Round {
+            slots: slots.take(SLOTS_PER_ROUND).collect(),
+            copied_revisions,
+            start: state.position(),
+            buffered: Vec::new(),
+            last_search_attempt: self.search.attempt_count + SEARCH_ATTEMPT_COUNT,
+            copy: None,
+        }));
+    }
+
+    pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) -> Result<(), InvariantError> {
+        if matches!(self.stage, Stage::Idle) && !replica.state.slots().has_required_slots() {
+            self.begin_round(&replica.state);
+        }
+        let (status, source) = match &mut self.stage {
+            Stage::Idle => return Ok(()),
+            _ if replica.is_waiting_for_disk(&context.settings) => return Ok(()),
+            Stage::Runs(copy) => (copy.poll(context, replica, &self.budget), copy.link.source),
+            Stage::Pages(round) => {
+                let Some(copy) = &mut round.copy else {
+                    self.search.poll(context, |context| {
+                        let owner = round.slots.iter().next().map(|slot| context.map().get_slot_owner(slot));
+                        owner.map_or_else(Vec::new, |owner| list_peers(context, owner))
+                    });
+                    if self.search.attempt_count > round.last_search_attempt {
+                        self.begin_round(&replica.state);
+                    }
+                    return Ok(());
+                };
+                let status = copy.poll(context, &self.budget);
+                if status == CopyStatus::Complete
+                    && !try_add_slots(context, &mut replica.state, copy, &round.buffered)?
+                {
+                    return Ok(());
+                }
+                (status, copy.link.source)
+            }
+        };
+        match status {
+            CopyStatus::Running => {}
+            CopyStatus::Failed => self.fail_stage(context, replica, 0),
+            CopyStatus::Complete => {
+                self.has_copied_runs = matches!(std::mem::take(&mut self.stage), Stage::Runs(_));
+                self.search.prefer_source(source);
+                context.request_poll(context.now);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `false` while the copy has transactions that `state` has not reached.
+fn try_add_slots(
+    context: &mut Context,
+    state: &mut ShardState,
+    copy: &PageCopy,
+    buffered: &[CommittedBatch],
+) -> Result<bool, InvariantError> {
+    if state.revision() < copy.revision || state.revision().next().0 < copy.copied_revisions.end {
+        return Ok(false);
+    }
+    state.ledger.adopt_hashes(&copy.ledger, &copy.slots);
+    for batch in buffered {
+        state.apply_transactions(batch, Some(&copy.slots), copy.revision)?;
+    }
+    state.metadata.slots.add_copied_slots(&copy.slots, copy.revision);
+    copy.slots.iter().for_each(|slot| _ = state.metadata.copied_revisions.remove(&slot));
+    context.add_to_counter("shard_slots_imported", copy.slots.iter().count() as u64);
+    Ok(true)
 }

@@ -66,6 +66,9 @@ pub struct Maintenance {
     /// The log time and log position of each committed checkpoint, until the log before it is truncated.
     pending_truncations: VecDeque<(UnixMillis, LogPosition)>,
     checkpoint_bytes: u64,
+    checkpoint_revision: Revision,
+    /// A rebuild is applying slices without logging them, so no restart can use this generation yet.
+    pub has_no_log: bool,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
     pub needs_immediate_checkpoint: bool,
     /// Every start repeats a part of the history's upgrade until there is a new checkpoint.
@@ -109,6 +112,8 @@ impl Maintenance {
             durable_log_position: durable.log_position,
             pending_truncations: VecDeque::new(),
             checkpoint_bytes: 0,
+            checkpoint_revision: durable.metadata.position.revision,
+            has_no_log: false,
             needs_immediate_checkpoint: false,
             is_maintaining_log: false,
             disk_space: DiskSpace::default(),
@@ -184,7 +189,7 @@ impl Maintenance {
         let id_horizon = state.metadata.horizons.id_time;
         let is_expired = |time| time < id_horizon;
         if !state.history.is_flushing() && (is_tick || needs_flush) {
-            if self.checkpoint.is_none() && self.is_checkpoint_due(context, state) {
+            if self.checkpoint.is_none() && !self.has_no_log && self.is_checkpoint_due(context, state) {
                 self.begin_checkpoint(context, state);
             } else if needs_flush || state.history.get_newest_memtable_time().is_some_and(is_expired) {
                 self.begin_flush(context, state, needs_flush);
@@ -382,6 +387,15 @@ impl Maintenance {
         Ok(())
     }
 
+    fn save_log_runs(&self, context: &mut Context, state: &ShardState) {
+        let (runs, file_system) =
+            (state.history.list_log_runs(self.checkpoint_revision.0), self.file_system.clone());
+        self.generation.run_job(context, DiskLane::Background, move || match runs.write_list(&file_system) {
+            Err(error) if error.is_disk_full() => JobOutcome::Finished(Ok(())),
+            result => JobOutcome::Finished(result),
+        });
+    }
+
     fn finish_task(
         &mut self,
         context: &mut Context,
@@ -408,7 +422,11 @@ impl Maintenance {
             manifest.apply_spill(&job);
             self.newest_manifest = manifest.clone();
         }
+        let has_new_log_run = (is_flush || job.is_spill()) && job.has_written_data_run();
         state.history.finish_job(*job);
+        if has_new_log_run && !self.has_no_log && !self.is_upgrading {
+            self.save_log_runs(context, state);
+        }
         state.metadata.deleted_ids.merge(policy.deleted_ids);
         let horizons = &mut state.metadata.horizons;
         horizons.receipt_revision = horizons.receipt_revision.max(policy.receipt_horizon);

@@ -43,7 +43,8 @@ use folkring_book::store::InvariantError;
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
-use self::copy::{CopySource, SourceSearch};
+use self::copy::server::CopyServer;
+use self::copy::{CopyReply, CopyRequest, CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
 use self::history_jobs::HistoryJobs;
@@ -60,7 +61,7 @@ use crate::status::RoleStatus;
 use crate::stream::{DurableReport, GapPolicy, ReportRepeater, StreamEvent, Subscriber};
 use crate::{Context, DiskCompletion, DiskLane, Message, NodeConfig, NodeId, Pacer, RoleMachine, ShardId};
 
-/// Messages between shard replicas. The pages of a copy are ordinary queries.
+/// Messages between shard replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
     StateHash {
@@ -71,6 +72,15 @@ pub enum ShardMessage {
     /// Asks the recipient to pin its current revision and to reply with `CopySource`.
     BeginCopy,
     CopySource(Box<CopySource>),
+    CopyRequest {
+        tag: u64,
+        request: Box<CopyRequest>,
+    },
+    CopyReply {
+        tag: u64,
+        applied_index: u64,
+        reply: Box<CopyReply>,
+    },
     Archive(archive::ArchiveMessage),
 }
 
@@ -83,6 +93,7 @@ pub struct Shard {
     expiry_notifier: ExpiryNotifier,
     integrity: Integrity,
     importer: SlotImporter,
+    copy_server: CopyServer,
     history_jobs: HistoryJobs,
     inspection: Inspection,
     /// The replica has applied the end of the log at least once since it was opened or rebuilt.
@@ -110,6 +121,7 @@ impl Shard {
     ) -> folkring_storage::Result<Self> {
         let directory = Directory(config.file_system.clone());
         let (replica, quarantine_reason) = recovery::recover_replica(context, &directory, shard_id)?;
+        context.add_to_counter("shard_replayed_entries", replica.state.history.insert_count());
         let last_generation = directory.find_last_generation()?;
         let mut shard = Self {
             inspection: Inspection::open(&config.file_system, replica.state.position())?,
@@ -121,6 +133,7 @@ impl Shard {
             expiry_notifier: ExpiryNotifier::default(),
             integrity: Integrity::new(quarantine_reason),
             importer: SlotImporter::default(),
+            copy_server: CopyServer::default(),
             history_jobs: HistoryJobs::default(),
             has_caught_up: false,
             is_log_truncated: false,
@@ -144,13 +157,10 @@ impl Shard {
     }
 
     fn restart_subscription(&mut self) {
-        self.backlog = Backlog::default();
         if !self.has_caught_up {
             self.subscriber.mark_behind();
         }
-        let state = &self.replica.state;
-        self.subscriber
-            .restart_at(Some(state.position()), Some((state.shard_id, state.slots().required.clone())));
+        self.backlog.restart_subscription(&mut self.subscriber, &self.replica.state);
     }
 
     /// Returns why the replica is not at the end of the log with all of its slots.
@@ -232,7 +242,8 @@ impl Shard {
         let previous_slots = is_map.then(|| self.replica.state.slots().required.clone());
         let transaction_count = self.replica.state.apply_batch(&batch)?;
         context.background_budget.observe_batch(context.now, &batch);
-        self.importer.observe_batch(&mut self.replica, &batch);
+        self.copy_server.budget.observe_batch(context.now, &batch);
+        self.importer.observe_batch(context, &mut self.replica, &batch);
         if previous_slots.is_some_and(|slots| slots != self.replica.state.slots().required) {
             self.restart_subscription();
         }
@@ -287,6 +298,12 @@ impl Shard {
                 context.send_message(sequencer, reply?);
             }
             JobOutcome::Finished(result) => result?,
+            JobOutcome::CopyRead(reply) => {
+                self.copy_server.finish_read(context, &self.replica.state, reply)?
+            }
+            JobOutcome::RunWritten(write, result) if is_active => {
+                self.importer.finish_write(context, &mut self.replica, write, result)?;
+            }
             JobOutcome::Synced(result) if is_active => {
                 result?;
                 self.replica.log_writer.complete_sync();
@@ -313,10 +330,7 @@ impl RoleMachine for Shard {
                 self.reader.enqueue_query(context, from, tag, revision, query)
             }
             Message::CancelQuery { tag } => self.history_jobs.archive_reads.cancel_query(from, tag),
-            Message::QueryReply { tag, reply } => match &mut self.rebuild {
-                Some(rebuild) => rebuild.handle_reply(context, tag, reply),
-                None => self.importer.handle_reply(context, &mut self.replica, tag, reply),
-            },
+
             Message::Inspect { attempt_id, request } => {
                 self.handle_inspection(context, from, attempt_id, request)
             }
@@ -370,6 +384,7 @@ impl RoleMachine for Shard {
         self.validator.answer_parts(context, &mut self.replica, is_trusted && is_current);
         self.subscriber.poll(context);
         self.reader.answer_queries(context, &mut self.replica, is_trusted, is_current);
+        self.copy_server.poll(context, &mut self.replica, is_trusted);
         self.integrity.poll(context, self.replica.state.shard_id);
         self.poll_history_jobs(context);
         if !self.integrity.is_quarantined() {

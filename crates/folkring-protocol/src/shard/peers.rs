@@ -1,8 +1,10 @@
 //! Messages from other replicas, and the decisions of when and from where to rebuild.
 
 use super::copy::CopySource;
+use super::import::SlotImporter;
 use super::integrity::list_peers;
 use super::rebuild::{Rebuild, RebuildStage};
+use super::replica::Replica;
 use super::slots::SlotOwnership;
 use super::{Shard, ShardMessage};
 use crate::map::SlotSet;
@@ -32,6 +34,7 @@ impl Shard {
                 let source = CopySource {
                     metadata: state.metadata.clone(),
                     oldest_revision: state.offers.oldest_revision(),
+                    flushed_revision_end: state.get_flushed_revision_end(),
                     ledger: state.ledger.clone_hashes(),
                 };
                 context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
@@ -44,13 +47,23 @@ impl Shard {
                     archiver.handle_message(context, state, from, message);
                 }
             }
-            ShardMessage::CopySource(source) if !self.needs_rebuild() => {
-                self.importer.handle_source(from, &source);
+            ShardMessage::CopyRequest { tag, request } => {
+                self.copy_server.enqueue_request(from, tag, request)
+            }
+            ShardMessage::CopyReply { tag, applied_index, reply } => {
+                if let Some((importer, replica)) = self.select_importer(context, applied_index) {
+                    importer.handle_reply(context, replica, (from, tag), *reply);
+                }
+            }
+            ShardMessage::CopySource(source) if !self.needs_rebuild() || self.rebuild.is_some() => {
+                if let Some((importer, replica)) =
+                    self.select_importer(context, source.metadata.position.index)
+                {
+                    importer.handle_source(&replica.state, from, *source);
+                }
             }
             ShardMessage::CopySource(source) => {
-                if self.rebuild.is_none()
-                    && let Some(source) = self.accept_rebuild_source(context, from, *source)
-                {
+                if let Some(source) = self.accept_rebuild_source(context, from, *source) {
                     self.last_generation.0 += 1;
                     let (generation, shard_id) = (self.last_generation, state.shard_id);
                     let slice = (shard_id, source.metadata.slots.required.clone());
@@ -61,6 +74,17 @@ impl Shard {
                 }
             }
         }
+    }
+
+    /// The recipient of a reply from a source that is at `applied_index`.
+    fn select_importer(
+        &mut self,
+        context: &Context,
+        applied_index: u64,
+    ) -> Option<(&mut SlotImporter, &mut Replica)> {
+        let Some(rebuild) = &mut self.rebuild else { return Some((&mut self.importer, &mut self.replica)) };
+        rebuild.observe_source(context, applied_index);
+        Some((&mut rebuild.importer, rebuild.replica.as_mut()?))
     }
 
     /// A shard that was added after the start of the log was truncated has no replica to copy. It needs no data
@@ -102,7 +126,18 @@ impl Shard {
             self.peer_search = search;
             return;
         };
-        rebuild.poll(context, &self.directory);
+        self.backlog.receive_slices(&mut self.subscriber);
+        if let Some(replica) = &rebuild.replica
+            && self.backlog.list_indexes().any(|index| self.inspection.is_abandoned(context, index))
+        {
+            self.backlog.restart_subscription(&mut self.subscriber, &replica.state);
+        }
+        rebuild.poll(context, &self.directory, &mut self.subscriber, &mut self.backlog);
+        if rebuild
+            .is_stalled(context, !self.integrity.is_quarantined() && self.replica.state.position().index > 0)
+        {
+            rebuild.stage = RebuildStage::Failed;
+        }
         match rebuild.stage {
             RebuildStage::Failed => {
                 rebuild.discard(context, &self.directory);
@@ -112,7 +147,7 @@ impl Shard {
             RebuildStage::Active => {
                 context.count_event("shard_rebuilds");
                 self.replica = *rebuild.replica.expect("an active generation exists");
-                (self.integrity, self.importer) = Default::default();
+                (self.integrity, self.importer) = (Default::default(), rebuild.importer);
                 self.history_jobs.restart_passes();
                 (self.is_log_truncated, self.has_inactive_generations) = (false, true);
                 self.has_caught_up = false;

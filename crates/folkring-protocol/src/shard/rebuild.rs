@@ -1,16 +1,27 @@
-//! Replaces a replica's whole state with a copy of a peer's, when the log that it needs is gone or its
+//! Replaces a replica's whole state with a copy of its peers', when the log that it needs is gone or its
 //! state is wrong. The copy goes to a new generation, so a crash at any step leaves the old one intact.
+//!
+//! The new generation starts at a peer's position without any slot. It follows the log in memory while it
+//! [imports](super::import) the slots, so the duration of a rebuild is not limited by what its peers or the sequencers
+//! retain. It applies only what a peer has applied, because a recovery of a lost log does not know its position.
 
-use folkring_book::store::OfferStore;
+use folkring_book::store::{InvariantError, OfferStore};
 use folkring_storage::Result;
 
+use super::backlog::Backlog;
 use super::checkpoint::CheckpointSummary;
-use super::copy::{CopySource, CopyStatus, SlotCopy};
+use super::copy::CopySource;
 use super::directory::Directory;
+use super::import::SlotImporter;
+use super::log_writer::LogWriter;
 use super::recovery::open_replica;
 use super::replica::{Generation, JobOutcome, Replica};
-use crate::query::ShardReply;
-use crate::{Context, DiskLane, NodeId, ShardId};
+use crate::map::SlotSet;
+use crate::stream::Subscriber;
+use crate::{Context, DiskLane, Instant, NodeId, ShardId};
+
+/// In `shard_wait_timeout`s.
+const STALL_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RebuildStage {
@@ -25,9 +36,16 @@ pub enum RebuildStage {
 pub struct Rebuild {
     pub generation: Generation,
     pub stage: RebuildStage,
-    copy: SlotCopy,
+    pub importer: SlotImporter,
     /// `None` until the generation's files exist.
     pub replica: Option<Box<Replica>>,
+    /// The first peer held these, and the new generation inherits its `installed_map_version`.
+    initial_slots: SlotSet,
+    /// The highest log index that a peer has applied.
+    source_index: u64,
+    /// When a peer last replied, and when the new generation last had the log that it needed.
+    replied_at: Instant,
+    followed_at: Instant,
 }
 
 impl Rebuild {
@@ -39,8 +57,9 @@ impl Rebuild {
         (peer, source): (NodeId, CopySource),
     ) -> Self {
         context.count_event("shard_rebuilds_started");
-        let CopySource { mut metadata, oldest_revision, ledger } = source;
-        let copy = SlotCopy::new(peer, std::mem::take(&mut metadata.slots.held), metadata.position.revision);
+        let CopySource { mut metadata, oldest_revision, ledger, .. } = source;
+        let (initial_slots, source_index) =
+            (std::mem::take(&mut metadata.slots.held), metadata.position.index);
         let summary = CheckpointSummary { metadata, oldest_revision, ledger, ..CheckpointSummary::default() };
         let (settings, file_system) = (context.settings.clone(), directory.open_generation(generation));
         generation.run_job(context, DiskLane::Background, move || {
@@ -48,20 +67,40 @@ impl Rebuild {
                 open_replica(&settings, shard_id, generation, file_system, summary, OfferStore::default());
             JobOutcome::Created(replica.map(Box::new))
         });
-        Self { generation, stage: RebuildStage::Copying, copy, replica: None }
+        let mut importer = SlotImporter::default();
+        importer.search.prefer_source(peer);
+        Self {
+            generation,
+            stage: RebuildStage::Copying,
+            importer,
+            replica: None,
+            initial_slots,
+            source_index,
+            replied_at: context.now,
+            followed_at: context.now,
+        }
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, tag: u64, reply: ShardReply) {
-        if let Some(replica) = &mut self.replica {
-            self.copy.handle_reply(context, replica, tag, reply);
-        }
+    pub fn observe_source(&mut self, context: &Context, applied_index: u64) {
+        (self.source_index, self.replied_at) = (self.source_index.max(applied_index), context.now);
+    }
+
+    /// Without the log, a new rebuild starts at a peer's position. Without a peer, an old generation that `can_resume`
+    /// may find its log again.
+    pub fn is_stalled(&self, context: &Context, can_resume: bool) -> bool {
+        let start = if can_resume { self.followed_at.min(self.replied_at) } else { self.followed_at };
+        self.stage == RebuildStage::Copying
+            && context.now >= start + context.settings.shard_wait_timeout() * STALL_TIMEOUT_COUNT
     }
 
     pub fn handle_outcome(&mut self, context: &mut Context, outcome: JobOutcome) -> Result<()> {
         match (outcome, &mut self.replica) {
-            (JobOutcome::Created(replica), _) => self.replica = Some(replica?),
+            (JobOutcome::Created(replica), _) => self.replica.insert(replica?).maintenance.has_no_log = true,
             (JobOutcome::Maintenance(outcome), Some(replica)) => {
                 replica.maintenance.handle_outcome(context, &mut replica.state, outcome)?;
+            }
+            (JobOutcome::RunWritten(write, result), Some(replica)) => {
+                self.importer.finish_write(context, replica, write, result)?;
             }
             (JobOutcome::Activated(result), _) => {
                 result?;
@@ -73,27 +112,76 @@ impl Rebuild {
         Ok(())
     }
 
-    pub fn poll(&mut self, context: &mut Context, directory: &Directory) {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        subscriber: &mut Subscriber,
+        backlog: &mut Backlog,
+    ) {
+        if self.stage == RebuildStage::Copying
+            && let Err(error) = self.copy_slots(context, subscriber, backlog)
+        {
+            tracing::error!(%error, "the log does not fit the copied slots");
+            context.count_event("shard_invariant_violations");
+            self.stage = RebuildStage::Failed;
+        }
         let Some(replica) = &mut self.replica else { return };
         match self.stage {
-            RebuildStage::Copying => match self.copy.poll(context, replica) {
-                CopyStatus::Running => {}
-                CopyStatus::Failed => self.stage = RebuildStage::Failed,
-                CopyStatus::Complete => {
-                    replica.state.metadata.slots.add_copied_slots(&self.copy.slots, self.copy.revision);
-                    replica.maintenance.needs_immediate_checkpoint = true;
-                    self.stage = RebuildStage::Checkpointing;
-                }
-            },
             RebuildStage::Checkpointing if !replica.maintenance.needs_immediate_checkpoint => {
                 self.stage = RebuildStage::Activating;
                 let (directory, generation) = (directory.clone(), self.generation);
                 let job = move || JobOutcome::Activated(directory.activate_generation(generation));
                 generation.run_job(context, DiskLane::Background, job);
             }
+            RebuildStage::Failed => return,
             _ => {}
         }
         replica.run_background_work(context);
+    }
+
+    fn copy_slots(
+        &mut self,
+        context: &mut Context,
+        subscriber: &mut Subscriber,
+        backlog: &mut Backlog,
+    ) -> std::result::Result<(), InvariantError> {
+        let Some(replica) = &mut self.replica else {
+            self.followed_at = context.now;
+            return Ok(());
+        };
+        let mut step_count = 0;
+
+        while !replica.is_waiting_for_disk(&context.settings) {
+            if step_count > context.settings.shard_step_count / 2 {
+                context.request_poll(context.now);
+                break;
+            }
+            let Some(batch) = backlog.take_slice_up_to(self.source_index) else { break };
+            let previous_slots = replica.state.slots().required.clone();
+            step_count += 1 + replica.state.apply_batch(&batch)?;
+            self.importer.observe_batch(context, replica, &batch);
+            if previous_slots != replica.state.slots().required {
+                backlog.restart_subscription(subscriber, &replica.state);
+            }
+        }
+
+        self.importer.poll(context, replica)?;
+        let (position, slots) = (replica.state.position(), replica.state.slots());
+        if step_count > 0
+            || position.index >= self.source_index
+            || replica.is_waiting_for_disk(&context.settings)
+        {
+            self.followed_at = context.now;
+        }
+        let mut needed_slots = slots.owned.clone();
+        needed_slots.insert_common(&self.initial_slots, &slots.required);
+        if needed_slots.is_subset(&slots.held) {
+            replica.log_writer = LogWriter::new(replica.log_writer.log.clone(), position);
+            (replica.maintenance.has_no_log, replica.maintenance.needs_immediate_checkpoint) = (false, true);
+            self.stage = RebuildStage::Checkpointing;
+        }
+        Ok(())
     }
 
     /// The removal follows the generation's last job on the background lane.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use folkring_book::store::OfferStore;
 use folkring_storage::{
-    FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, Result, RunFamily, StorageError,
+    FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, LogRecord, Result, RunFamily, StorageError,
+    log_runs::LogRuns,
 };
 
 use super::checkpoint::{CheckpointSummary, read_checkpoint};
@@ -67,13 +68,18 @@ pub fn open_history(
     open_store(file_system, &summary.manifest, options)
 }
 
+fn decode_batch(record: LogRecord) -> Result<CommittedBatch> {
+    postcard::from_bytes(&record.payload)
+        .map_err(|_| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))
+}
+
 /// Continues from a checkpoint's contents, and replays the log after it.
 pub fn open_replica(
     settings: &Settings,
     shard_id: ShardId,
     generation: Generation,
     file_system: Arc<dyn FileSystem>,
-    summary: CheckpointSummary,
+    mut summary: CheckpointSummary,
     mut offers: OfferStore,
 ) -> Result<Replica> {
     let options = LogOptions { maximum_segment_bytes: settings.shard_segment_bytes, ..LogOptions::default() };
@@ -81,8 +87,7 @@ pub fn open_replica(
     let mut records = log.read_from(summary.log_position);
     let mut read_batch_after = |position: Position| -> Result<Option<CommittedBatch>> {
         for record in records.by_ref() {
-            let batch: CommittedBatch = postcard::from_bytes(&record?.payload)
-                .map_err(|_| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))?;
+            let batch = decode_batch(record?)?;
             if batch.previous.index > position.index {
                 return Err(StorageError::new_corrupt(
                     LOG_NAME,
@@ -97,6 +102,12 @@ pub fn open_replica(
     };
     // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
     let mut next_batch = read_batch_after(summary.metadata.position)?;
+    let checkpoint_revision = summary.metadata.position.revision;
+    let last_batch = log.read_last_record()?.map(decode_batch).transpose()?;
+    let last_revision =
+        last_batch.map_or(checkpoint_revision, |batch| batch.position.revision.max(checkpoint_revision));
+    let replayed_revisions = checkpoint_revision.next().0..last_revision.next().0;
+    let log_runs = LogRuns::recover(&file_system, &mut summary.manifest, replayed_revisions)?;
     let history = open_history(settings, &file_system, &summary)?;
     let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
     offers.expire_before(summary.oldest_revision);
@@ -108,19 +119,21 @@ pub fn open_replica(
     retention.collect_during_replay(settings, &mut state);
     let mut can_flush = true;
     while let Some(batch) = next_batch {
+        state.is_history_stored = log_runs.contains_revision(batch.position.revision.0);
         state.apply_batch(&batch).map_err(|error| {
             tracing::error!(%error, "replay violated an invariant");
             StorageError::new_corrupt(LOG_NAME, 0, "a transaction does not fit the recovered state")
         })?;
         retention.collect_during_replay(settings, &mut state);
         if can_flush && state.history.needs_flush() {
-            match flush_history(&mut state) {
+            match state.history.buffer_memtables(state.get_flush_time()) {
                 Err(error) if error.is_disk_full() => can_flush = false,
                 result => result?,
             }
         }
         next_batch = read_batch_after(batch.position)?;
     }
+    state.is_history_stored = false;
     let log_writer = LogWriter::new(log, state.position());
     Ok(Replica { generation, state, retention, log_writer, maintenance })
 }

@@ -2,6 +2,8 @@
 
 use folkring_storage::Result;
 
+use super::copy::CopyReply;
+use super::copy::runs::RunWrite;
 use super::history_jobs::HistoryOutcome;
 use super::log_writer::LogWriter;
 use super::maintenance::{Maintenance, MaintenanceOutcome};
@@ -27,6 +29,8 @@ pub enum JobOutcome {
     QueryRead(NodeId, Result<Message>),
     Inspected(NodeId, Result<Message>),
     Maintenance(MaintenanceOutcome),
+    CopyRead(Result<CopyReply>),
+    RunWritten(Box<RunWrite>, Result<()>),
     /// A rebuild's generation was created.
     Created(Result<Box<Replica>>),
     /// A rebuild's generation was activated.

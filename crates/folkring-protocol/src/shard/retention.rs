@@ -9,7 +9,7 @@ use crate::{Context, Instant, Settings};
 
 const MAX_PIN_COUNT: usize = 64;
 /// A pin outlasts this many `shard_wait_timeout`s without a read.
-const PIN_TIMEOUT_COUNT: u32 = 60;
+pub const PIN_TIMEOUT_COUNT: u32 = 60;
 
 #[derive(Debug)]
 struct Pin {
@@ -29,10 +29,15 @@ pub struct Retention {
 
 impl Retention {
     pub fn pin_revision(&mut self, context: &Context, state: &ShardState, revision: Revision) {
-        let has_capacity = self.pins.len() < MAX_PIN_COUNT || self.pins.contains_key(&revision);
-        if has_capacity && revision >= state.offers.oldest_revision() {
+        if revision >= state.offers.oldest_revision() {
             let new_pin = Pin { created_at: context.now, renewed_at: context.now };
             self.pins.entry(revision).or_insert(new_pin).renewed_at = context.now;
+        }
+        // Each round of a copy leaves a pin that is no longer read.
+        if self.pins.len() > MAX_PIN_COUNT
+            && let Some((&unused, _)) = self.pins.iter().min_by_key(|(_, pin)| pin.renewed_at)
+        {
+            self.pins.remove(&unused);
         }
     }
 

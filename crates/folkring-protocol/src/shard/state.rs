@@ -8,6 +8,7 @@ use folkring_storage::HistoryStore;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::copy::runs::CopiedRevisions;
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::ledger::Ledger;
 use super::history::reader::HistoryReader;
@@ -90,6 +91,9 @@ pub struct StateMetadata {
     /// A checkpoint stores it in a record of its own.
     #[serde(skip)]
     pub(super) deleted_ids: DeletedIdTimes,
+    /// Likewise.
+    #[serde(skip)]
+    pub(super) copied_revisions: CopiedRevisions,
     /// Only release 0.1.0 used it.
     pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
 }
@@ -106,6 +110,8 @@ pub struct ShardState {
     pub added_permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
     pub has_dropped_slots: bool,
+    /// A replay has reached transactions whose data entries are already in a run.
+    pub is_history_stored: bool,
     /// The newest log time of a replica from which slots were copied.
     pub imported_log_time: UnixMillis,
     /// Of the last slices that were applied or replayed. They show a log recovery which entries have committed.
@@ -117,9 +123,10 @@ impl ShardState {
         shard_id: ShardId,
         mut metadata: StateMetadata,
         offers: OfferStore,
-        history: HistoryStore,
+        mut history: HistoryStore,
         ledger: Ledger,
     ) -> Self {
+        history.mark_revision(metadata.position.revision.0);
         metadata.slots.reset_at(metadata.position.revision);
         metadata.permanent_id_counts.clear();
         Self {
@@ -132,6 +139,7 @@ impl ShardState {
             recent_positions: VecDeque::new(),
             loader: HistoryLoader::default(),
             has_dropped_slots: false,
+            is_history_stored: false,
             imported_log_time: 0,
         }
     }
@@ -147,6 +155,11 @@ impl ShardState {
     /// No entry in the memtables is newer, unless the log time was set back.
     pub fn get_flush_time(&self) -> UnixMillis {
         self.metadata.log_time.max(self.imported_log_time)
+    }
+
+    /// The runs and the archive hold all history before this revision.
+    pub fn get_flushed_revision_end(&self) -> u64 {
+        self.history.get_first_unflushed_revision().unwrap_or(u64::MAX).min(self.revision().next().0)
     }
 
     pub fn slots(&self) -> &SlotOwnership {

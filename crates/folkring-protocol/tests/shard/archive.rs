@@ -96,7 +96,7 @@ fn archive_can_be_added_later() {
 
 #[test]
 fn rebuild_and_slot_move_copy_no_archived_history() {
-    let copied_bytes = [true, false].map(|has_archive| {
+    let entry_counts = [true, false].map(|has_archive| {
         let mut cluster = start_cluster(3, has_archive);
         cluster.commit_slowly(2_500);
         let replica = cluster.get_first_replica();
@@ -105,18 +105,18 @@ fn rebuild_and_slot_move_copy_no_archived_history() {
         cluster.disks[&replica].wipe_disk();
         cluster.start_replica(replica);
         cluster.wait_until_durable();
-        let rebuild_bytes = cluster.count_events("shard_copied_bytes");
+        let rebuild_count = cluster.count_events("shard_copied_entries");
         begin_move(&mut cluster, ShardId(1));
         finish_move(&mut cluster);
-        let move_bytes = cluster.count_events("shard_copied_bytes") - rebuild_bytes;
+        let move_count = cluster.count_events("shard_copied_entries") - rebuild_count;
         cluster.assert_matches_model(0, cluster.get_revision());
         // The next catalog of the destination combines two.
         cluster.commit_slowly(1_000);
         cluster.assert_matches_model(0, cluster.get_revision());
         cluster.assert_scrubs_succeed();
-        [rebuild_bytes, move_bytes]
+        [rebuild_count, move_count]
     });
-    assert!((0..2).all(|index| copied_bytes[0][index] < copied_bytes[1][index] * 3 / 4), "{copied_bytes:?}");
+    assert!((0..2).all(|index| entry_counts[0][index] < entry_counts[1][index] * 3 / 4), "{entry_counts:?}");
 }
 
 #[test]

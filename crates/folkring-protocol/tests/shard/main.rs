@@ -3,6 +3,7 @@
 mod archive;
 mod background;
 mod cluster;
+mod copies;
 mod generator;
 mod id_probe;
 mod movement;

@@ -29,7 +29,8 @@ pub fn finish_move(cluster: &mut Cluster) {
         if cluster.processes.keys().all(has_installed) {
             break;
         }
-        assert!(step_index < 2_000, "the move did not finish");
+        let statuses = cluster.processes.values().map(|process| process.node.get_status());
+        assert!(step_index < 2_000, "the move did not finish: {:?}", Vec::from_iter(statuses));
         cluster.commit_batch(1, None);
     }
     cluster.commit_map(|map| {

@@ -84,6 +84,54 @@ fn recovers_from_repeated_crashes_during_checkpoints() {
     cluster.assert_all_current();
 }
 
+/// One replica that has no checkpoint, so that a restart replays its whole log.
+fn start_without_checkpoints() -> (Cluster, NodeId) {
+    let settings = folkring_protocol::Settings { shard_checkpoint_log_bytes: 1 << 30, ..create_settings() };
+    let mut cluster = Cluster::with_history(3, settings);
+    cluster.commit_transactions(400);
+    cluster.run_for(RETENTION_MS);
+    let replica = cluster.get_first_replica();
+    (cluster, replica)
+}
+
+#[test]
+fn restart_replays_only_the_history_that_no_intact_run_has() {
+    let entry_counts = [None, Some("recent-history")].map(|damaged_name| {
+        let (mut cluster, replica) = start_without_checkpoints();
+        if let Some(name) = damaged_name {
+            cluster.disks[&replica].corrupt_byte(&cluster.find_file(replica, name).unwrap(), 42).unwrap();
+        }
+        cluster.recover_replica(replica);
+        cluster.commit_batch(0, Some(Control::CompareHashes));
+        cluster.assert_all_current();
+        assert_eq!(cluster.count_events("shard_hash_disputes"), 0);
+        cluster.get_counter(replica, "shard_replayed_entries")
+    });
+    assert!(entry_counts[0] < entry_counts[1] / 2, "{entry_counts:?}");
+}
+
+#[test]
+fn restart_discards_a_run_whose_transactions_were_not_logged() {
+    let (mut cluster, replica) = start_without_checkpoints();
+    let list_runs = |cluster: &Cluster| {
+        let names = cluster.disks[&replica].list_files().unwrap();
+        Vec::from_iter(names.into_iter().filter(|name| name.ends_with(".run")))
+    };
+    let (old_runs, revision) = (list_runs(&cluster), cluster.get_revision());
+    cluster.stalled_lane = Some(DiskLane::Log);
+    cluster.commit_transactions(400);
+    cluster.run_for(RETENTION_MS);
+    let unlogged_run = list_runs(&cluster)
+        .into_iter()
+        .filter(|name| !old_runs.contains(name))
+        .max_by_key(|name| cluster.disks[&replica].open_file(name).unwrap().get_length().unwrap());
+    cluster.recover_replica(replica);
+    assert_eq!(cluster.processes[&replica].node.get_status().role.revision, revision);
+    assert!(!list_runs(&cluster).contains(&unlogged_run.unwrap()));
+    cluster.stalled_lane = None;
+    cluster.assert_all_current();
+}
+
 #[test]
 fn empty_replica_neither_answers_nor_reports_until_it_has_copied_a_peer() {
     let mut cluster = Cluster::with_history(4, create_settings());

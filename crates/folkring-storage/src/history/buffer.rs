@@ -1,6 +1,6 @@
 //! Keeps small data runs in memory until they are merged, so that an entry is written to the disk once instead of twice.
 //!
-//! A restart discards every run that no checkpoint lists, so such a *buffered* run loses nothing. A *spill* merges
+//! A restart replays the entries after the last checkpoint, so such a *buffered* run loses nothing. A *spill* merges
 //! adjacent buffered runs into one file. It drops no entry, so its output can replace its input in a manifest that was
 //! taken earlier.
 
@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 
 use super::{
     HistoryJob, HistoryManifest, HistoryStore, Run, RunFamily, compaction::MAXIMUM_RUN_MEMTABLE_COUNT,
+    log_runs::join_log_revisions,
 };
 use crate::File;
 
@@ -71,6 +72,11 @@ impl HistoryStore {
         Some(job)
     }
 
+    /// Runs [`Self::begin_buffered_flush`] on the calling thread.
+    pub fn buffer_memtables(&mut self, now_ms: u64) -> crate::Result<()> {
+        self.begin_buffered_flush(now_ms).map_or(Ok(()), |job| self.run_job(job))
+    }
+
     /// Like [`Self::get_manifest`], and makes the next spills write its buffered runs, without any later run.
     pub fn seal_manifest(&mut self) -> HistoryManifest {
         if let Some(run) = self.families[RunFamily::Data as usize].runs.last_mut() {
@@ -92,7 +98,9 @@ impl HistoryStore {
             || inputs.iter().map(Run::get_length).sum::<u64>() > maximum_bytes / 2
             || inputs.iter().any(|run| run.is_sealed || run.needs_rewrite(retention_horizon_ms));
         let spilled_numbers = is_due.then(|| inputs.iter().map(|run| run.descriptor.number).collect())?;
+        let log_revisions = join_log_revisions(inputs.iter().map(|run| run.descriptor.log_revisions.clone()));
         let mut job = self.create_compaction(RunFamily::Data, range.clone(), 0);
+        job.outputs[0].descriptor.log_revisions = log_revisions;
         for run in &mut self.families[RunFamily::Data as usize].runs[range] {
             run.is_marked_during_compaction = run.descriptor.needs_rewrite;
         }

@@ -158,7 +158,7 @@ impl HistoryStore {
         oldest
     }
 
-    fn run_job(&mut self, mut job: HistoryJob) -> Result<()> {
+    pub(super) fn run_job(&mut self, mut job: HistoryJob) -> Result<()> {
         let result = job.run_all_steps(|_| true);
         self.finish_job(job);
         result

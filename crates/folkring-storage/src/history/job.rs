@@ -18,6 +18,18 @@ pub(super) struct Output {
     pub run: Option<Run>,
 }
 
+impl Output {
+    pub fn finish_run(&mut self, file_system: &dyn FileSystem, mut writer: RunWriter) -> Result<()> {
+        let file = writer.finish()?.expect("a writer is created for its first entry");
+        let descriptor = RunDescriptor { extent: file.extent(), ..self.descriptor.clone() };
+        self.run = Some(Run::new(descriptor, file, writer.filter));
+        if !self.descriptor.is_buffered {
+            file_system.sync_directory()?;
+        }
+        Ok(())
+    }
+}
+
 /// Call [`HistoryJob::run_step`] from background jobs until it returns `true` or fails, and in both cases pass the
 /// job to [`super::HistoryStore::finish_job`].
 #[derive(Debug)]
@@ -85,6 +97,12 @@ impl HistoryJob {
             .sum()
     }
 
+    pub fn has_written_data_run(&self) -> bool {
+        self.outputs.iter().any(|output| {
+            output.family == RunFamily::Data && output.run.as_ref().is_some_and(|run| !run.is_buffered())
+        })
+    }
+
     pub(super) fn has_succeeded(&self) -> bool {
         !self.has_failed && self.output_index == self.outputs.len()
     }
@@ -142,13 +160,8 @@ impl HistoryJob {
             {
                 return Ok(false);
             }
-            if let Some(mut writer) = self.writer.take() {
-                let file = writer.finish()?.expect("a writer is created for its first entry");
-                let descriptor = RunDescriptor { extent: file.extent(), ..output.descriptor.clone() };
-                output.run = Some(Run::new(descriptor, file, writer.filter));
-                if !output.descriptor.is_buffered {
-                    self.file_system.sync_directory()?;
-                }
+            if let Some(writer) = self.writer.take() {
+                output.finish_run(&*self.file_system, *writer)?;
             }
             (self.cursor, self.output_index) = (None, self.output_index + 1);
         }
@@ -156,7 +169,7 @@ impl HistoryJob {
     }
 }
 
-fn create_writer(
+pub(super) fn create_writer(
     file_system: &dyn FileSystem,
     options: HistoryOptions,
     output: &Output,

@@ -144,6 +144,8 @@ pub(super) struct Memtable {
     chunks: ChunkList,
     pub byte_count: usize,
     pub newest_time_ms: Option<u64>,
+    /// The lowest revision outside the index table.
+    pub first_revision: Option<u64>,
     /// The number of entries with [`Indexing::Filtered`] outside the index table, and in it.
     pub filtered_counts: [u64; 2],
     pub key_times_s: TimeRanges,
@@ -169,6 +171,9 @@ impl Memtable {
         self.byte_count += size_of::<u64>() * (HEADER_WORD_COUNT + entry.fields.len()) + entry.text.len();
         self.filtered_counts[usize::from(entry.key.is_in_index())] +=
             u64::from(entry.indexing == Indexing::Filtered);
+        if !entry.key.is_in_index() {
+            self.first_revision = Some(entry.revision.min(self.first_revision.unwrap_or(u64::MAX)));
+        }
         if let Some(time_s) = entry.key_time_s {
             self.key_times_s.insert(time_s);
         }

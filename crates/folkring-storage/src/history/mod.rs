@@ -19,10 +19,12 @@ mod entry;
 mod filter;
 mod index_merge;
 mod job;
+pub mod log_runs;
 mod memtable;
 mod merge;
 mod run;
 mod time_ranges;
+pub mod transfer;
 mod version_1;
 mod view;
 
@@ -111,6 +113,9 @@ struct RunDescriptor {
     /// The run is only in memory.
     #[serde(skip)]
     is_buffered: bool,
+    /// The revisions of the owner's log of which the run has every data entry; see [`log_runs`].
+    #[serde(skip)]
+    log_revisions: std::ops::Range<u64>,
 }
 
 /// The list of runs, which the owner stores in its checkpoint.
@@ -190,6 +195,8 @@ pub struct HistoryStore {
     insert_count: u64,
     next_run_number: u64,
     obsolete_runs: Vec<RunDescriptor>,
+    /// The `log_revisions` of the next flush.
+    unflushed_revisions: Option<std::ops::Range<u64>>,
     is_flushing: bool,
 }
 
@@ -235,6 +242,7 @@ impl HistoryStore {
             insert_count: 0,
             next_run_number: manifest.next_run_number,
             obsolete_runs: Vec::new(),
+            unflushed_revisions: None,
             is_flushing: false,
         };
         store.index_runs();
@@ -357,11 +365,16 @@ impl HistoryStore {
         }
         self.is_flushing = !self.frozen.is_empty();
         self.is_flushing.then(|| {
-            let outputs = RunFamily::ALL.map(|family| {
+            let mut outputs = RunFamily::ALL.map(|family| {
                 let key_count =
                     self.frozen.iter().map(|memtable| memtable.filtered_counts[family as usize]).sum();
                 self.plan_output(family, now_ms, key_count)
             });
+            outputs[RunFamily::Data as usize].descriptor.log_revisions = self
+                .unflushed_revisions
+                .clone()
+                .filter(|revisions| !revisions.is_empty())
+                .unwrap_or_default();
             let chunks = self.frozen.iter().flat_map(Memtable::share_chunks).collect();
             let input = HistoryView { chunks, ..HistoryView::default() };
             HistoryJob::new(self.file_system.clone(), self.options, input, outputs.into())
@@ -394,6 +407,9 @@ impl HistoryStore {
                 continue;
             }
             if let Some(run) = &mut run {
+                if let Some(revisions) = &mut self.unflushed_revisions {
+                    revisions.start = revisions.start.max(descriptor.log_revisions.end);
+                }
                 run.descriptor.needs_rewrite =
                     runs[input_range.clone()].iter().any(|run| run.is_marked_during_compaction);
             }

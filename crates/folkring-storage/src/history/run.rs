@@ -25,7 +25,10 @@ use super::{
 };
 use crate::{
     File, FileSystem, Result, StorageError,
-    record::{FILE_HEADER_BYTES, Magic, RecordFile, RecordReader, RecordWriter, WRITE_INCREMENT_BYTES},
+    record::{
+        FILE_HEADER_BYTES, Magic, RecordFile, RecordReader, RecordWriter, WRITE_INCREMENT_BYTES,
+        compute_record_length,
+    },
 };
 
 const MAGIC: Magic = *b"FKHC";
@@ -86,6 +89,13 @@ struct Footer {
 fn extend_range(range: &mut Range<u64>, value: u64) {
     *range =
         if range.is_empty() { value..value + 1 } else { range.start.min(value)..range.end.max(value + 1) };
+}
+
+/// Where [`RunFile::read_stored_blocks`] continues. The default is the start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct BlockCursor {
+    range_index: usize,
+    offset: u64,
 }
 
 /// An open run.
@@ -173,6 +183,42 @@ impl RunFile {
 
     /// Returns a reader of the blocks that can hold `keys`. It also yields the index pages between them, which are flagged.
     pub(super) fn read_blocks(&self, keys: &RangeInclusive<HistoryKey>) -> Result<RecordReader> {
+        let offsets = self.find_blocks(keys)?;
+        Ok(RecordReader::new(self.file.clone(), offsets.start, offsets.end))
+    }
+
+    /// Returns about `maximum_bytes` of the encoded blocks that can hold keys of `ranges`, which ascend, and a cursor
+    /// unless those are the last.
+    pub fn read_stored_blocks(
+        &self,
+        ranges: &[RangeInclusive<HistoryKey>],
+        cursor: BlockCursor,
+        maximum_bytes: usize,
+    ) -> Result<(Vec<Bytes>, Option<BlockCursor>)> {
+        let (mut blocks, mut byte_count, mut offset) = (Vec::new(), 0, cursor.offset);
+        for (range_index, keys) in ranges.iter().enumerate().skip(cursor.range_index) {
+            if !self.overlaps_keys(keys) {
+                continue;
+            }
+            offset = offset.max(self.find_blocks(keys)?.start);
+            let end_offset = self.find_blocks(&(*keys.end()..=*keys.end()))?.end;
+            let mut reader = RecordReader::new(self.file.clone(), offset, end_offset);
+            reader.bypass_cache();
+            reader.set_read_ahead(maximum_bytes - byte_count + maximum_bytes / 8);
+            while let Some(record) = reader.read_record()? {
+                offset = record.offset + compute_record_length(record.payload.len()) as u64;
+                byte_count += record.payload.len();
+                blocks.extend((!record.flag).then_some(record.payload));
+                if byte_count >= maximum_bytes {
+                    return Ok((blocks, Some(BlockCursor { range_index, offset })));
+                }
+            }
+        }
+        Ok((blocks, None))
+    }
+
+    /// The end of the result is exact only if one index page covers `keys`.
+    fn find_blocks(&self, keys: &RangeInclusive<HistoryKey>) -> Result<Range<u64>> {
         let find_item = |items: &[IndexItem], key: &HistoryKey| {
             items.get(items.partition_point(|item| item.last_key < *key)).map(|item| item.offsets.clone())
         };
@@ -189,7 +235,7 @@ impl RunFile {
             offsets.start = find_block(keys.start()).map_or(offsets.start, |block| block.offsets.start);
             offsets.end = find_block(keys.end()).map_or(offsets.end, |block| block.offsets.end);
         }
-        Ok(RecordReader::new(self.file.clone(), offsets.start, offsets.end))
+        Ok(offsets)
     }
 
     /// Appends the entries of `keys`, which ascend. Keys in one block share its read.
@@ -253,9 +299,9 @@ impl RunWriter {
         }
     }
 
-    /// Keys must be written in ascending order.
+    /// Adds `entry` to the footer and the filter.
     #[inline(always)]
-    pub fn write_entry(&mut self, entry: &HistoryEntry<'_>) -> Result<()> {
+    fn index_entry(&mut self, entry: &HistoryEntry<'_>) {
         match self.last_key.replace(entry.key) {
             Some(last_key) => {
                 assert!(last_key < entry.key, "key {:?} follows {:?}", { entry.key }, { last_key })
@@ -271,6 +317,30 @@ impl RunWriter {
             }
             self.block_hashes.extend(self.filter.is_some().then(|| entry.key.compute_hash()));
         }
+    }
+
+    /// Appends `block`, which is the encoding of `entries`.
+    pub(super) fn write_stored_block<'a>(
+        &mut self,
+        block: &[u8],
+        entries: impl Iterator<Item = HistoryEntry<'a>>,
+    ) -> Result<()> {
+        self.write_block(self.block_entry_count / 4)?;
+        entries.for_each(|entry| self.index_entry(&entry));
+        self.append_block(block)
+    }
+
+    fn append_block(&mut self, block: &[u8]) -> Result<()> {
+        let (last_key, offset) =
+            (self.last_key.expect("a block has an entry"), self.writer.write_record(block)?);
+        self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() }.encode());
+        Ok(())
+    }
+
+    /// Keys must be written in ascending order.
+    #[inline(always)]
+    pub fn write_entry(&mut self, entry: &HistoryEntry<'_>) -> Result<()> {
+        self.index_entry(entry);
         self.block.push_entry(entry);
         let weight = if entry.key.is_in_index() { INDEX_BLOCK_DIVISOR } else { 1 };
         let is_full = weight * self.block.entry_count() >= self.block_entry_count
@@ -285,8 +355,8 @@ impl RunWriter {
             self.block_hashes.drain(..).for_each(|hash| filter.insert(hash));
         }
         if self.block.entry_count() > 0 {
-            let offset = self.writer.write_record(&self.block.take_block())?;
-            self.page.push(IndexItem { last_key, offsets: offset..self.writer.get_length() }.encode());
+            let block = self.block.take_block();
+            self.append_block(&block)?;
         }
         if self.page.len() >= page_block_count {
             let offset = self.writer.buffer_record(true, std::mem::take(&mut self.page).as_flattened());

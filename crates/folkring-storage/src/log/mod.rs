@@ -234,6 +234,15 @@ impl Log {
         LogIterator::new(&self.shared.segments.lock().live, position)
     }
 
+    /// Reads the newest segment that has a synced record, and returns its last record.
+    pub fn read_last_record(&self) -> Result<Option<LogRecord>> {
+        let segments = self.shared.segments.lock();
+        let last = iterator::select_ranges(&segments.live, LogPosition::default()).last();
+        let segment_number = last.map_or(0, |(segment, _)| segment.number);
+        drop(segments);
+        self.read_from(LogPosition { segment_number, offset: 0 }).last().transpose()
+    }
+
     /// Returns a position after every synced record, and at or before every other record.
     pub fn get_end_position(&self) -> LogPosition {
         self.shared.segments.lock().get_active_segment().get_end_position()

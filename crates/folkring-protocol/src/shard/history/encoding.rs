@@ -54,21 +54,16 @@ fn encode_distance(value: u64, base: u64) -> u64 {
     (distance << 1 ^ distance >> 63) as u64
 }
 
-/// Adds `entry` and what is derived from it, and passes each to `visit_entry`.
+/// Passes `entry` and what is derived from it to `visit_entry`.
 #[inline]
-pub fn insert_entry(
-    store: &mut HistoryStore,
-    entry: &HistoryEntry<'_>,
-    mut visit_entry: impl FnMut(&HistoryEntry<'_>),
-) {
-    store.insert(entry);
+pub fn expand_entry(entry: &HistoryEntry<'_>, mut visit_entry: impl FnMut(&HistoryEntry<'_>)) {
     visit_entry(entry);
     if entry.kind == OWNER_FILL {
         let key = build_revision_key(Table::OwnerFills, parse_key(entry.key).0, Revision(entry.revision));
         let fields: smallvec::SmallVec<[u64; 8]> =
             [entry.key.high].iter().chain(entry.fields).copied().collect();
         let entry = HistoryEntry { key, fields: &fields, ..*entry };
-        store.insert(&entry);
+
         visit_entry(&entry);
     }
 }
@@ -79,6 +74,8 @@ pub struct EntryWriter<'a> {
     hashes: &'a mut SlotHashes,
     pub revision: Revision,
     pub log_time: UnixMillis,
+    /// Entries outside the id index are only hashed.
+    pub skips_data: bool,
     kind: u8,
     fields: Vec<u64>,
     text: Vec<u8>,
@@ -92,6 +89,7 @@ impl<'a> EntryWriter<'a> {
             hashes,
             revision: Revision(0),
             log_time,
+            skips_data: false,
             kind: 0,
             fields: Vec::with_capacity(48),
             text: Vec::new(),
@@ -110,7 +108,12 @@ impl<'a> EntryWriter<'a> {
             fields: &self.fields,
             text: &self.text,
         };
-        insert_entry(self.store, &entry, |entry| self.hashes.add_entry(entry));
+        expand_entry(&entry, |entry| {
+            if !self.skips_data {
+                self.store.insert(entry);
+            }
+            self.hashes.add_entry(entry);
+        });
         self.fields.clear();
         self.text.clear();
     }

@@ -10,6 +10,8 @@ use folkring_book::{MemberId, OfferId, RequestKey, Revision, Slot};
 use folkring_storage::HistoryKey;
 use serde::{Deserialize, Serialize};
 
+use crate::map::SlotSet;
+
 const SLOT_KEY_SPACE: u8 = 0;
 /// A key's `low` leaves this many high bits unused, so that a scan cursor can also hold the table.
 pub const TABLE_BITS: u32 = 2;
@@ -100,4 +102,24 @@ pub fn build_id_index_key(result_key: HistoryKey, revision: Revision) -> History
 /// Returns the revisions that [`build_id_index_key`] maps to `key`.
 pub fn parse_id_index_key(key: HistoryKey) -> RangeInclusive<u64> {
     key.low << OMITTED_REVISION_BITS..=((key.low + 1) << OMITTED_REVISION_BITS) - 1
+}
+
+/// Returns ascending key ranges that include every entry of `slots` outside the id index.
+pub fn list_data_key_ranges(slots: &SlotSet) -> Vec<RangeInclusive<HistoryKey>> {
+    let (slots, mut ranges) = (Vec::from_iter(slots.iter()), Vec::new());
+    for (first, last, slots_per_prefix) in [
+        (Table::Results, Table::Fills, 1),
+        (Table::Receipts, Table::Receipts, SLOTS_PER_GROUP),
+        (Table::OwnerFills, Table::OwnerFills, SLOTS_PER_GROUP),
+    ] {
+        for adjacent in
+            slots.chunk_by(|slot, next| next.0 / slots_per_prefix <= slot.0 / slots_per_prefix + 1)
+        {
+            ranges.push(
+                first.build_key(adjacent[0], 0, 0)
+                    ..=last.build_key(adjacent[adjacent.len() - 1], u64::MAX, u64::MAX),
+            );
+        }
+    }
+    ranges
 }

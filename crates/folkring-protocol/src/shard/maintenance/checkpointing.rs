@@ -117,6 +117,7 @@ impl Maintenance {
         self.needs_immediate_checkpoint &= summary.metadata.slots.copy_count != state.slots().copy_count;
         state.metadata.slots.mark_saved(summary.metadata.slots.copy_count);
         self.durable_log_position = summary.log_position;
+        self.checkpoint_revision = summary.metadata.position.revision;
         self.pending_truncations.push_back((summary.metadata.log_time, summary.log_position));
         self.truncate_log(context, state);
         self.disk_space
