@@ -287,6 +287,28 @@ impl OfferRecord {
         buffer.extend_from_slice(self.get_encoded_terms());
     }
 
+    /// Decodes what [`Self::append_stored_offer`] wrote, and advances `bytes` past it. `buffer` is scratch space.
+    #[inline]
+    pub fn take_stored_offer(bytes: &mut &[u8], buffer: &mut Vec<u8>) -> Self {
+        let offer_id = OfferId(take_varint(bytes));
+        let state = OfferState {
+            version: Revision(take_varint(bytes)),
+            terms_version: Revision(take_varint(bytes)),
+            quantity: take_varint(bytes),
+            filled_quantity: take_varint(bytes),
+            lot_size: take_varint(bytes),
+            minimum_fill: take_varint(bytes),
+            expires_at: (take_varint(bytes) != 0).then(|| take_varint(bytes)),
+            status: OfferStatus::ALL[take_varint(bytes) as usize],
+        };
+        let terms = *bytes;
+        take_identity(bytes);
+        let want_count = take_varint(bytes) as usize;
+        skip_varints(bytes, VARINTS_PER_WANT * want_count);
+        let terms = &terms[..terms.len() - bytes.len()];
+        Self::from_encoded(offer_id, &state, buffer, |buffer| buffer.extend_from_slice(terms))
+    }
+
     /// An open offer's summand of the state hash.
     pub fn compute_hash(&self) -> u64 {
         xxh3_64_with_seed(self.terms.as_bytes(), self.offer_id.0).wrapping_add(self.compute_progress_hash())

@@ -81,8 +81,8 @@ impl Segment {
         self.index[bucket & mask] = fingerprint | record_index as u16;
     }
 
-    fn rebuild_index(&mut self) {
-        self.index = vec![EMPTY_ENTRY; (2 * self.records.len()).next_power_of_two().max(8)].into();
+    fn rebuild_index(&mut self, capacity: usize) {
+        self.index = vec![EMPTY_ENTRY; (2 * capacity).next_power_of_two().max(8)].into();
         (0..self.records.len()).for_each(|record_index| self.index_record(record_index));
     }
 
@@ -91,7 +91,8 @@ impl Segment {
         self.tags.push(compute_tag(record.member_id()));
         self.records.push(record);
         if 2 * self.records.len() > self.index.len() {
-            self.rebuild_index();
+            // Growing by a factor of four indexes a record 1.3 times instead of twice.
+            self.rebuild_index((2 * self.records.len()).min(MAX_RECORD_COUNT));
         } else {
             self.index_record(record_count);
         }
@@ -112,7 +113,7 @@ impl Segment {
             .for_each(|(record, _)| self.records.push(record));
         self.tags.retain(|&tag| tag != REMOVED_TAG);
         self.removed_count = 0;
-        self.rebuild_index();
+        self.rebuild_index(self.records.len());
     }
 }
 

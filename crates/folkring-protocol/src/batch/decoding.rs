@@ -78,7 +78,7 @@ impl<'a> TransactionReader<'a> {
     }
 
     #[inline(always)]
-    fn overwrite_transaction(&mut self, transaction: &mut Transaction<'a>) -> Option<Record<'a>> {
+    pub(crate) fn overwrite_transaction(&mut self, transaction: &mut Transaction<'a>) -> Option<Record<'a>> {
         let RecordPrefix { record, tag, mut slot_words, mut fields } = self.take_prefix()?;
         let (fields, kind) = (&mut fields, tag & KIND_MASK);
         (transaction.revision, transaction.request) = (record.revision, None);
@@ -124,7 +124,7 @@ impl CommittedBatch {
 
 impl Transaction<'_> {
     #[inline(always)]
-    fn create_empty() -> Self {
+    pub(crate) fn create_empty() -> Self {
         Self { revision: Revision(0), request: None, changes: SmallVec::new(), detail: Detail::CloseOffers }
     }
 

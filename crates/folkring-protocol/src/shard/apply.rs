@@ -85,20 +85,27 @@ impl ShardState {
         }
         let slots = slots.unwrap_or(&self.metadata.slots.held).clone();
         let mut buffer = Vec::with_capacity(512);
-        let mut group = Vec::with_capacity(PREFETCH_GROUP_SIZE);
+        // A transaction has several hundred bytes, so each is decoded in place.
+        let mut transactions = [(); PREFETCH_GROUP_SIZE].map(|()| Transaction::create_empty());
         let mut writer = EntryWriter::new(&mut self.history, &mut self.ledger.hashes, batch.log_time);
         writer.skips_data = self.is_history_stored;
         let mut transaction_count = 0;
         while !reader.rest().is_empty() {
-            group.clear();
-            group.extend(std::iter::from_fn(|| reader.take_transaction()).take(PREFETCH_GROUP_SIZE));
-            let changes = group.iter().flat_map(|(transaction, _)| &transaction.changes);
+            let decoded_count = transactions
+                .iter_mut()
+                .map_while(|transaction| reader.overwrite_transaction(transaction))
+                .count();
+            let group = &transactions[..decoded_count];
+            let changes = group.iter().flat_map(|transaction| &transaction.changes);
             let offer_ids = changes.map(|change| change.offer_id);
             self.offers.prefetch_offers(offer_ids.filter(|offer_id| slots.contains(offer_id.slot())));
-            for (transaction, _) in group.iter().filter(|entry| entry.0.revision > after_revision) {
+            for transaction in group.iter().filter(|transaction| transaction.revision > after_revision) {
                 writer.revision = transaction.revision;
                 apply_changes(&mut self.offers, &mut writer, transaction, &slots, &mut buffer)?;
-                let is_stored_here = transaction.request.is_some_and(|request| slots.contains(request.slot));
+                let is_stored_here = transaction.request.is_some_and(|request| {
+                    slots.contains(request.slot)
+                        && (!writer.skips_data || writer.needs_id_index(request.time_s))
+                });
                 let Some(key) = is_stored_here.then(|| transaction.compute_request_key()).flatten() else {
                     continue;
                 };
@@ -126,7 +133,7 @@ fn apply_changes(
 ) -> Result<(), InvariantError> {
     let revision = transaction.revision;
     let cleared_loop = match transaction.detail {
-        Detail::Loop { body } => Some(EncodedLoop::new(body)),
+        Detail::Loop { body } if !writer.skips_data => Some(EncodedLoop::new(body)),
         _ => None,
     };
     for (leg_index, change) in transaction.changes.iter().enumerate() {
@@ -146,6 +153,9 @@ fn apply_changes(
                 offers.apply_progress(previous_version, progress)?
             }
         };
+        if writer.skips_data {
+            continue;
+        }
         if !record.is_open() {
             writer.insert_closed_offer(record);
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use folkring_book::store::{OfferRecord, OfferStore};
-use folkring_book::{OfferId, OfferIdentity, Revision, SLOT_COUNT, Slot, Wants};
+use folkring_book::{OfferId, Revision, SLOT_COUNT, Slot};
 use folkring_storage::{
     CheckpointReader, CheckpointWriter, FileSystem, HistoryManifest, LogPosition, Result, StorageError,
 };
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::ledger::Ledger;
 use super::state::{ShardState, StateMetadata};
-use crate::codec::{encode_value, take_value};
+use crate::codec::encode_value;
 
 const CHECKPOINT_NAME: &str = "checkpoint";
 /// The first byte of each record: any number of offer records, the deleted ids, the ledger, and one summary.
@@ -45,15 +45,6 @@ pub struct CheckpointSummary {
     pub needs_history_upgrade: bool,
 }
 
-/// Decodes a `StoredOffer`, and keeps its terms encoded. `buffer` is scratch space.
-pub fn take_offer(data: &mut &[u8], buffer: &mut Vec<u8>) -> OfferRecord {
-    let (offer_id, state) = take_value(data);
-    let start = *data;
-    take_value::<(OfferIdentity, Wants)>(data);
-    let terms = &start[..start.len() - data.len()];
-    OfferRecord::from_encoded(offer_id, &state, buffer, |buffer| buffer.extend_from_slice(terms))
-}
-
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
@@ -62,8 +53,9 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
             Some((&OFFERS_RECORD, mut data)) => {
-                let mut records =
-                    std::iter::from_fn(|| (!data.is_empty()).then(|| take_offer(&mut data, &mut buffer)));
+                let mut records = std::iter::from_fn(|| {
+                    (!data.is_empty()).then(|| OfferRecord::take_stored_offer(&mut data, &mut buffer))
+                });
                 records.try_for_each(|offer| offers.insert_offer(offer)).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "an offer is invalid or out of order")
                 })?

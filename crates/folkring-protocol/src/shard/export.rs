@@ -14,12 +14,11 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 
-use folkring_book::store::{InvariantError, StoredOffer};
+use folkring_book::store::{InvariantError, OfferRecord, StoredOffer};
 use folkring_book::{OfferId, Revision, Slot, UnixMillis};
 use folkring_storage::{HistoryEntry, HistoryKey, OwnedEntry, Version1Entry};
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::take_offer;
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::encoding::expand_entry;
 use super::history::keys::{SLOTS_PER_GROUP, TABLE_BITS, Table, parse_id_index_key, parse_key};
@@ -315,7 +314,7 @@ impl ShardState {
         let mut buffer = Vec::new();
         while let Some(rest) = chunk.strip_prefix(&[OPEN_OFFER_VARIANT_INDEX]) {
             chunk = rest;
-            self.offers.insert_offer(take_offer(&mut chunk, &mut buffer))?;
+            self.offers.insert_offer(OfferRecord::take_stored_offer(&mut chunk, &mut buffer))?;
         }
         for record in decode_chunk(chunk) {
             match record {

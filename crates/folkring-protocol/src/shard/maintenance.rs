@@ -17,6 +17,7 @@ use folkring_storage::{
 
 use super::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
 use super::disk_space::{DiskSpace, SLOW_TICK_COUNT, SpaceLimit};
+use super::history::recent::RecentHistory;
 use super::history::retention::RetentionPolicy;
 use super::history_task::{HistoryTask, PacedTask};
 use super::pacing::{StepPacer, stagger_threshold};
@@ -67,6 +68,7 @@ pub struct Maintenance {
     pending_truncations: VecDeque<(UnixMillis, LogPosition)>,
     checkpoint_bytes: u64,
     checkpoint_revision: Revision,
+    unsaved_history: Option<RecentHistory>,
     /// A rebuild is applying slices without logging them, so no restart can use this generation yet.
     pub has_no_log: bool,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
@@ -114,6 +116,7 @@ impl Maintenance {
             checkpoint_bytes: 0,
             checkpoint_revision: durable.metadata.position.revision,
             has_no_log: false,
+            unsaved_history: None,
             needs_immediate_checkpoint: false,
             is_maintaining_log: false,
             disk_space: DiskSpace::default(),
@@ -387,13 +390,12 @@ impl Maintenance {
         Ok(())
     }
 
-    fn save_log_runs(&self, context: &mut Context, state: &ShardState) {
-        let (runs, file_system) =
-            (state.history.list_log_runs(self.checkpoint_revision.0), self.file_system.clone());
-        self.generation.run_job(context, DiskLane::Background, move || match runs.write_list(&file_system) {
-            Err(error) if error.is_disk_full() => JobOutcome::Finished(Ok(())),
-            result => JobOutcome::Finished(result),
-        });
+    pub fn save_recent_history(&mut self, context: &mut Context, synced_index: u64) {
+        if let Some(recent) = self.unsaved_history.take_if(|recent| recent.index <= synced_index) {
+            let file_system = self.file_system.clone();
+            let job = move || JobOutcome::Finished(recent.write_file(&file_system));
+            self.generation.run_job(context, DiskLane::Background, job);
+        }
     }
 
     fn finish_task(
@@ -425,7 +427,11 @@ impl Maintenance {
         let has_new_log_run = (is_flush || job.is_spill()) && job.has_written_data_run();
         state.history.finish_job(*job);
         if has_new_log_run && !self.has_no_log && !self.is_upgrading {
-            self.save_log_runs(context, state);
+            self.unsaved_history = Some(RecentHistory {
+                index: state.position().index,
+                runs: state.history.list_log_runs(self.checkpoint_revision.0),
+                hashes: state.ledger.hashes.clone(),
+            });
         }
         state.metadata.deleted_ids.merge(policy.deleted_ids);
         let horizons = &mut state.metadata.horizons;

@@ -11,6 +11,7 @@ use folkring_storage::{
 use super::checkpoint::{CheckpointSummary, read_checkpoint};
 use super::directory::Directory;
 use super::history::pass::recompute_hashes;
+use super::history::recent::RecentHistory;
 use super::history::upgrade::convert_runs;
 use super::integrity::read_quarantine_reason;
 use super::log_writer::LogWriter;
@@ -102,12 +103,14 @@ pub fn open_replica(
     };
     // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
     let mut next_batch = read_batch_after(summary.metadata.position)?;
-    let checkpoint_revision = summary.metadata.position.revision;
-    let last_batch = log.read_last_record()?.map(decode_batch).transpose()?;
-    let last_revision =
-        last_batch.map_or(checkpoint_revision, |batch| batch.position.revision.max(checkpoint_revision));
-    let replayed_revisions = checkpoint_revision.next().0..last_revision.next().0;
-    let log_runs = LogRuns::recover(&file_system, &mut summary.manifest, replayed_revisions)?;
+    let start = summary.metadata.position;
+    let last_index =
+        log.read_last_record()?.map(decode_batch).transpose()?.map_or(0, |batch| batch.position.index);
+    let (mut log_runs, mut saved_hashes) = (LogRuns::default(), None);
+    if let Some(RecentHistory { index, runs, hashes }) = RecentHistory::read_file(&file_system, last_index)? {
+        log_runs = runs.recover_runs(&*file_system, &mut summary.manifest, start.revision.0)?;
+        saved_hashes = (index > start.index).then_some((index, hashes));
+    }
     let history = open_history(settings, &file_system, &summary)?;
     let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
     offers.expire_before(summary.oldest_revision);
@@ -119,6 +122,9 @@ pub fn open_replica(
     retention.collect_during_replay(settings, &mut state);
     let mut can_flush = true;
     while let Some(batch) = next_batch {
+        if let Some((_, hashes)) = saved_hashes.take_if(|(index, _)| *index < batch.position.index) {
+            state.ledger.hashes = hashes;
+        }
         state.is_history_stored = log_runs.contains_revision(batch.position.revision.0);
         state.apply_batch(&batch).map_err(|error| {
             tracing::error!(%error, "replay violated an invariant");
@@ -134,6 +140,9 @@ pub fn open_replica(
         next_batch = read_batch_after(batch.position)?;
     }
     state.is_history_stored = false;
+    if let Some((_, hashes)) = saved_hashes {
+        state.ledger.hashes = hashes;
+    }
     let log_writer = LogWriter::new(log, state.position());
     Ok(Replica { generation, state, retention, log_writer, maintenance })
 }

@@ -80,6 +80,7 @@ impl Replica {
             self.maintenance.yield_to_log(context, &self.state);
         }
         self.maintenance.poll(context, &mut self.state);
+        self.maintenance.save_recent_history(context, self.log_writer.durable.resume_index);
         // A restart continues at the checkpoint, and a gap in the log before it could hide any transaction.
         if self.maintenance.get_checkpoint_index() == Some(self.state.position().index) {
             self.log_writer.append_position(&self.state);

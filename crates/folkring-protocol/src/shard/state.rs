@@ -110,7 +110,7 @@ pub struct ShardState {
     pub added_permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
     pub has_dropped_slots: bool,
-    /// A replay has reached transactions whose data entries are already in a run.
+    /// A replay has reached transactions whose data entries are already in a run. It restores their hashes later.
     pub is_history_stored: bool,
     /// The newest log time of a replica from which slots were copied.
     pub imported_log_time: UnixMillis,

@@ -64,11 +64,14 @@ impl HistoryStore {
         self.iterate_runs().filter(|run| run.is_buffered()).map(Run::get_length).sum()
     }
 
+    pub(super) fn can_buffer_run(&self) -> bool {
+        self.get_buffered_bytes() < MAXIMUM_RUN_MEMTABLE_COUNT * self.options.memtable_bytes as u64
+    }
+
     /// Like [`Self::begin_flush`], but buffers the data run unless the spills are far behind.
     pub fn begin_buffered_flush(&mut self, now_ms: u64) -> Option<HistoryJob> {
         let mut job = self.begin_flush(now_ms)?;
-        job.outputs[RunFamily::Data as usize].descriptor.is_buffered =
-            self.get_buffered_bytes() < MAXIMUM_RUN_MEMTABLE_COUNT * self.options.memtable_bytes as u64;
+        job.outputs[RunFamily::Data as usize].descriptor.is_buffered = self.can_buffer_run();
         Some(job)
     }
 

@@ -1,48 +1,34 @@
 //! Lets a restart keep the data runs that were written after the last checkpoint.
 //!
 //! Producing them again would be most of the work of a replay. A flushed or spilled run has every data entry of a range
-//! of the owner's log, and a small file lists these *log runs*. The list is only a hint: the entries of a run that it
-//! lacks, or whose file is gone, are replayed.
+//! of the owner's log, so the owner can store a list of these *log runs*, and omit their entries from a replay.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::{HistoryManifest, HistoryStore, RunDescriptor, RunFile, format_run_name};
-use crate::{FileSystem, Result, read_atomic_file, write_atomic_file};
-
-const LIST_NAME: &str = "recent-history";
+use crate::{FileSystem, Result};
 
 /// Each run with the revisions of which it has all entries.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LogRuns(Vec<(RunDescriptor, Range<u64>)>);
 
 impl LogRuns {
-    pub fn write_list(&self, file_system: &Arc<dyn FileSystem>) -> Result<()> {
-        write_atomic_file(file_system, LIST_NAME, &postcard::to_stdvec(self).expect("a Vec can grow"))
-    }
-
-    /// Adds to `manifest` the listed runs whose last revision is in `replayed_revisions`, and returns them.
-    pub fn recover(
-        file_system: &Arc<dyn FileSystem>,
+    /// Adds to `manifest` the runs after `checkpoint_revision` whose files still exist, and returns those.
+    pub fn recover_runs(
+        self,
+        file_system: &dyn FileSystem,
         manifest: &mut HistoryManifest,
-        replayed_revisions: Range<u64>,
+        checkpoint_revision: u64,
     ) -> Result<Self> {
-        let listed: Self = match read_atomic_file(file_system, LIST_NAME) {
-            Err(error) if error.is_corruption() => Self::default(),
-            contents => contents?.and_then(|data| postcard::from_bytes(&data).ok()).unwrap_or_default(),
-        };
         let mut recovered = Self::default();
-        for (descriptor, revisions) in listed.0 {
+        for (descriptor, revisions) in self.0 {
             // A listed name must never refer to other contents.
             manifest.next_run_number = manifest.next_run_number.max(descriptor.number + 1);
             let name = format_run_name(descriptor.number);
-            if revisions.end > replayed_revisions.end {
-                // The log can continue differently.
-                file_system.remove_file(&name)?;
-                file_system.sync_directory()?;
-            } else if revisions.end > replayed_revisions.start {
-                match RunFile::open(&**file_system, &name, descriptor.extent) {
+            if revisions.end > checkpoint_revision + 1 {
+                match RunFile::open(file_system, &name, descriptor.extent) {
                     Err(error) if error.is_corruption() => continue,
                     result => result?,
                 };

@@ -72,7 +72,7 @@ impl RunImport {
         Ok(())
     }
 
-    /// Makes the run durable. Then pass it to [`HistoryStore::finish_import`].
+    /// Completes the run, and syncs it unless it is buffered. Then pass it to [`HistoryStore::finish_import`].
     pub fn sync_run(&mut self) -> Result<()> {
         self.writer.take().map_or(Ok(()), |writer| self.output.finish_run(&*self.file_system, *writer))
     }
@@ -104,7 +104,10 @@ impl HistoryStore {
     }
 
     pub fn begin_import(&mut self, source: &RunSummary) -> RunImport {
-        let output = self.plan_output(RunFamily::Data, source.flush_time_ms, source.filtered_count);
+        let mut output = self.plan_output(RunFamily::Data, source.flush_time_ms, source.filtered_count);
+        // A small file would cost two syncs, and later a merge.
+        output.descriptor.is_buffered =
+            source.extent.file_length <= self.options.memtable_bytes as u64 && self.can_buffer_run();
         RunImport {
             file_system: self.file_system.clone(),
             options: self.options,
@@ -116,6 +119,8 @@ impl HistoryStore {
 
     pub fn finish_import(&mut self, import: RunImport) {
         assert!(import.writer.is_none(), "finish_import was called before sync_run");
+        // The owner paces spills by this count.
+        self.insert_count += if import.output.descriptor.is_buffered { import.entry_count } else { 0 };
         self.families[RunFamily::Data as usize].runs.extend(import.output.run);
         self.index_runs();
     }

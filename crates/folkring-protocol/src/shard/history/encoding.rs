@@ -74,7 +74,7 @@ pub struct EntryWriter<'a> {
     hashes: &'a mut SlotHashes,
     pub revision: Revision,
     pub log_time: UnixMillis,
-    /// Entries outside the id index are only hashed.
+    /// Only the id index is written.
     pub skips_data: bool,
     kind: u8,
     fields: Vec<u64>,
@@ -111,11 +111,15 @@ impl<'a> EntryWriter<'a> {
         expand_entry(&entry, |entry| {
             if !self.skips_data {
                 self.store.insert(entry);
+                self.hashes.add_entry(entry);
             }
-            self.hashes.add_entry(entry);
         });
         self.fields.clear();
         self.text.clear();
+    }
+
+    pub fn needs_id_index(&self, id_time_s: Option<u64>) -> bool {
+        id_time_s.is_none_or(|time_s| time_s.abs_diff(self.log_time / 1000) > MAX_ID_TIME_DISTANCE_S)
     }
 
     fn compute_age(&self, revision: Revision) -> u64 {
@@ -281,7 +285,7 @@ impl<'a> EntryWriter<'a> {
                 REJECTION_RESULT
             }
         };
-        if id_time_s.is_some_and(|time_s| time_s.abs_diff(self.log_time / 1000) <= MAX_ID_TIME_DISTANCE_S) {
+        if !self.needs_id_index(id_time_s) {
             return self.insert_entry(key, kind, Indexing::Filtered, id_time_s);
         }
         self.insert_entry(key, kind, Indexing::Point, id_time_s);

@@ -12,6 +12,7 @@ pub mod ledger;
 pub mod listing;
 pub mod pass;
 pub mod reader;
+pub mod recent;
 pub mod retention;
 pub mod scrub;
 pub mod upgrade;
