@@ -23,8 +23,10 @@ use crate::batch::{CommittedBatch, Position, slice_batch};
 use crate::map::SlotSet;
 use crate::{Context, NodeId};
 
-/// Bounds the buffer, the pause in which it is applied, and the time for which the source pins a revision.
-const SLOTS_PER_ROUND: usize = 32;
+/// The number of slots in a round doubles or halves until a round has this many pages. That bounds the buffer, the pause
+/// in which it is applied, and the time for which the source pins a revision.
+const PAGES_PER_ROUND: Range<usize> = 16..64;
+const INITIAL_SLOTS_PER_ROUND: usize = 32;
 /// After this many requests without a source, another round tries other slots.
 const SEARCH_ATTEMPT_COUNT: usize = 8;
 
@@ -54,6 +56,8 @@ pub struct SlotImporter {
     stage: Stage,
     /// Runs were copied since the last slots. A source that keeps producing them cannot delay the next slots.
     has_copied_runs: bool,
+    /// `None` before the end of the first round.
+    slots_per_round: Option<usize>,
     budget: BackgroundBudget,
 }
 
@@ -164,12 +168,15 @@ impl SlotImporter {
 
     fn begin_round(&mut self, state: &ShardState) {
         let mut missing = Vec::from_iter(list_missing_slots(state));
-        let round_count = missing.len().div_ceil(SLOTS_PER_ROUND);
-        missing.rotate_left(self.search.attempt_count / SEARCH_ATTEMPT_COUNT % round_count * SLOTS_PER_ROUND);
+        let slot_count = self.slots_per_round.unwrap_or(INITIAL_SLOTS_PER_ROUND);
+        let round_count = missing.len().div_ceil(INITIAL_SLOTS_PER_ROUND);
+        missing.rotate_left(
+            self.search.attempt_count / SEARCH_ATTEMPT_COUNT % round_count * INITIAL_SLOTS_PER_ROUND,
+        );
         let copied_revisions = get_copied_revisions(state, missing[0]);
         let slots = missing.into_iter().filter(|&slot| get_copied_revisions(state, slot) == copied_revisions);
         self.stage = Stage::Pages(Box::new(Round {
-            slots: slots.take(SLOTS_PER_ROUND).collect(),
+            slots: slots.take(slot_count).collect(),
             copied_revisions,
             start: state.position(),
             buffered: Vec::new(),
@@ -202,6 +209,16 @@ impl SlotImporter {
                     && !try_add_slots(context, &mut replica.state, copy, &round.buffered)?
                 {
                     return Ok(());
+                }
+                if status != CopyStatus::Running {
+                    let slot_count = copy.slots.iter().count();
+                    self.slots_per_round = Some(match copy.page_count {
+                        count if count >= PAGES_PER_ROUND.end => slot_count.div_ceil(2),
+                        count if count < PAGES_PER_ROUND.start && status == CopyStatus::Complete => {
+                            2 * slot_count
+                        }
+                        _ => slot_count,
+                    });
                 }
                 (status, copy.link.source)
             }

@@ -1,6 +1,7 @@
 //! Nodes whose catch-up is slow compared with the log's growth, its retention or the controller's timeouts.
 
 use folkring_book::Operation;
+use folkring_protocol::shard::ShardMessage;
 use folkring_protocol::{Message, NodeId};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
 
@@ -70,7 +71,8 @@ fn rebuild_that_outlasts_the_log_retention_needs_one_copy() {
         // Each page of the copy takes half a second.
         let page_count = (0..100).position(|_| {
             fixture.intercept_messages(MessageFate::Hold, move |envelope| {
-                envelope.to == replica && matches!(envelope.message, Message::QueryReply { .. })
+                envelope.to == replica
+                    && matches!(envelope.message, Message::Shard(ShardMessage::CopyReply { .. }))
             });
             submit_posts(fixture, 5, 100 * MILLISECOND);
             fixture.cluster.release_held_messages();

@@ -21,6 +21,7 @@ pub struct PageCopy {
     /// Of the source, at `revision`.
     pub ledger: Ledger,
     pub copied_revisions: Range<u64>,
+    pub page_count: usize,
     /// The next page, or `None` after the last.
     scan: Option<Scan>,
 }
@@ -40,6 +41,7 @@ impl PageCopy {
             slots,
             revision: source.metadata.position.revision,
             ledger: source.ledger,
+            page_count: 0,
             copied_revisions,
         }
     }
@@ -49,6 +51,7 @@ impl PageCopy {
         for (slot, chunk) in chunks {
             state.import_chunk(slot, &chunk).expect("a replica exports valid offers in id order");
         }
+        self.page_count += 1;
         self.scan = select_scan(&self.slots, next_cursor);
         CopyStatus::Running
     }
