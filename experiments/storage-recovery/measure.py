@@ -131,7 +131,9 @@ class Cluster:
             shutil.rmtree(self.directory / f"machine-2/node-{node['node_id']}")
             os.kill(node["pid"], signal.SIGKILL)
         self.time_phase("rebuild", 80, lambda: all(node["healthy"] for node in list_replicas()))
-        print("copied MB:", [node["counters"].get("shard_copied_bytes", 0) // 10**6 for node in list_replicas()])
+        print(
+            "copied MB:", [node["counters"].get("shard_copied_bytes", 0) // 10**6 for node in list_replicas()]
+        )
 
 
 def run_phases(cluster: Cluster, scale: float, includes_move: bool) -> None:
