@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
-use crate::pool::{Gateway, GatewayPool};
+use crate::pool::{FeedAssignment, Gateway, GatewayPool};
 use crate::retry::RetryState;
 use crate::{Client, Error, Result};
 
@@ -119,8 +119,7 @@ pub struct Feed {
     silence_monitor: SilenceMonitor,
     /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
     waited_us: u64,
-    /// The index of the gateway that the pool last assigned.
-    assigned_index: Option<usize>,
+    assignment: FeedAssignment,
     subscription: Option<Subscription>,
     competitor: Option<Subscription>,
 }
@@ -136,7 +135,7 @@ impl Client {
             include_client_references: false,
             goods: Vec::new(),
             waited_us: 0,
-            assigned_index: None,
+            assignment: FeedAssignment::default(),
             subscription: None,
             competitor: None,
         }
@@ -186,14 +185,13 @@ impl Feed {
         }
     }
 
-    /// Subscribes at the start, after a failure, and when the cluster's list of gateways assigns another one.
+    /// Subscribes at the start, after a failure, and when the cluster's list of gateways requires a move.
     fn update_subscription(&mut self) {
-        let assigned = self.pool.get_feed_gateway();
-        let is_reassigned = self.assigned_index.replace(assigned.index) != Some(assigned.index);
-        let gateway = match &self.subscription {
-            _ if is_reassigned && assigned.is_healthy() => assigned,
-            Some(_) => return,
-            None => self.pool.select_gateway(),
+        let current_index = self.subscription.as_ref().map(|subscription| subscription.gateway.index);
+        let gateway = match self.pool.update_feed_assignment(&mut self.assignment, current_index) {
+            Some(assigned) if assigned.is_healthy() => assigned,
+            _ if current_index.is_some() => return,
+            _ => self.pool.select_gateway(),
         };
         self.subscription = Some(Subscription::open(&self.pool, gateway, self.build_request()));
     }

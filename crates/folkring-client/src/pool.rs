@@ -22,6 +22,8 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Discovery asks twice as many gateways after each such delay, so it rarely opens a second connection.
 const DISCOVERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Feeds spread out again when the gateways for reads have increased by more than this.
+const REBALANCING_GROWTH_PERCENT: usize = 10;
 
 pub(crate) struct Gateway {
     pub endpoint: Arc<str>,
@@ -49,6 +51,14 @@ struct Preferences {
     read_gateways: Vec<usize>,
     /// This client's gateway for feeds.
     feed_gateway: usize,
+}
+
+/// What one feed has seen of the cluster's lists.
+#[derive(Default)]
+pub(crate) struct FeedAssignment {
+    list_version: u64,
+    /// The fewest gateways for reads since the feeds last spread out.
+    min_gateway_count: usize,
 }
 
 pub(crate) struct GatewayPool {
@@ -238,9 +248,29 @@ impl GatewayPool {
         indexes.into_iter().map(|index| self.get_gateway(index)).collect()
     }
 
-    pub fn get_feed_gateway(&self) -> Arc<Gateway> {
-        let index = lock_list(&self.preferences).feed_gateway;
-        self.get_gateway(index)
+    /// Returns the gateway to which a feed should move from `current_index`. Any change of the list assigns nearly every
+    /// client another gateway, so a feed moves only if its gateway is no longer listed or the list has grown noticeably.
+    pub fn update_feed_assignment(
+        &self,
+        assignment: &mut FeedAssignment,
+        current_index: Option<usize>,
+    ) -> Option<Arc<Gateway>> {
+        let list_version = self.get_list_version();
+        if std::mem::replace(&mut assignment.list_version, list_version) == list_version {
+            return None;
+        }
+        let preferences = lock_list(&self.preferences);
+        let (gateway_count, assigned_index) = (preferences.read_gateways.len(), preferences.feed_gateway);
+        let is_listed = current_index.is_some_and(|index| preferences.read_gateways.contains(&index));
+        drop(preferences);
+        assignment.min_gateway_count = assignment.min_gateway_count.min(gateway_count);
+        let has_grown =
+            gateway_count * 100 > assignment.min_gateway_count * (100 + REBALANCING_GROWTH_PERCENT);
+        if has_grown {
+            assignment.min_gateway_count = gateway_count;
+        }
+        ((has_grown || !is_listed) && current_index != Some(assigned_index))
+            .then(|| self.get_gateway(assigned_index))
     }
 
     /// Rotates over the gateways in use for reads. If none is healthy, returns the one that failed longest ago.
@@ -328,6 +358,28 @@ mod tests {
     }
 
     #[test]
+    fn feed_moves_only_if_its_gateway_leaves_the_list_or_many_join() {
+        let options = ClientOptions::new(format_endpoints(&[0]), "token".into(), None);
+        let pool = GatewayPool::create(&ClientOptions { client_index: Some(100), ..options }).unwrap();
+        let (mut assignment, mut current_index) = (FeedAssignment::default(), None);
+        let moves = [20, 19, 20, 40, 2].map(|gateway_count| {
+            let endpoints = format_endpoints(&Vec::from_iter(0..gateway_count));
+            pool.apply_list(&v1::GatewayList { endpoints, ..Default::default() });
+            let next_index =
+                pool.update_feed_assignment(&mut assignment, current_index).map(|gateway| gateway.index);
+            current_index = next_index.or(current_index);
+            next_index
+        });
+        assert_eq!(moves, [Some(10), None, None, Some(0), None]);
+        assert_eq!(
+            pool.update_feed_assignment(&mut FeedAssignment { list_version: 0, ..assignment }, Some(10))
+                .unwrap()
+                .index,
+            1
+        );
+    }
+
+    #[test]
     fn writes_and_reads_follow_the_preferences_of_the_latest_list() {
         let options = ClientOptions::new(format_endpoints(&[0]), "token".into(), None);
         let pool = GatewayPool::create(&ClientOptions { client_index: Some(0), ..options }).unwrap();
@@ -340,7 +392,11 @@ mod tests {
                 read_endpoints,
                 ..Default::default()
             });
-            (pool.get_list_version(), pool.list_write_gateways(), pool.get_feed_gateway().index)
+            (
+                pool.get_list_version(),
+                pool.list_write_gateways(),
+                pool.update_feed_assignment(&mut FeedAssignment::default(), None).unwrap().index,
+            )
         };
         assert_eq!(apply_list(&[], &[]), (1, (vec![0, 1, 2, 3], vec![]), 2));
         assert_eq!(apply_list(&[0, 2], &[1, 3]), (2, (vec![0, 2], vec![1, 3]), 3));
