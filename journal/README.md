@@ -84,6 +84,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [request-id-generation](request-id-generation.md) | Build ids from system randomness and the cluster's time, so that forks and wrong clocks are safe. |
 | [credential-files](credential-files.md) | Read token and CA files at each use. |
 | [python-binding](python-binding.md) | Bind the Rust client instead of writing a second one in Python. |
+| [divided-downloads](divided-downloads.md) | Let every client request the same slot range from the same gateway, and move a slow part. |
+| [late-feeds](late-feeds.md) | Leave a late feed within a second, and keep the feed's encoding. |
 | [feed-and-snapshot-fan-out](feed-and-snapshot-fan-out.md) | Encode each frame and page once, and send the same bytes to every fleet. |
 | [goods-filter](goods-filter.md) | Filter by good in the gateways, without changing the log. |
 | [member-queries](member-queries.md) | Index only owners' fills by revision, and merge them with the receipts into one stream. |

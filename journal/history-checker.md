@@ -88,3 +88,17 @@ first part.
   because the feed does not say who gave to whom.
 - A cancel-all may take several transactions, so it explains any cancel of its member's offers from when it was
   sent, except of offers posted after its commit.
+
+## A new log generation
+
+After `accept-surviving-disks`, the benchmark's subscribers stayed at their expired position, so every later write was unverified. Resuming at any
+snapshot would not do: the replayed book would be out of date, and the writes before that snapshot would be unchecked. So each generator resumes at
+exactly the generation's start revision, which all derive without a message.
+
+That snapshot must have each acknowledged write, and then replaces the book. A transaction that the recovery dropped has still appeared in the old feed, and its
+retry may commit again or be rejected. Exempting the last seconds of the old feed would also hide a half-applied loop. Instead, a request that was
+undecided when the old feed ended may explain one transaction in each generation.
+
+Three limits remain. A write that was acknowledged after the last frame can be checked only for its survival, so it stays unverified; one local run had 1 among 19,384.
+With several generators, a missing post is only unverified, because another generator may have closed it in that interval. And a rejection whose cause was dropped
+is reported as a violation if a duplicate later commits, although the manual permits that.

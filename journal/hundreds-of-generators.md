@@ -106,3 +106,21 @@ only about 12 recent offers: the serial reference at one such share also gives 7
 A rank's owner posts only every 28 ms at scale 1 with 350 generators, so top ranks would stay vacant and contention
 would fall. For the top 1,000 ranks it sends its next post early. One difference remains: all copies of a herd group come
 from one generator and mostly through one gateway. A gateway that compared proposals in flight would profit unfairly.
+
+## A few dozen generators at scales 10 to 20
+
+Each generator decodes the whole feed on one thread, and a burst at scale 20 has two million entries per second. We replayed a synthetic feed of 49 million entries
+through one of 32 generators at scale 10. The figures are ns of thread CPU time per entry, from two pairs of simultaneous runs on a host with a load average near 70.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Decoding | 147, 143 | 129, 128 | An offer with one want fills its inline buffer directly. The worker's unchanged step also fell by a tenth, so this gain is not established. |
+| Selecting and recording | 398, 387 | 239, 232 | Both Bloom filters are prefetched, 32 entries at a time. |
+| The same while loading | 338, 378 | 176, 203 | |
+| Applying, in each worker | 152, 151 | 133, 136 | None |
+
+The filter of the generator's own posts had not been prefetched at all, and the other for a whole frame at once. The decoding thread now needs about a quarter
+of such a core at scale 10, and 78% in a burst of scale 20 instead of 113% (derived). The default number of workers now allows for the last row, which does not
+shrink with more generators. Checking that history took 5 to 28 s, depending on the host's load.
+
+Loading is bound by the servers. At 610,000 posts/s on 100 servers, the leader was about 76% busy and lost 6% to its host. The generators of an earlier run were 21% busy at 500,000.

@@ -288,4 +288,4 @@ Findings 16 and 17 came after the last change of the servers.
 - **Seed 21,200,400 at `4ebeebf`.** All machines lost power 0.35 s after a cluster's creation, and one sequencer lost its log. One shard
   had not stored anything yet, and a machine log had entries beyond both other logs. `accept-surviving-disks` cannot tell that shard from one
   that lost all three disks, so it refuses and changes nothing. Each way around this that we considered could silently lose a write.
-- `folkring bench` does not record the feed of a new log generation, so it reports later writes as unverified.
+- `folkring bench` did not record the feed of a new log generation, so it reported later writes as unverified. That is [fixed](history-checker.md#a-new-log-generation).
