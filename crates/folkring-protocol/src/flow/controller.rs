@@ -38,7 +38,7 @@ const OVERLOAD_RATE_FACTOR: f64 = 1.2;
 const MAX_LEASE_S: f64 = 1.0;
 /// A standing queue would become the base latency. So while credits are scarce, they periodically allow no queue and
 /// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
-const DRAIN_RATE_FACTOR: f64 = 0.7;
+const DRAIN_RATE_FACTOR: f64 = 0.9;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
 /// The credits fall to zero while the replicas' lag rises through this range. Their reports are up to 200 ms old,
 /// and at a lag of 1 s their machine logs stop reporting for them, which stalls every write.

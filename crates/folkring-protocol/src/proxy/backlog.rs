@@ -41,8 +41,9 @@ impl Proxy {
         if self.backlog.is_empty() {
             return;
         }
-        // Requests that need a shard do not count, so one slow shard does not close the window.
-        let mut active_count = self.submitter.count_writers() + self.awaiting_log.len();
+        let mut active_count = self.submitter.count_writers()
+            + self.awaiting_log.len()
+            + self.validator.count_recent_requests(context);
         let window_count = self.backlog.window_count;
         while let Some(request) = (self.backlog.requests)
             .pop_front_if(|request| active_count < window_count || context.is_due(request.deadline))

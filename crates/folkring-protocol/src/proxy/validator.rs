@@ -77,6 +77,13 @@ impl Validator {
         !self.queue.is_empty()
     }
 
+    /// The requests that will probably be validated soon. Older rounds wait for a slow shard.
+    pub(super) fn count_recent_requests(&self, context: &mut Context) -> usize {
+        let max_age = context.settings.stream_heartbeat();
+        let rounds = self.rounds.values().filter(|round| !context.is_due(round.started_at + max_age));
+        self.queue.len() + rounds.map(|round| round.requests.iter().flatten().count()).sum::<usize>()
+    }
+
     /// Call it when all requests of a tick have arrived.
     pub(super) fn finish_tick(&mut self, context: &mut Context) {
         let collect_until = self.queued_at + context.get_tick_length() * (2 * COLLECTED_TICK_COUNT - 3) / 2;

@@ -5,31 +5,31 @@
 mod faults;
 mod load_run;
 
-use folkring_protocol::Role;
-use folkring_sim::CrashKind;
+use folkring_protocol::{Message, Role};
+use folkring_sim::{CrashKind, MessageFate};
 
 use self::load_run::{AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE};
 
-fn verify_fivefold_load(limiting_role: Role, max_cancel_ms: u64, max_recovery_ms: u64) {
+fn verify_fivefold_load(limiting_role: Role, min_rate: u64) {
     let mut run = LoadRun::new(limiting_role);
     run.offer_load(5 * ORDINARY_RATE, 4_000);
-    run.offer_load(ORDINARY_RATE, max_recovery_ms + 1_000);
+    run.offer_load(ORDINARY_RATE, 2_000);
     let (cancel_ms, rate) = (run.get_p99_ms(2_000..6_000, true), run.get_commits_per_s(2_000..6_000));
-    let later_ms = run.get_p99_ms(6_000 + max_recovery_ms..6_750 + max_recovery_ms, false);
+    let later_ms = run.get_p99_ms(7_000..7_750, false);
     run.print_timeline(&format!(
         "{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"
     ));
-    assert!(cancel_ms <= max_cancel_ms && rate >= 5_000 && later_ms <= 100);
+    assert!(cancel_ms <= 100 && rate >= min_rate && later_ms <= 100);
 }
 
 #[test]
 fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
-    verify_fivefold_load(Role::Sequencer, 100, 1_000);
+    verify_fivefold_load(Role::Sequencer, 5_850);
 }
 
 #[test]
-fn overloaded_proxies_serve_cancels_and_recover_within_one_and_a_half_seconds() {
-    verify_fivefold_load(Role::Proxy, 150, 1_500);
+fn overloaded_proxies_serve_cancels_and_recover_within_a_second() {
+    verify_fivefold_load(Role::Proxy, 5_300);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn bulk_load_uses_most_of_the_capacity_at_any_round_trip() {
         (0..6_000).for_each(|_| run.run_millisecond(1_800 - run.pending.len()));
         let rate = run.get_commits_per_s(7_000..10_000);
         run.print_timeline(&format!("bulk load at {round_trip_ms} ms: {rate}/s"));
-        assert!(rate >= 5_000);
+        assert!(rate >= 5_500);
     }
 }
 
@@ -110,4 +110,21 @@ fn queue_stays_short_when_the_capacity_falls_below_the_ordinary_load() {
         run.print_timeline(&format!("{cost_factor} times the cost: {rate}/s, cancel p99 {cancel_ms} ms"));
         assert!(cancel_ms <= 250 && rate * cost_factor >= 4_000);
     }
+}
+
+#[test]
+fn repeated_stalls_do_not_reduce_the_later_throughput() {
+    let mut run = LoadRun::new(Role::Sequencer);
+    for _ in 0..8 {
+        let network = &mut run.fixture.cluster.network;
+        network.intercept_messages(MessageFate::Hold, |envelope| {
+            matches!(envelope.message, Message::Verdicts(_))
+        });
+        run.offer_load(ORDINARY_RATE, 230);
+        run.fixture.cluster.release_held_messages();
+        run.offer_load(ORDINARY_RATE, 20);
+    }
+    run.offer_load(ORDINARY_RATE, 2_000);
+    run.print_timeline("repeated stalls");
+    assert!(run.get_commits_per_s(4_000..5_000) >= 3_880 && run.compute_recovery_ms(4_000, 100) <= 1_000);
 }

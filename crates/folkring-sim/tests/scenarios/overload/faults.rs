@@ -5,7 +5,9 @@
 use folkring_protocol::{MachineId, Message, NodeId, Role};
 use folkring_sim::{Cluster, CrashKind, MessageFate};
 
-use super::load_run::{AGGRESSIVE_POLICY, LoadRun, ORDINARY_RATE, RetryPolicy, WORKLOAD_POLICY};
+use super::load_run::{
+    AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE, RetryPolicy, WORKLOAD_POLICY,
+};
 
 const FAULT_START_MS: u64 = 2_000;
 /// 30 and 60 Mbit/s, as shares of what the leader sends and receives at scale 1.
@@ -34,7 +36,7 @@ fn limit_bandwidth(
     share: f64,
     policy: RetryPolicy,
 ) -> (LoadRun, u64) {
-    let mut run = LoadRun::start_large_cluster(seed, 100);
+    let mut run = LoadRun::start_large_cluster(seed, 1);
     run.policy = policy;
     run.offer_load(ORDINARY_RATE, FAULT_START_MS - 1_000);
     run.fixture.cluster.network.traffic.clear();
@@ -96,16 +98,17 @@ fn cut_power(cluster: &mut Cluster, machine_id: MachineId) {
     }
 }
 
-/// The leader fails 200 ms into a burst of one second. Returns the pause of clearing and the recovery time.
+/// The leader fails 200 ms into one second of `burst_rate`. Returns the pause of clearing and the recovery time.
 fn fail_leader_during_burst(
     mut run: LoadRun,
+    burst_rate: usize,
     inject_fault: impl FnOnce(&mut LoadRun, MachineId),
 ) -> (u64, u64) {
     run.offer_load(ORDINARY_RATE, FAULT_START_MS - 200);
-    run.offer_load(ORDINARY_RATE * 3 / 2, 200);
+    run.offer_load(burst_rate, 200);
     let machine_id = run.fixture.cluster.hosts[&find_leader(&run.fixture.cluster)].machine_id;
     inject_fault(&mut run, machine_id);
-    run.offer_load(ORDINARY_RATE * 3 / 2, 800);
+    run.offer_load(burst_rate, 800);
     run.offer_load(ORDINARY_RATE, 2_700);
     let commits = run.finished.iter().filter(|write| write.is_committed).map(|write| write.finished_ms);
     let pause_ms =
@@ -121,12 +124,13 @@ fn fail_leader_during_burst(
 #[test]
 fn leader_that_fails_during_a_burst_costs_half_a_second() {
     for (seed, fail_machine) in (0..).zip([cut_power, cut_off_machine]) {
-        let mut run = LoadRun::start_large_cluster(seed, 100);
-        // Real proxies and leaders carry about four times scale 1.
+        let mut run = LoadRun::start_large_cluster(seed, 1);
+        // A real leader carries about four times scale 1.
         run.set_cost(Role::Sequencer, 60);
-        let (pause_ms, recovery_ms) = fail_leader_during_burst(run, |run, machine_id| {
-            fail_machine(&mut run.fixture.cluster, machine_id)
-        });
+        let (pause_ms, recovery_ms) =
+            fail_leader_during_burst(run, ORDINARY_RATE * 3 / 2, |run, machine_id| {
+                fail_machine(&mut run.fixture.cluster, machine_id)
+            });
         assert!(pause_ms <= 500 && recovery_ms <= 1_000);
     }
 }
@@ -135,7 +139,7 @@ fn leader_that_fails_during_a_burst_costs_half_a_second() {
 fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
     // The leader can take 1.4 or 1.3 times the ordinary load.
     for cost in [175, 190] {
-        let mut run = LoadRun::start_large_cluster(0, 100);
+        let mut run = LoadRun::start_large_cluster(0, 1);
         run.set_cost(Role::Sequencer, cost);
         run.offer_load(ORDINARY_RATE, 3_000);
         run.offer_load(ORDINARY_RATE * 3 / 2, 1_000);
@@ -151,7 +155,7 @@ fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
 
 #[test]
 fn gateways_resend_nothing_while_the_shards_do_not_sync() {
-    let mut run = LoadRun::start_large_cluster(0, 100);
+    let mut run = LoadRun::start_large_cluster(0, 1);
     run.offer_load(ORDINARY_RATE, FAULT_START_MS);
     run.fixture.cluster.network.intercept_messages(MessageFate::Hold, |envelope| {
         matches!(envelope.message, Message::Durable(_) | Message::Synced(_))
@@ -162,4 +166,27 @@ fn gateways_resend_nothing_while_the_shards_do_not_sync() {
     let recovery_ms = run.compute_recovery_ms(FAULT_START_MS + 800, 100);
     run.print_timeline(&format!("stalled shards: recovery {recovery_ms} ms, {}", describe_repetitions(&run)));
     assert!(run.get_counter("gateway_proxy_switches") == 0 && recovery_ms <= 500);
+}
+
+#[test]
+fn large_cluster_recovers_from_the_loss_of_its_leader_and_every_twentieth_machine() {
+    // The leader can take 1.6 times the ordinary load, so in a burst its backlog hardly shrinks. With seed 3, the proxies'
+    // caches lag after the election.
+    for (seed, rate, max_recovery_ms) in [(0, ORDINARY_RATE, 1_000), (3, ORDINARY_RATE * 3 / 2, 2_000)] {
+        let mut run = LoadRun::start_large_cluster(seed, 10);
+        run.set_cost(Role::Sequencer, LIMITING_COST_US);
+        let (pause_ms, recovery_ms) = fail_leader_during_burst(run, rate, |run, leader_machine| {
+            let cluster = &mut run.fixture.cluster;
+            let machines = cluster.map.machines.clone();
+            let same_zone = machines.keys().filter(|&id| machines[id].zone == machines[&leader_machine].zone);
+            same_zone
+                .step_by(7)
+                .chain([&leader_machine])
+                .for_each(|&machine_id| cut_power(cluster, machine_id));
+            let running =
+                cluster.map.list_write_gateways().into_iter().filter(|&gateway| cluster.is_running(gateway));
+            run.fixture.gateways = running.collect();
+        });
+        assert!(pause_ms <= 500 && recovery_ms <= max_recovery_ms);
+    }
 }

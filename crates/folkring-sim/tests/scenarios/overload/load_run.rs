@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use folkring_book::{Effect, MemberId, Operation, Proposal, VersionCheck, WriteRequest, WriteResult};
-use folkring_protocol::Role;
+use folkring_protocol::{Role, map::Load};
 use folkring_sim::{BudgetRun, CpuCost, MILLISECOND, RequestIndex, SimulationConfig, Workload};
 
 use crate::fixture::Fixture;
@@ -65,18 +65,19 @@ impl LoadRun {
         run
     }
 
-    /// A cluster with the production layout and the delays of one-core machines. Its ids have a time, so the proxies'
+    /// A cluster with the production write path of `scale`, few feed gateways, and the delays of one-core machines. Its ids have a time, so the proxies'
     /// caches validate them, and the attempts of a write alternate between two write gateways.
-    pub fn start_large_cluster(seed: u64, machine_count: usize) -> Self {
+    pub fn start_large_cluster(seed: u64, scale: u64) -> Self {
         let mut config = SimulationConfig {
             seed,
             maximum_network_latency: 1_500,
             maximum_disk_latency: 2 * MILLISECOND,
             maximum_poll_delay: 300,
-            ..BudgetRun::build_config(machine_count)
+            ..BudgetRun::build_config(if scale == 1 { 60 } else { 150 })
         };
         // The least credits are in proportion to the load, which is a tenth or a hundredth of the planned one.
-        config.settings.min_in_flight_requests = if machine_count < 300 { 32 } else { 8 };
+        config.settings.min_in_flight_requests = if scale == 1 { 32 } else { 8 };
+        config.topology.plan.load = Load { feed_count: 30, ..Load::from_scale(scale) };
         config.settings.batch_interval_us = 5_000;
         let mut fixture = Fixture::new(config);
         fixture.gateways = fixture.cluster.map.list_write_gateways();
