@@ -83,6 +83,8 @@ pub(crate) struct CreditController {
     excess_since: Option<Instant>,
     /// The previous leader's base latency, and until when it counts.
     inherited_latency: (Option<Duration>, Instant),
+    /// Set while the load exceeds the plan. A drain does not empty every queue, so the base latency would keep rising.
+    base_latency_limit: Option<Duration>,
     /// The mean throughput before the credits began to limit the load.
     ordinary_weight_per_s: f64,
     overloaded_until: Instant,
@@ -101,6 +103,7 @@ impl CreditController {
             is_congested: false,
             excess_since: None,
             inherited_latency: (None, now + HISTORY_DURATION),
+            base_latency_limit: None,
             ordinary_weight_per_s: 0.0,
             overloaded_until: now,
             grant: None,
@@ -136,6 +139,9 @@ impl CreditController {
             self.inherited_latency.0 = Some(Duration::from_micros(demand.base_latency_us));
         }
         if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
+            let limit =
+                self.base_latency_limit.unwrap_or(QUEUE_DELAY.max(self.estimate.base_latency * 3 / 2));
+            self.base_latency_limit = self.exceeds_plan(context).then_some(limit);
             self.add_sample(context.now);
             self.detect_congestion(context.now, load_percent);
         }
@@ -167,6 +173,7 @@ impl CreditController {
             .iter()
             .map(|sample| sample.mean_latency)
             .chain(inherited_latency)
+            .chain(self.base_latency_limit)
             .fold(MAX_BASE_LATENCY, Duration::min);
         let (mean_weight_per_s, _) = self.measure_results(HISTORY_DURATION);
         self.estimate = Estimate {

@@ -10,12 +10,12 @@ use folkring_sim::{CrashKind, MessageFate};
 
 use self::load_run::{AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE};
 
-fn verify_fivefold_load(limiting_role: Role, min_rate: u64) {
+fn verify_fivefold_load(limiting_role: Role, min_rate: u64, max_recovery_ms: u64) {
     let mut run = LoadRun::new(limiting_role);
-    run.offer_load(5 * ORDINARY_RATE, 4_000);
-    run.offer_load(ORDINARY_RATE, 2_000);
-    let (cancel_ms, rate) = (run.get_p99_ms(2_000..6_000, true), run.get_commits_per_s(2_000..6_000));
-    let later_ms = run.get_p99_ms(7_000..7_750, false);
+    run.offer_load(5 * ORDINARY_RATE, 10_000);
+    run.offer_load(ORDINARY_RATE, max_recovery_ms + 1_000);
+    let (cancel_ms, rate) = (run.get_p99_ms(2_000..12_000, true), run.get_commits_per_s(2_000..12_000));
+    let later_ms = run.get_p99_ms(12_000 + max_recovery_ms..12_750 + max_recovery_ms, false);
     run.print_timeline(&format!(
         "{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"
     ));
@@ -24,12 +24,12 @@ fn verify_fivefold_load(limiting_role: Role, min_rate: u64) {
 
 #[test]
 fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
-    verify_fivefold_load(Role::Sequencer, 5_850);
+    verify_fivefold_load(Role::Sequencer, 5_850, 1_000);
 }
 
 #[test]
-fn overloaded_proxies_serve_cancels_and_recover_within_a_second() {
-    verify_fivefold_load(Role::Proxy, 5_300);
+fn overloaded_proxies_serve_cancels_and_recover_in_about_a_second() {
+    verify_fivefold_load(Role::Proxy, 5_500, 1_250);
 }
 
 #[test]

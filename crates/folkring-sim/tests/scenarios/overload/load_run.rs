@@ -58,6 +58,7 @@ impl LoadRun {
         let mut config = SimulationConfig::new(0, 3, 1);
         // Both are in proportion to the load.
         (config.settings.min_in_flight_requests, config.settings.window_entries) = (32, 1 << 16);
+        config.topology.plan.load.requests_per_s = 1_100 * ORDINARY_RATE as u64;
         (config.maximum_network_latency, config.maximum_disk_latency) = (1_600, 3_000);
         let mut run = Self::from_fixture(Fixture::new(config));
         run.set_cost(limiting_role, LIMITING_COST_US);
