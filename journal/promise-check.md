@@ -172,7 +172,7 @@ acknowledgement is not distinguished from a later one.
 
 After `40315b4`, the write path gained a proxy cache, machine logs, joined retries, credits and routine handovers. Log recovery,
 a bounded log time, versioned revocation and an archive were added too. This is a model's check of that work: its author wrote none of
-that code, but read it in search of schedules, and then wrote the fixes below. Nobody else has reviewed those fixes or the changed tests.
+that code, but read it in search of schedules, and then wrote the fixes below. [Another model](test-review.md#the-second-review) later reviewed fixes 10 to 15 and the changed tests.
 
 ## New promises and their rules
 
@@ -269,6 +269,7 @@ Findings 14 and 15 have only unit tests, besides their seeds.
   traced, an edit had been acknowledged 1.2 ms before the proposal was sent, and the proxy's cache lacked it. The rejection was right and final,
   and its reason held for the named version, but its `current_version` was outdated. Avoiding that would cost every rejection a round trip
   to the leader. The manual now says so, and **the rule was relaxed**: for a stale leg, it accepts a reason that holds at `current_version`.
+  A [later review](test-review.md#the-relaxed-rule-for-rejections-was-too-weak) refuted that cost, fixed the proxy and restored the rule.
 - One seed polled its replicas too rarely to finish a long search of the archive.
 - `test_loop_is_not_acknowledged_without_majority_of_replicas` had failed since the machine log, which counts for a paused replica. It now
   pauses both.
