@@ -72,3 +72,49 @@ divided by zero on a leader without any result, which the fixed seeds detected.
 | Contended leaders and proxies | They have the same assertions with the new signals, delay and load. |
 | `limits_reads_to_role_and_member` | A solver may read `/metrics/cluster`, and `health.rs` checks that it sees only its own fleet. |
 | The id quota, the stream pacer, the transfer pause, pinned replicas | The mechanisms are gone, and their successors have tests. |
+
+# The second review
+
+The first review and the second promise check ended with changes to checks that only their authors had read. Another model, which had
+written none of that code, compared each with the five promises and with the manual of `40315b4`. The verdicts are that model's.
+
+## The relaxed rule for rejections was too weak
+
+`rejection_is_justified` had been relaxed to accept a reason that held only at an outdated `current_version`. A trader could then raise an
+offer's quantity, receive the acknowledgement, and still see a later proposal fail with `QUANTITY_EXCEEDED` and the old remainder. The manual
+promises linearizable writes, and that reason applied at no time during the request. Release 0.1.0 has the same code, but only a lagging replica
+could trigger it there. A proxy's cache usually lags by about a tick.
+
+The relaxation had assumed that every rejection would need a round trip to the leader. That was wrong, because a stale or closed offer
+stays so. Only the reasons that an edit can remove need a current state, and they are rare:
+
+| Run on 100 servers at scale 1 | Rejections | Quantity | Price or goods |
+|---|---|---|---|
+| `EXACT` | 6,377,000 | 2,249 (0.04%) | 4,513 (0.07%) |
+| `SAME_TERMS` | 1,371,000 | 66,360 (4.8%) | 2,351 (0.17%) |
+
+The proxy now leaves a quantity, lot or minimum to the certifier, which sees the newest state. The certifier knows no prices or goods, so for
+those the proxy reads the leader's revision and validates again, as for a dry run. Doing that for quantities too would have been simpler, but
+would give one rejection in twenty a second validation under `SAME_TERMS`.
+
+The strict rule is restored. With it, one of two 200 s runs of `8d41cbc` reported the fault again. The tests of the fix are
+`lagging_cache_gives_no_reason_that_an_acknowledged_edit_has_removed`, which fails without it, and a unit test of the proxy's decision.
+Every simulated run now checks the reported state too, although 120 random seeds did not reach the fault without the fix. The reviewer wrote this fix.
+
+With `STALE_VERSION`, `current_version` can still be older than the newest version. That is as in release 0.1.0, whose manual defines it as the
+state that caused the rejection. No rule had checked even that, so `rejection_state_matches_book` now does.
+
+## Other changes up to `8d41cbc`
+
+| Change | Verdict |
+|---|---|
+| 192 instead of 96 moves of clients at 90% load | **As strict.** The old model had 350 clients on 389 gateways, so its 90% was a total load of 81%. The disturbance leaves 85% of the capacity, so the new 90% is an overload that the old test never had. The test now also runs at 72 and 81%, where the old limit holds. |
+| 75% instead of 90% of the capacity in an overload, and no test of repeated stalls | **Weaker, and only partly restored.** An overloaded leader must reach 90% again, and repeated stalls have their old limit. Overloaded proxies and bulk loads must reach 85%. They reach 88 to 89% in the worst cases, and a longer queue would break the limit for cancels. The old limit came from an isolated model; in this one, the old window [reached about 80%](flow-control.md). |
+| The exceptions for a lost log | **Weaker than the manual**, in two ways. They ignored linearizable reads for 2 s after the recovery, which are now checked. They also ignore reads just before the loss, which is necessary, because a read can show a committed write before its acknowledgement. The manual named only the feed, and now names reads too. |
+| A replica's final query is repeated eight times | As strict. Only a missing answer is repeated, and any wrong answer still fails. |
+| A machine log is held only to what it adds to a replica's report | As strict. The replica's own check covers every revision up to its report. |
+| The tests of disk metrics and of an archived backup wait for their precondition | As strict. The compared values are unchanged. |
+| The archive outage uses a proposal that was never retried | As strict. It now also checks that proposal's result after the outage. |
+| The role driver's test has a fixed tick and a 2 s election timeout | Acceptable. It tests a measuring tool, and injects no fault. |
+| A slow leader does not count among slow voters | Stricter, since the test now also makes the leader slow. |
+| The fixes of findings 10 to 15 of the promise check | No fault found by reading. The recovery's new evidence consists only of committed positions, which it compares by hash. |
