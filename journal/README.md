@@ -31,6 +31,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [admission-window](admission-window.md) | Each gateway once adjusted its own window by latency. Credits have replaced that. |
 | [overload](overload.md) | Let cancels overtake other writes before a saturated gateway decodes them. |
 | [slow-machines](slow-machines.md) | Judge every role by one rule, which compares a node's delay with that of an alternative. |
+| [saturated-links](saturated-links.md) | Let a quorum of followers depose a leader that cannot deliver its own handover. |
+| [election-backlog](election-backlog.md) | Give a new leader only a window of the requests that waited for its election. |
+| [cancels-in-a-large-overload](cancels-in-a-large-overload.md) | Throttle by the second-fastest replica, resend nothing while shards sync, and limit the tick and the queue beyond the planned load. |
 | [faults-on-real-machines](faults-on-real-machines.md) | A saturated link delays the leader's own handover, and one storage group has too little reserve for overload and growth. |
 | [slow-nodes](slow-nodes.md) | Clients that all chose the same gateways caused a p99 of a second, so their choice must spread. |
 | [clearing-first](clearing-first.md) | Run reads and catch-up in short steps, under a budget that follows the CPU load. |

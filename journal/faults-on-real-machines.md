@@ -7,8 +7,8 @@ No history had a violation. `docs/scaling.md` has the tables; this entry has the
 
 Leadership left the affected machine in all four of the leader's faults. With a limit of 30 Mbit/s, the leader logged its decision after 0.6 s, with a
 measured delay of 404 ms. It stepped down after 1.6 s, and its successor led after 2.5 s. We infer that the handover waited behind queued entries.
-Clearing then collapsed a second time, 8 s after the start, and retried writes completed for 20 s. We did not find the cause of the second collapse.
-The next thing to try is to let the followers depose such a leader without any message from it.
+Clearing then collapsed a second time, 8 s after the start, and retried writes completed for 20 s.
+[Saturated links](saturated-links.md) has the cause and the remedy, and [another entry](cancels-in-a-large-overload.md) has those of the overload runs.
 
 ## Growth on busy storage machines
 

@@ -107,9 +107,21 @@ After 20 or 60 ms of delay on the leader, the p99 was back at 15 to 21 ms in the
 On 100 real servers, the controller made 5 to 9 map changes per minute. They do not explain the slow seconds: one run of 20 s had none and yet two seconds of 47 ms, and in
 another their three seconds had 32 to 34 ms, the run's median.
 
+## A remedy that caused the fault
+
+On 140 servers in the layout of scale 10, the p99 was 844 ms at only scale 5. The controller replaced two followers at once, twice in a minute. Their successors
+copied the whole log from the leader for 23 and 39 s, which saturated it, and leadership changed six times in two minutes.
+
+Two of the replaced followers had no stolen time and a load of 30 to 40%, but reported own delays of 11 and 16 ms. A relay stamps a new clock sample, whereas a forwarded
+or paced append keeps the leader's. So every follower behind a busy forwarder looked slow. A sequencer now reports only what the kernel's counters imply. One moves
+at a time, and only while the leader's load is at most 60%. We kept the copy of the whole log, because a lagging replica may need it from any voter.
+
+The pause between futile handovers did not take effect either. A successor counted as better after 0.9 s, before its load and stolen time showed what leading costs. It now needs 3 s, and
+an overload no longer adds to a leader's sum, which used to cause a handover just after a simulated burst.
+
 ## Limits
 
 - A write gateway that only *sends* late looks healthy to itself, so only its clients avoid it.
 - The leader's slow disk still has its own rule, because followers commit without that disk and no round trip shows it.
-- With a limited link, the leader's backlog grows until it hands over, so the first two seconds are bad, although a lasting backlog counts twice.
+- A leader with a [saturated link](saturated-links.md) cannot hand over, so its followers depose it.
 - Each gateway decides for itself, so without a standby proxy the other active ones must have room for the slow one's load.
