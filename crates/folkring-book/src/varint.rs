@@ -17,18 +17,62 @@ pub fn append_varints(buffer: &mut Vec<u8>, values: impl IntoIterator<Item = u64
 /// Appends `value` if `is_present`, without a branch on that condition or on the length.
 #[inline(always)]
 pub fn append_varint_if(buffer: &mut Vec<u8>, is_present: bool, value: u64) {
-    if value >> 56 != 0 {
+    append_varint_word(buffer, is_present, value, value);
+}
+
+/// The length is that of `longest_value`, which is at least `value`.
+#[inline(always)]
+fn append_varint_word(buffer: &mut Vec<u8>, is_present: bool, value: u64, longest_value: u64) {
+    if longest_value >> 56 != 0 {
         return append_long_varint(buffer, is_present.then_some(value));
     }
-    // Spreads 56 bits into groups of 28, 14 and then 7.
-    let mut word = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0fff_ffff;
-    word = (word & 0x0fff_c000_0fff_c000) << 2 | word & 0x0000_3fff_0000_3fff;
-    word = (word & 0x3f80_3f80_3f80_3f80) << 1 | word & 0x007f_007f_007f_007f;
-    let last_index = (word | 1).ilog2() as usize / 8;
+    let word = spread_bits(value);
+    let last_index = (spread_bits(longest_value) | 1).ilog2() as usize / 8;
     let continuation_bits = CONTINUATION_BITS & ((1_u64 << (8 * last_index)) - 1);
     let length = buffer.len() + select_unpredictable(is_present, last_index + 1, 0);
-    buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
-    buffer.truncate(length);
+    // In a large encoder, the compiler would call the `reserve` of `extend_from_slice` for every value.
+    if buffer.capacity() - buffer.len() < size_of::<u64>() {
+        reserve_word(buffer);
+    }
+    // SAFETY: the buffer has room for the word, which initializes all of the at most 8 bytes up to `length`.
+    unsafe {
+        buffer
+            .as_mut_ptr()
+            .add(buffer.len())
+            .cast::<u64>()
+            .write_unaligned((word | continuation_bits).to_le());
+        buffer.set_len(length);
+    }
+}
+
+#[cold]
+fn reserve_word(buffer: &mut Vec<u8>) {
+    buffer.reserve(size_of::<u64>());
+}
+
+/// Spreads 56 bits into groups of 28, 14 and then 7.
+#[inline(always)]
+fn spread_bits(value: u64) -> u64 {
+    let mut word = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0fff_ffff;
+    word = (word & 0x0fff_c000_0fff_c000) << 2 | word & 0x0000_3fff_0000_3fff;
+    (word & 0x3f80_3f80_3f80_3f80) << 1 | word & 0x007f_007f_007f_007f
+}
+
+/// Replaces the varint with which `word` starts by `value`, padded to the same length. Returns `None` if `value` is
+/// longer, or if that varint does not end in `word`.
+#[inline(always)]
+pub fn replace_varint(word: [u8; 8], value: u64) -> Option<[u8; 8]> {
+    let word = u64::from_le_bytes(word);
+    let end_bits = !word & CONTINUATION_BITS;
+    let (value_mask, bits) = ((end_bits ^ end_bits.wrapping_sub(1)) & !CONTINUATION_BITS, spread_bits(value));
+    (end_bits != 0 && value >> 56 | bits & !value_mask == 0)
+        .then_some((word & !value_mask | bits).to_le_bytes())
+}
+
+/// Appends `value`, padded to at least the length of `min_value` if that has at most 56 bits.
+#[inline(always)]
+pub fn append_padded_varint(buffer: &mut Vec<u8>, value: u64, min_value: u64) {
+    append_varint_word(buffer, true, value, value | min_value);
 }
 
 #[cold]
@@ -76,6 +120,24 @@ fn split_varint(bytes: &[u8]) -> (u64, &[u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn padded_and_replaced_values_decode_like_others() {
+        let values = || (0..64).map(|shift| 0x9e37_79b9_7f4a_7c15_u64 >> shift).chain([0]);
+        for (value, other) in values().flat_map(|value| values().map(move |other| (value, other))) {
+            let mut encoded = Vec::new();
+            append_padded_varint(&mut encoded, value, other);
+            assert_eq!(take_varint(&mut &encoded[..]), value);
+            encoded.extend([255; 8]);
+            let replaced = replace_varint(*encoded.first_chunk().unwrap(), other);
+            assert_eq!(replaced.is_some(), (value | other) >> 56 == 0);
+            let Some(word) = replaced else { continue };
+            assert_eq!(replace_varint(word, (value | other | 1) << 7), None);
+            encoded[..8].copy_from_slice(&word);
+            let mut rest = &encoded[..];
+            assert_eq!((take_varint(&mut rest), rest), (other, &[255; 8][..]));
+        }
+    }
 
     #[test]
     fn matches_postcard_at_every_length() {

@@ -95,17 +95,26 @@ impl IdFilter {
             && self.get_tables(id).iter().all(|table| table[id.probe_table(table)] == EMPTY_ENTRY)
     }
 
-    #[inline]
-    pub fn insert_id(&mut self, id: TimedId) {
-        let second = match self.seconds.get_mut(&id.time_s) {
-            Some(second) if second.free_count > 0 => second,
-            _ if id.time_s < self.floor_s => return,
-            _ => self.add_table(id.time_s),
-        };
-        let table = second.tables.last_mut().expect("free_count is positive");
-        let index = id.probe_table(table);
-        table[index] = id.fingerprint;
-        (second.id_count, second.free_count) = (second.id_count + 1, second.free_count - 1);
+    /// The cache misses of a few dozen `ids` overlap.
+    pub fn insert_ids(&mut self, ids: &[TimedId]) {
+        for mut ids in ids.chunk_by(|left, right| left.time_s == right.time_s) {
+            while let Some(&TimedId { time_s, .. }) = ids.first().filter(|id| id.time_s >= self.floor_s) {
+                let second = match self.seconds.get_mut(&time_s) {
+                    Some(second) if second.free_count > 0 => second,
+                    _ => self.add_table(time_s),
+                };
+                let inserted;
+                (inserted, ids) = ids.split_at(ids.len().min(second.free_count));
+                let table = second.tables.last_mut().expect("free_count is positive");
+                inserted.iter().for_each(|id| prefetch_address(&table[id.compute_first_index(table)]));
+                for id in inserted {
+                    let index = id.probe_table(table);
+                    table[index] = id.fingerprint;
+                }
+                second.id_count += inserted.len();
+                second.free_count -= inserted.len();
+            }
+        }
     }
 
     /// A second probably gets as many ids as its predecessor.

@@ -12,7 +12,7 @@ mod warming;
 use std::collections::VecDeque;
 
 use folkring_book::store::{decode_leg_terms, decode_terms};
-use folkring_book::{OfferId, OfferState, RequestKey, Revision, UnixMillis};
+use folkring_book::{OfferId, RequestKey, Revision, UnixMillis};
 
 use self::ids::{IdFilter, TimedId};
 use self::offers::OfferTable;
@@ -41,8 +41,8 @@ pub struct Cache {
     warming: Warming,
 }
 
-/// The revision, the change, and the terms of a post or an edit.
-type LoggedChange<'a> = (Revision, Change, Option<LoggedTerms<'a>>);
+/// The revision, the change, and whether it is a post or an edit.
+type LoggedChange = (Revision, Change, bool);
 
 impl Cache {
     /// Creates an empty cache that continues after `position`.
@@ -81,11 +81,14 @@ impl Cache {
     /// `batch` must be neither a slice nor the projection for gateways.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
-        let (mut group, mut ids) =
+        let (mut group, mut terms) =
             (Vec::with_capacity(PREFETCH_GROUP_SIZE), Vec::with_capacity(PREFETCH_GROUP_SIZE));
+        let mut ids = Vec::with_capacity(batch.transactions.len() / 32);
         batch.visit_transactions(|transaction| {
             if let Some(request) = &transaction.request {
-                ids.extend(TimedId::from_request(request));
+                if let Some(id) = TimedId::from_request(request) {
+                    ids.push(id);
+                }
             } else {
                 let revision = transaction.revision;
                 assert!(
@@ -93,15 +96,19 @@ impl Cache {
                     "revision {revision} lacks its id"
                 );
             }
-            let terms = if let Detail::Terms(terms) = transaction.detail { Some(terms) } else { None };
+            let has_terms = matches!(transaction.detail, Detail::Terms(_));
+            if let Detail::Terms(new_terms) = &transaction.detail {
+                terms.push(*new_terms);
+            }
             for change in &transaction.changes {
-                group.push((transaction.revision, *change, terms));
+                group.push((transaction.revision, *change, has_terms));
                 if group.len() == PREFETCH_GROUP_SIZE {
-                    self.apply_group(&mut group, &mut ids);
+                    self.apply_group(&mut group, &mut terms);
                 }
             }
         });
-        self.apply_group(&mut group, &mut ids);
+        self.apply_group(&mut group, &mut terms);
+        ids.chunks(PREFETCH_GROUP_SIZE).for_each(|ids| self.ids.insert_ids(ids));
         if let Some(Control::IdHorizon(horizon)) = batch.control {
             self.ids.apply_horizon(horizon);
         }
@@ -110,28 +117,29 @@ impl Cache {
         self.warming.record_position(batch.position);
     }
 
-    fn apply_group(&mut self, group: &mut Vec<LoggedChange>, ids: &mut Vec<TimedId>) {
-        ids.iter().for_each(|&id| self.ids.prefetch_id(id));
-        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id), true);
+    /// `terms` has those of each post and edit in `group`.
+    fn apply_group(&mut self, group: &mut Vec<LoggedChange>, terms: &mut Vec<LoggedTerms>) {
+        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id));
+        let (mut appended_ids, mut append_count) = ([OfferId(0); PREFETCH_GROUP_SIZE], 0);
+        for (_, change, has_terms) in &*group {
+            appended_ids[append_count] = change.offer_id;
+            append_count +=
+                usize::from(has_terms | (change.previous_version == change.offer_id.post_revision()));
+        }
+        self.offers.prefetch_appends(&appended_ids[..append_count]);
         self.warming.record_changes(group);
-        for (revision, change, terms) in &*group {
-            let offer_id = change.offer_id;
-            match terms {
-                Some(terms) => {
-                    let state = terms.build_state(*revision, change);
-                    self.offers.insert_offer(offer_id, &state, &[terms.identity, terms.wants]);
-                }
-                None => self.offers.update_state(offer_id, |state| {
-                    assert_eq!(
-                        state.version, change.previous_version,
-                        "the cache missed a change of offer {offer_id}"
-                    );
-                    apply_progress(state, *revision, change);
-                }),
+        let mut remaining_terms = terms.iter();
+        for (revision, change, has_terms) in &*group {
+            if *has_terms {
+                let terms = remaining_terms.next().expect("a post or an edit has one change");
+                let state = terms.build_state(*revision, change);
+                self.offers.insert_offer(change.offer_id, &state, &[terms.identity, terms.wants]);
+            } else {
+                self.offers.apply_progress(*revision, change);
             }
         }
         group.clear();
-        ids.drain(..).for_each(|id| self.ids.insert_id(id));
+        terms.clear();
     }
 
     /// `log_time` is that of the transactions after `position`.
@@ -150,7 +158,7 @@ impl Cache {
     /// Overlaps the cache misses of upcoming checks of a few dozen offers.
     #[inline]
     pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
-        self.offers.prefetch_offers(offer_ids, false);
+        self.offers.prefetch_offers(offer_ids);
     }
 
     #[inline]
@@ -187,9 +195,4 @@ impl Cache {
         context.set_gauge("proxy_cache_bytes", (self.offers.count_bytes() + self.ids.count_bytes()) as u64);
         context.set_gauge("proxy_cache_evictions", self.offers.eviction_count);
     }
-}
-
-/// Applies a fill, a cancel or an expiry.
-fn apply_progress(state: &mut OfferState, revision: Revision, change: &Change) {
-    (state.version, state.filled_quantity, state.status) = (revision, change.filled_quantity, change.status);
 }

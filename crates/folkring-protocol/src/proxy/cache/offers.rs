@@ -11,7 +11,8 @@ use folkring_book::store::prefetch_address;
 use folkring_book::{OfferId, OfferState, OfferStatus, Revision};
 use smallvec::SmallVec;
 
-use self::record::{IS_SUPERSEDED, Record, SLOT_MASK, encode_record};
+use self::record::{IS_SUPERSEDED, Record, SLOT_MASK, encode_progress, encode_record};
+use crate::batch::Change;
 use crate::codec::append_varints;
 
 const OFFSET_BITS: u32 = 19;
@@ -122,51 +123,74 @@ impl Partition {
         self.records.capacity() + size_of::<Group>() * self.index.capacity()
     }
 
-    /// Keeps the records that are not superseded and satisfy `is_retained`. The index is invalid afterwards.
-    fn retain_records(&mut self, mut is_retained: impl FnMut(Record) -> bool) {
-        let (mut offset, mut run_offset, mut retained_bytes) = (0, 0, 0);
-        self.offer_count = 0;
+    /// Copies the records that are not superseded and satisfy `is_retained` to `scratch`.
+    fn copy_retained_records(&self, scratch: &mut Scratch, is_retained: impl Fn(Record) -> bool) {
+        /// A copy of this fixed length has no unpredictable branch, and covers a usual record.
+        const COPY_BYTES: usize = 48;
+        let Scratch { bytes, records } = scratch;
+        bytes.resize(bytes.len().max(self.records.len()), 0);
+        records.resize(self.offer_count + 1, (0, 0));
+        let (mut offset, mut byte_count, mut record_count) = (0, 0, 0);
         while offset < self.records.len() {
+            prefetch_address(self.records.as_ptr().wrapping_add(offset + 1024));
             let record = Record::parse_at(&self.records, offset);
-            let end_offset = record.end_offset;
-            if record.header & IS_SUPERSEDED == 0 && is_retained(record) {
-                self.offer_count += 1;
-            } else {
-                self.records.copy_within(run_offset..offset, retained_bytes);
-                (retained_bytes, run_offset) = (retained_bytes + offset - run_offset, end_offset);
+            let length = record.end_offset - offset;
+            match self.records[offset..].first_chunk::<COPY_BYTES>().filter(|_| length <= COPY_BYTES) {
+                Some(chunk) => {
+                    *bytes[byte_count..].first_chunk_mut().expect("byte_count is at most offset") = *chunk
+                }
+                None => {
+                    bytes[byte_count..][..length].copy_from_slice(&self.records[offset..record.end_offset])
+                }
             }
-            offset = end_offset;
+            (records[record_count], offset) = ((record.quotient, byte_count), record.end_offset);
+            let increment = usize::from((record.header & IS_SUPERSEDED == 0) & is_retained(record));
+            (byte_count, record_count) = (byte_count + length * increment, record_count + increment);
         }
-        self.records.drain(retained_bytes..run_offset);
+        records.truncate(record_count);
+        records.push((0, byte_count));
     }
 
-    /// Makes room for one record of `record_bytes` and for `slack_percent` more records, and rebuilds the index.
-    /// It evicts the first records to stay within `max_bytes`, and returns their number.
-    fn resize_storage(&mut self, record_bytes: usize, slack_percent: usize, max_bytes: usize) -> usize {
+    /// Replaces the records by those of `scratch`, with room for one of `record_bytes` and for `slack_percent` more. It
+    /// evicts the first records to stay within `max_bytes`, and returns their number.
+    fn rebuild_from(
+        &mut self,
+        scratch: &Scratch,
+        record_bytes: usize,
+        slack_percent: usize,
+        max_bytes: usize,
+    ) -> usize {
         let add_slack = |size: usize| size + size * slack_percent / 100;
-        let (mut offset, initial_count) = (0, self.offer_count);
+        let (&(_, end_offset), all_records) =
+            scratch.records.split_last().expect("the last one marks the end");
+        let mut records = all_records;
+        let get_start_offset = |records: &[(u64, usize)]| records.first().map_or(end_offset, |first| first.1);
         let (capacity, group_count) = loop {
-            let capacity = add_slack(self.records.len() - offset) + record_bytes;
-            let group_count = (8 * (add_slack(self.offer_count) + 1)).div_ceil(7 * GROUP_SIZE);
+            let capacity = add_slack(end_offset - get_start_offset(records)) + record_bytes;
+            let group_count = (8 * (add_slack(records.len()) + 1)).div_ceil(7 * GROUP_SIZE);
             if capacity + size_of::<Group>() * group_count <= max_bytes {
                 break (capacity, group_count);
-            } else if self.offer_count == 0 {
+            } else if records.split_off_first().is_none() {
                 break (0, 0);
             }
-            offset = Record::parse_at(&self.records, offset).end_offset;
-            self.offer_count -= 1;
         };
-        self.records.drain(..offset);
-        self.records.shrink_to(capacity);
-        self.records.reserve_exact(capacity - self.records.len());
+        let start_offset = get_start_offset(records);
+        // Both are freed first, so that the allocator can return the same memory, which is still cached.
+        *self = Self { offer_count: records.len(), ..Self::default() };
+        self.records.reserve_exact(capacity);
+        self.records.extend_from_slice(&scratch.bytes[start_offset..end_offset]);
         self.index = vec![Group::default(); group_count];
-        offset = 0;
-        while offset < self.records.len() {
-            let Record { quotient, end_offset, .. } = Record::parse_at(&self.records, offset);
-            self.index_record(self.probe_index(quotient, |_| None::<()>).0, quotient, offset);
-            offset = end_offset;
+        let mut entry_counts = vec![0_u8; group_count];
+        for &(quotient, offset) in records {
+            let mut group_index = self.hash_key(quotient).0;
+            while usize::from(entry_counts[group_index]) == GROUP_SIZE {
+                group_index = if group_index + 1 == group_count { 0 } else { group_index + 1 };
+            }
+            let entry_index = group_index * GROUP_SIZE + usize::from(entry_counts[group_index]);
+            self.index_record(entry_index, quotient, offset - start_offset);
+            entry_counts[group_index] += 1;
         }
-        initial_count - self.offer_count
+        all_records.len() - records.len()
     }
 
     #[inline(always)]
@@ -176,6 +200,14 @@ impl Partition {
             (&mut self.index[entry_index / GROUP_SIZE], (high_bits | offset as u32).to_le_bytes());
         (group.tags[entry_index % GROUP_SIZE], group.values[entry_index % GROUP_SIZE]) = (tag, value);
     }
+}
+
+/// The retained records of a partition during its compaction.
+#[derive(Default)]
+struct Scratch {
+    bytes: Vec<u8>,
+    /// The quotient and the offset of each, followed by the end offset.
+    records: Vec<(u64, usize)>,
 }
 
 /// Converts between post revisions and keys. Revisions near `base_revision` get short quotients.
@@ -217,6 +249,7 @@ pub(super) struct OfferTable {
     pub dropped_revision: Revision,
     pub eviction_count: u64,
     buffer: Vec<u8>,
+    scratch: Scratch,
 }
 
 impl OfferTable {
@@ -229,6 +262,7 @@ impl OfferTable {
             dropped_revision: Revision(0),
             eviction_count: 0,
             buffer: Vec::new(),
+            scratch: Scratch::default(),
         }
     }
 
@@ -247,22 +281,29 @@ impl OfferTable {
 
     /// Walks the lookups of a few dozen offers in lockstep, one dependent load at a time, so that their cache misses overlap.
     #[inline]
-    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>, is_write: bool) {
+    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
         let keys: SmallVec<[Key; 128]> = offer_ids.map(|offer_id| self.codec.build_key(offer_id)).collect();
         let lookups = keys.iter().map(|key| (&self.partitions[key.partition_index], key.quotient));
         lookups.clone().for_each(|(partition, _)| prefetch_address(partition));
         for (partition, quotient) in lookups.clone() {
             prefetch_address(partition.index.as_ptr().wrapping_add(partition.hash_key(quotient).0));
         }
-        for (partition, quotient) in lookups {
-            let prefetch_record = |offset: usize| {
-                prefetch_address(partition.records.as_ptr().wrapping_add(offset));
-                prefetch_address(partition.records.as_ptr().wrapping_add(offset + 36));
-            };
-            partition.probe_index(quotient, Some).1.map(prefetch_record);
-            if is_write {
-                prefetch_record(partition.records.len());
-            }
+        // A prefetch that misses the TLB stalls what follows it, so these have their own loop.
+        let records: SmallVec<[*const u8; 128]> = lookups
+            .filter_map(|(partition, quotient)| {
+                Some(partition.records.as_ptr().wrapping_add(partition.probe_index(quotient, Some).1?))
+            })
+            .collect();
+        records.iter().copied().for_each(prefetch_record);
+    }
+
+    /// Prefetches the memory to which new records of the offers would be appended.
+    #[inline]
+    pub fn prefetch_appends(&self, offer_ids: &[OfferId]) {
+        for &offer_id in offer_ids {
+            prefetch_record(
+                self.partitions[self.codec.build_key(offer_id).partition_index].records.as_ptr_range().end,
+            );
         }
     }
 
@@ -284,17 +325,22 @@ impl OfferTable {
         self.store_record(key, entry_index, offsets, header);
     }
 
-    /// Does nothing if the offer is absent.
+    /// Applies a fill, a cancel or an expiry. Does nothing if the offer is absent.
     #[inline]
-    pub fn update_state(&mut self, offer_id: OfferId, update: impl FnOnce(&mut OfferState)) {
-        let key = self.codec.build_key(offer_id);
-        let partition = &self.partitions[key.partition_index];
-        let (entry_index, Some(mut record)) = partition.find_record(key) else { return };
-        let mut state = record.take_state(offer_id.post_revision());
-        update(&mut state);
-        let terms = &partition.records[partition.records.len() - record.fields.len()..record.end_offset];
-        let header = encode_record(&mut self.buffer, key, offer_id, &state, &[terms]);
-        self.store_record(key, entry_index, Some((record.offset, record.end_offset)), header);
+    pub fn apply_progress(&mut self, revision: Revision, change: &Change) {
+        let key = self.codec.build_key(change.offer_id);
+        let partition = &mut self.partitions[key.partition_index];
+        let (entry_index, Some(record)) = partition.find_record(key) else { return };
+        let Record { offset, end_offset, .. } = record;
+        match encode_progress(&mut self.buffer, &partition.records, &record, revision, change) {
+            (header, Some(patch)) => {
+                partition.records[offset..][..2].copy_from_slice(&header.to_le_bytes());
+                for (offset, word) in patch {
+                    partition.records[offset..][..word.len()].copy_from_slice(&word);
+                }
+            }
+            (header, None) => self.store_record(key, entry_index, Some((offset, end_offset)), header),
+        }
     }
 
     /// Stores the record in `buffer` in place of the one at `old_offsets`. One that can never fit only removes that.
@@ -338,7 +384,7 @@ impl OfferTable {
     #[inline(never)]
     fn compact_partition(&mut self, partition_index: usize, record_bytes: usize) {
         let partition = &mut self.partitions[partition_index];
-        partition.retain_records(|mut record| {
+        partition.copy_retained_records(&mut self.scratch, |mut record| {
             record.get_status() == OfferStatus::Open
                 || record
                     .take_state(self.codec.compute_post_revision(partition_index, record.quotient))
@@ -351,8 +397,15 @@ impl OfferTable {
         let slack_factor = (self.max_partition_bytes / (2 * partition.records.len() + 1)).clamp(1, 3);
         let slack_percent = slack_factor * (12 + (mix_bits(seed) >> 60) as usize);
         self.eviction_count +=
-            partition.resize_storage(record_bytes, slack_percent, self.max_partition_bytes) as u64;
+            partition.rebuild_from(&self.scratch, record_bytes, slack_percent, self.max_partition_bytes)
+                as u64;
     }
+}
+
+#[inline(always)]
+fn prefetch_record(address: *const u8) {
+    prefetch_address(address);
+    prefetch_address(address.wrapping_add(36));
 }
 
 #[cfg(test)]
@@ -403,7 +456,17 @@ mod tests {
                     table.insert_offer(offer_id, &state, &[&terms]);
                     expected.insert(offer_id, (state, terms));
                 } else if expected.get(&offer_id).is_none_or(|(state, _)| state.is_open()) {
-                    table.update_state(offer_id, update);
+                    let OfferState { version: previous_version, quantity, .. } =
+                        expected.get(&offer_id).map(|offer| offer.0).unwrap_or_default();
+                    let change = Change {
+                        offer_id,
+                        previous_version,
+                        quantity,
+                        filled_quantity,
+                        fill_quantity: 0,
+                        status,
+                    };
+                    table.apply_progress(version, &change);
                     expected.entry(offer_id).and_modify(|(state, _)| update(state));
                 }
                 let offer_id = offer_ids[random.random_range(0..offer_ids.len())];

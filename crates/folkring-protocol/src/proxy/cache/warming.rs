@@ -11,7 +11,7 @@ use folkring_book::{OfferId, Revision, Slot, UnixMillis};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Cache, LoggedChange, PREFETCH_GROUP_SIZE, apply_progress};
+use super::{Cache, LoggedChange, PREFETCH_GROUP_SIZE};
 use crate::ClusterMap;
 use crate::batch::{Change, Position, RecentPositions};
 use crate::codec::decode_values;
@@ -52,11 +52,11 @@ impl Warming {
     pub fn record_changes(&mut self, changes: &[LoggedChange]) {
         let Some(pending) = &mut self.pending else { return };
         let slots = pending.cursor.first_id.slot()..pending.cursor.end_slot;
-        for &(revision, change, terms) in
+        for &(revision, change, has_terms) in
             changes.iter().filter(|logged| slots.contains(&logged.1.offer_id.slot()))
         {
             let last = pending.changes.entry(change.offer_id).or_insert((revision, change, Revision(0)));
-            *last = (revision, change, if terms.is_some() { revision } else { last.2 });
+            *last = (revision, change, if has_terms { revision } else { last.2 });
         }
     }
 }
@@ -94,12 +94,17 @@ impl Cache {
         while offers.peek().is_some() {
             let group: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
                 offers.by_ref().take(PREFETCH_GROUP_SIZE).collect();
-            self.offers.prefetch_offers(group.iter().map(|offer| offer.0), true);
+            let offer_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> = group.iter().map(|offer| offer.0).collect();
+            self.offers.prefetch_offers(offer_ids.iter().copied());
+            self.offers.prefetch_appends(&offer_ids);
             for &(offer_id, mut state, terms) in &group {
                 match pending.changes.get(&offer_id) {
                     // The cache has had the newer terms, even if it has evicted them.
                     Some(&(.., terms_version)) if terms_version > state.terms_version => continue,
-                    Some((revision, change, _)) => apply_progress(&mut state, *revision, change),
+                    Some((revision, change, _)) => {
+                        (state.version, state.filled_quantity, state.status) =
+                            (*revision, change.filled_quantity, change.status)
+                    }
                     None => {}
                 }
                 self.offers.insert_offer(offer_id, &state, &[terms]);
