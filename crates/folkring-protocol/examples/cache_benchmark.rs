@@ -16,6 +16,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TICK_MS: u64 = 16;
 /// At scale 1.
 const TRANSACTIONS_PER_TICK: u64 = 34 * TICK_MS;
