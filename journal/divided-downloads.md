@@ -49,3 +49,17 @@ times. Each row is one run.
 | In parts, with one gateway limited to 20 Mbit/s | 1,626 | 0 | 8.6 s | 10.2 s |
 
 The limited gateway would have needed more than a minute for an equal share of whole downloads (derived).
+
+One run on 100 one-core servers at scale 1 had two storage groups and 24 generators. The earlier run had ten generators and other machines, and the servers'
+code differs in more than this change.
+
+| | Before | In parts |
+|---|---|---|
+| Downloads | 150 | 300 |
+| Median; slowest | 27 s; 35 s | 16.5 s; **19.1 s** |
+| Pages between gateways | About 47,000, in the run with one group | 0 |
+| Load of the median feed gateway | 39 to 50% | 46 to 60% |
+
+During the downloads, the cleared p99 of the median second was 37 ms, against about 31 ms before and after. Five of those 21 seconds exceeded 1.5 times the quiet
+value, and the worst had 74 ms. We did not find their cause; the busiest generator was saturated then. The gateways were above the target of background work, so the pacing
+deadline set the duration. A longer deadline would lower their load, and is untested.
