@@ -360,6 +360,17 @@ fn planned_batch_waits_for_its_tick_after_the_last_result() {
 }
 
 #[test]
+fn busy_client_combines_its_writes_for_the_alternate_gateway() {
+    let (mut client, mut batch_sizes) = (create_client(0, RetryPolicy::default()), Vec::new());
+    for now_us in (0..=80_000).step_by(5_000) {
+        client.submit_write((), Route::Alternate, now_us);
+        client.poll_timeouts(now_us);
+        batch_sizes.extend(std::iter::from_fn(|| client.poll_batch(now_us)).map(|batch| batch.tags.len()));
+    }
+    assert_eq!(batch_sizes, [1, 8, 8]);
+}
+
+#[test]
 fn refusal_of_a_retransmission_leaves_the_write_unknown() {
     let mut client = create_client(0, RetryPolicy { request_timeout_us: 0, ..RetryPolicy::default() });
     client.submit_write((), Route::Usual, 0);

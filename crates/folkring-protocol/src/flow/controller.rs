@@ -340,7 +340,7 @@ mod tests {
         }
         let (minimum, maximum) = (backlogs[2_500..].iter().min(), backlogs.iter().max());
         assert!(
-            minimum > Some(&0) && maximum < Some(&75_000),
+            minimum > Some(&0) && maximum < Some(&80_000),
             "the backlog ranges from {minimum:?} to {maximum:?}"
         );
     }

@@ -71,7 +71,7 @@ mod tests {
     fn only_a_running_majority_has_a_lag() {
         assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 901, now)]), 600);
         assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (now - 901, now)]), 0);
-        assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 1_200, now - 1_200)]), 600);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 1_000, now - 1_000)]), 600);
         assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (0, 1_000)]), 0);
         assert_eq!(measure_lag_ms(|now| [(now, now), (0, 1_000), (0, 1_000)]), 0);
     }

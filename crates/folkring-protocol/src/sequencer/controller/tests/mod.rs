@@ -393,6 +393,21 @@ fn follower_leaves_a_slow_machine_only_if_another_follower_is_slow_too() {
 }
 
 #[test]
+fn followers_move_one_at_a_time_and_only_while_the_leader_has_spare_cpu_time() {
+    let mut model = Model::new(140);
+    let before = model.state.map.clone();
+    let followers = before.list_nodes(Role::Sequencer).filter(|&node_id| node_id != model.context.node_id);
+    let machine_ids = Vec::from_iter(followers.take(2).map(|node_id| model.get_machine(node_id)));
+    model.delays_ms.extend(machine_ids.iter().map(|&machine_id| (machine_id, 10)));
+    for (load_percent, expected_count) in [(75, 0), (50, 1)] {
+        model.context.load_percent = load_percent;
+        model.run_for(30);
+        let moved = machine_ids.iter().filter(|&&id| !model.list_roles(id).contains(&Role::Sequencer));
+        assert_eq!(moved.count(), expected_count);
+    }
+}
+
+#[test]
 fn no_node_moves_when_every_machine_is_slow() {
     let mut model = Model::new(100);
     model.delays_ms = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
