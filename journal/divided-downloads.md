@@ -32,7 +32,7 @@ no longer restarts the whole download. The exchange between gateways stays for o
 
 Three details followed on paper, and none was measured alone.
 
-- **Pacing.** A gateway allowed each stream 20 s, so fourteen rounds of parts could have outlasted the revision. A part now gets its share of 15 s.
+- **Pacing.** A gateway allowed each stream 20 s, so fourteen rounds of parts could have outlasted the revision. A part now gets its share of that time.
 - **Shard queues.** All gateways now read at once. With six reads each, the queue of a replica would exceed the 200 ms after which it stops pacing.
   A gateway of a wide cluster therefore has only two in flight.
 - **No timeout before the first part.** While the caches are cold, every part is slow, and moving one would only make the shards read it twice.
@@ -62,4 +62,5 @@ code differs in more than this change.
 
 During the downloads, the cleared p99 of the median second was 37 ms, against about 31 ms before and after. Five of those 21 seconds exceeded 1.5 times the quiet
 value, and the worst had 74 ms. We did not find their cause; the busiest generator was saturated then. The gateways were above the target of background work, so the pacing
-deadline set the duration. A longer deadline would lower their load, and is untested.
+deadline set the duration. It was 15 s in all runs of the new design above. We then raised it to 20 s, which should lower the gateways' load to about 52% and end the
+last download after about 25 s (derived). A part now moves after three instead of four times the median, so that its timeout stays the same.

@@ -12,7 +12,7 @@ const MIN_PART_COUNT: usize = 32;
 /// Each part can cost a connection.
 const MAX_PART_COUNT: usize = 128;
 const MIN_TIMEOUT_US: u64 = 2_000_000;
-const TIMEOUT_PER_MEDIAN_DURATION: u64 = 4;
+const TIMEOUT_PER_MEDIAN_DURATION: u64 = 3;
 
 /// Returns the slots of each part. Part `i` belongs to gateway `i` modulo `gateway_count`.
 pub fn divide_slots(slot_count: u32, gateway_count: usize) -> Vec<Range<u32>> {
@@ -65,7 +65,7 @@ mod tests {
         [60_000_000, 3_000_000].into_iter().for_each(|duration_us| durations.record_duration(duration_us));
         assert_eq!(
             [0, 1].map(|move_count| durations.get_timeout_us(move_count)),
-            [12_000_000, 24_000_000].map(Some)
+            [9_000_000, 18_000_000].map(Some)
         );
     }
 }

@@ -45,7 +45,7 @@ const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
 /// An idle log yields no shared revision, so after this time a download reads the current one.
 const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
 /// Pacing never makes a download take longer than this, because its revision expires.
-const MAX_PACED_DURATION: Duration = Duration::from_secs(15);
+const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
 const COLUMNS_FIELD_NUMBER: u32 = 3;
 
 pub struct Snapshots {
