@@ -4,7 +4,7 @@
 //! Millions of offers can be due at one instant. They are already unfillable, so their status may change slowly:
 //!
 //! - The rate of notices is bounded, and so is the number of reported offers that are still open. The log that closes
-//!   them is the acknowledgement, so a slow cluster receives fewer notices.
+//!   them is the acknowledgement, so the rate falls once that takes longer than a `shard_tick`.
 //! - A notice takes offers from both ends of those that are due, so an offer that expires before or after such an
 //!   instant does not wait behind it.
 //! - One replica sends. Another one does so only after the earliest due offer has stayed open for a while.
@@ -32,6 +32,8 @@ const CLUSTER_OFFERS_PER_S: usize = 32_000;
 const MIN_SHARD_OFFERS_PER_S: usize = 4_000;
 const MAX_NOTICE_OFFER_COUNT: usize = 512;
 const MAX_OUTSTANDING_OFFER_COUNT: usize = 8 * MAX_NOTICE_OFFER_COUNT;
+/// After a timeout all three replicas repeat their notices, which must not add to the load that caused it.
+const STALLED_WINDOW_DIVISOR: usize = 8;
 
 type Expiry = (UnixMillis, OfferId);
 
@@ -57,6 +59,10 @@ struct RateLimiter {
     available_count: usize,
     refilled_at: Instant,
     expiry_insert_count: u64,
+    /// The offers that received an `expires_at` in about the last `RETRY_TICK_COUNT` ticks.
+    recent_insert_count: f64,
+    /// The most reported offers that may still be open.
+    window_count: usize,
 }
 
 impl RateLimiter {
@@ -69,7 +75,12 @@ impl RateLimiter {
         // All shards begin a mass expiry at the same instant, so each stores the tokens of at most one check.
         let (elapsed_s, tick_s) = (elapsed.as_secs_f64(), context.settings.shard_tick().as_secs_f64());
         let stored_count = (self.available_count as f64 + elapsed_s * rate as f64).min(tick_s * rate as f64);
-        self.available_count = (stored_count + new_count as f64 * (tick_s / elapsed_s).min(1.0)) as usize;
+        let new_count = new_count as f64 * (tick_s / elapsed_s).min(1.0);
+        self.available_count = (stored_count + new_count) as usize;
+        let decay = (1.0 - elapsed_s / tick_s / f64::from(RETRY_TICK_COUNT)).max(0.0);
+        self.recent_insert_count = self.recent_insert_count * decay + new_count;
+        self.window_count =
+            ((tick_s * rate as f64 + self.recent_insert_count) as usize).min(MAX_OUTSTANDING_OFFER_COUNT);
     }
 }
 
@@ -113,7 +124,8 @@ impl ExpiryNotifier {
     fn send_notice(&mut self, context: &mut Context, state: &ShardState, due_time: UnixMillis) -> bool {
         self.update_outstanding(context, state);
         self.rate_limiter.refill_tokens(context, state);
-        let window = if self.is_stalled { MAX_NOTICE_OFFER_COUNT } else { MAX_OUTSTANDING_OFFER_COUNT };
+        let window =
+            self.rate_limiter.window_count.div_ceil(if self.is_stalled { STALLED_WINDOW_DIVISOR } else { 1 });
         let limit = (window.saturating_sub(self.outstanding.len()))
             .min(self.rate_limiter.available_count)
             .min(MAX_NOTICE_OFFER_COUNT.min(context.settings.shard_step_count));

@@ -69,6 +69,14 @@ fn mass_expiry_on_many_shards_begins_without_a_burst() {
 }
 
 #[test]
+fn many_shards_together_report_a_fraction_of_the_rate_to_a_cluster_that_is_behind() {
+    let (mut fixture, notice_counts) = start_mass_expiry(8, 16_000, MessageFate::Drop);
+    fixture.run_for(2 * SECOND);
+    let offer_count: usize = notice_counts.take().values().sum();
+    assert!((1..2 * 32_000 / 3).contains(&offer_count), "offer_count is {offer_count}");
+}
+
+#[test]
 fn notices_nearly_stop_while_no_offer_closes_and_resume_without_the_first_replica() {
     let (mut fixture, notice_counts) = start_mass_expiry(1, 10_000, MessageFate::Drop);
     fixture.run_for(2 * SECOND);
