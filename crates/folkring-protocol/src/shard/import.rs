@@ -5,6 +5,9 @@
 //! slots. It then buffers the transactions of a few slots, copies the rest of those slots from a replica that is at or
 //! after the buffer's start, and applies the buffered transactions that the copy does not contain. A failure repeats
 //! only the current run or round, from any source.
+//!
+//! Nothing is copied before the replica has itself applied the log up to the copied revision. A recovery of a lost log
+//! can drop the transactions that only the source had, and copied history cannot be removed again.
 
 use std::ops::Range;
 
@@ -75,6 +78,7 @@ impl SlotImporter {
         self.budget.observe_batch(context.now, batch);
         let required = &replica.state.slots().required;
         match &mut self.stage {
+            _ if batch.starts_generation() => self.abort_stage(replica),
             Stage::Runs(copy) if copy.slots.is_subset(required) => {}
             Stage::Pages(round) if round.slots.is_subset(required) => {
                 let slice = slice_batch(batch, &round.slots);
@@ -204,11 +208,12 @@ impl SlotImporter {
                     }
                     return Ok(());
                 };
-                let status = copy.poll(context, &self.budget);
-                if status == CopyStatus::Complete
-                    && !try_add_slots(context, &mut replica.state, copy, &round.buffered)?
-                {
+                if replica.state.revision() < copy.revision {
                     return Ok(());
+                }
+                let status = copy.poll(context, &self.budget);
+                if status == CopyStatus::Complete {
+                    add_slots(context, &mut replica.state, copy, &round.buffered)?;
                 }
                 if status != CopyStatus::Running {
                     let slot_count = copy.slots.iter().count();
@@ -236,16 +241,12 @@ impl SlotImporter {
     }
 }
 
-/// Returns `false` while the copy has transactions that `state` has not reached.
-fn try_add_slots(
+fn add_slots(
     context: &mut Context,
     state: &mut ShardState,
     copy: &PageCopy,
     buffered: &[CommittedBatch],
-) -> Result<bool, InvariantError> {
-    if state.revision() < copy.revision || state.revision().next().0 < copy.copied_revisions.end {
-        return Ok(false);
-    }
+) -> Result<(), InvariantError> {
     state.ledger.adopt_hashes(&copy.ledger, &copy.slots);
     for batch in buffered {
         state.apply_transactions(batch, Some(&copy.slots), copy.revision)?;
@@ -253,5 +254,5 @@ fn try_add_slots(
     state.metadata.slots.add_copied_slots(&copy.slots, copy.revision);
     copy.slots.iter().for_each(|slot| _ = state.metadata.copied_revisions.remove(&slot));
     context.add_to_counter("shard_slots_imported", copy.slots.iter().count() as u64);
-    Ok(true)
+    Ok(())
 }

@@ -7,6 +7,7 @@ use super::rebuild::{Rebuild, RebuildStage};
 use super::replica::Replica;
 use super::slots::SlotOwnership;
 use super::{Shard, ShardMessage};
+use crate::batch::LogGeneration;
 use crate::map::SlotSet;
 use crate::{Context, Message, NodeId};
 
@@ -51,7 +52,10 @@ impl Shard {
                 self.copy_server.enqueue_request(from, tag, request)
             }
             ShardMessage::CopyReply { tag, applied_index, reply } => {
-                if let Some((importer, replica)) = self.select_importer(context, applied_index) {
+                if let Some((importer, replica)) = self.select_importer(context, applied_index)
+                    && applied_index
+                        >= LogGeneration::from_index(replica.state.position().index).first_index()
+                {
                     importer.handle_reply(context, replica, (from, tag), *reply);
                 }
             }

@@ -1,10 +1,14 @@
 //! Accepting the surviving disks loses nothing that a running voter or a shard holds, also if the voters disagree on
 //! the membership.
 
-use folkring_book::{Effect, Operation, VersionCheck, WriteResult};
+use folkring_book::{Effect, Operation, Revision, VersionCheck, WriteResult};
 use folkring_protocol::{
-    Message, NodeId, Role, admin::AdminCommand, batch::LogGeneration, gateway::ReadRequest,
-    map::TokenIdentity, stream::PublisherMessage,
+    Message, NodeId, Role, ShardId,
+    admin::AdminCommand,
+    batch::LogGeneration,
+    gateway::{ReadRequest, ReadResponse},
+    map::TokenIdentity,
+    stream::PublisherMessage,
 };
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
@@ -237,6 +241,66 @@ fn command_is_refused_while_silent_replicas_may_have_the_only_copy() {
         assert_eq!(fixture.cluster.log.find_offer(cancelled.offer_id), Some(&cancelled));
         assert!(matches!(fixture.execute_proposal(None), WriteResult::Rejected(_)));
     });
+}
+
+/// The destinations of a slot lag behind the log, and copy the slot from the only replica that has some owner's fills.
+#[test]
+fn dropped_write_is_not_kept_by_the_copy_of_a_moving_slot() {
+    for memtable_bytes in [1 << 20, 1] {
+        run_configured_scenario(
+            |config| {
+                (config.settings.shard_memtable_bytes, config.settings.revision_retention_ms) =
+                    (memtable_bytes, 10_000)
+            },
+            |fixture| {
+                let (lost, [first, second, ahead]) = (stop_follower(fixture), fixture.get_replicas());
+                let slot = fixture.offers[0].offer_id.slot();
+                let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+                let destinations = fixture.cluster.map.shards[shard_id.index()].replicas;
+                let block_copies = |fixture: &mut Fixture, lagging: Vec<NodeId>, source: Option<NodeId>| {
+                    fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
+                        Message::Shard(_) => {
+                            destinations.contains(&envelope.to) && Some(envelope.from) != source
+                        }
+                        message => carries_log(message) && lagging.contains(&envelope.to),
+                    })
+                };
+                block_copies(fixture, Vec::new(), None);
+                let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+                fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+                fixture.run_for(SECOND);
+
+                let lagging = [&destinations[..], &[first, second]].concat();
+                fixture.stall_machine_logs();
+                block_copies(fixture, lagging.clone(), None);
+                for _ in 0..3 {
+                    let operation = fixture.build_fill(1);
+                    let fill = fixture.workload.create_request(operation);
+                    fixture.submit_write(&fill, None);
+                    fixture.run_for(100 * MILLISECOND);
+                }
+                block_copies(fixture, lagging, Some(ahead));
+                fixture.run_for(2 * SECOND);
+                fixture.cluster.crash_node(ahead, CrashKind::PowerLoss);
+                lose_log(fixture, &lost);
+                fixture.execute_disk_acceptance().unwrap().unwrap();
+                fixture.cluster.restart_node(ahead);
+                fixture.wait_until("the slot has moved", |simulation| {
+                    simulation.cluster.map.get_slot_owner(slot) == shard_id
+                });
+                let read = ReadRequest::Receipts {
+                    after_revision: Revision(0),
+                    limit: 100,
+                    includes_owner_fills: true,
+                };
+                let Ok(ReadResponse::Receipts { owner_fills, .. }) = fixture.execute_read(read, None) else {
+                    panic!("the fills were not listed");
+                };
+                let offer = fixture.cluster.log.find_offer(fixture.offers[0].offer_id).unwrap();
+                assert_eq!(owner_fills.len() as u64, offer.filled_quantity, "{owner_fills:?}");
+            },
+        );
+    }
 }
 
 /// Only a replica that is down has an owner's fill. The proxy still holds its result when the new generation starts.

@@ -133,6 +133,9 @@ impl RunCopy {
                 .link
                 .poll(context, budget, || CopyRequest::ListRuns { slots: clone_slots(), first_revision });
         };
+        if replica.state.revision().next().0 < list.revisions.end.max(self.copied_revisions.end) {
+            return CopyStatus::Running;
+        }
         if self.file_name.is_none() {
             let next_start = list.runs.front().map_or(u64::MAX, |run| run.revisions.start);
             self.copied_revisions.end = self.copied_revisions.end.max(next_start.min(list.revisions.end));
