@@ -61,6 +61,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 |---|---|
 | [offer-store](offer-store.md) | Hold an offer with its old versions in under 128 bytes. The CPU goal was missed, but does not limit a cluster. |
 | [storage](storage.md) | Flag each synced group in the write-ahead log to tell a torn tail from corruption, and keep history in sorted runs. |
+| [archive-reads](archive-reads.md) | Keep each read of the archive queued with its own progress, and serve the oldest and the shortest first. |
 | [history-archive](history-archive.md) | Store history in bit-packed columns, scrub it, and move the old part to an archive. |
 | [write-volume](write-volume.md) | Keep small history runs in memory until they are merged, and checkpoint small shards less often. |
 | [text-id-index](text-id-index.md) | Hold the ids without filters in at most two runs, and confirm a new id within one validation. |
@@ -121,6 +122,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [history-checker](history-checker.md) | Test the order that the feed claims, instead of searching for a linearization. |
 | [promise-check](promise-check.md) | Check the promises from outside, with a verifier that was written without the server's code. |
 | [wrong-answer-audit](wrong-answer-audit.md) | A model's audit of the fixes for recovery, restores, clocks, revocation, forks, imports and status. |
+| [build-time](build-time.md) | Shorten the first build by compiling dependencies as one unit, instead of optimizing the servers less. |
 | [library-assumptions](library-assumptions.md) | Check each assumption about a library or the kernel against its source, because the simulator cannot. |
 | [test-review](test-review.md) | Compare every changed test with its released form, and restore what became weaker. |
 | [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |

@@ -72,6 +72,15 @@ The TLS configurations were read against rustls's interface only. Links flush af
 | `PR_SET_PDEATHSIG` follows the parent *thread* | Holds: the supervisor starts nodes from its main thread |
 | Closing any descriptor of a file releases its `fcntl` lock | Holds: the supervisor opens its lock file once |
 
+## The certificates' curve
+
+We assumed that rcgen's `KeyPair::generate` gives a P-256 key. The locked version gives P-384, for which ring has only generic code. The
+review above missed that, and a rehearsal with TLS on a loaded host found it. One generator thread ran 332 clients with a third of a core. At scale 0.02,
+the median second's p99 was 25 s, while the servers used less than one core. As the clients connected, 80% of that thread's samples were P-384
+arithmetic. Timeouts then opened new connections, which kept the thread saturated. Our first guesses were a pinned core and the system's root certificates.
+
+With P-256 keys, the same setup had a p99 of 44 ms. An existing cluster keeps its keys until they are rotated.
+
 ## Advisories
 
 `cargo audit` with the RustSec database of 2027-01-01 reported two unmaintained crates that `deny.toml` lacked.

@@ -67,6 +67,21 @@ On real processes the command sometimes waited for its whole timeout, for two re
 sequencer that did not execute it replied on a channel that the operator has not opened. And two sequencers that had just
 started, and had not yet heard each other, reserved the same generation and both waited. Each now refuses at once.
 
+## A shard that has stored nothing yet
+
+In seed 21,200,400 at `4ebeebf`, all machines lost power 0.35 s after the cluster's creation, and one sequencer lost its log. One shard had
+not stored an entry yet. It looked like a shard that had lost all three disks, so the command refused, and the cluster could never start.
+
+| Option | Judgement |
+|---|---|
+| Let the simulator accept that refusal | The other shards may have acknowledged writes, and no advice of the message can be followed |
+| Treat the shard as empty while the logs still begin at index 0 | A young cluster that really lost the three disks would silently lose writes |
+| Use the machine logs as evidence | With several storage groups, that shard's machine logs can be empty too |
+| Chosen: at a new cluster's first start, each replica writes the file `original-disk` | Two original disks without an entry prove that the shard acknowledged nothing. One does not suffice. |
+
+The seed has had another schedule since, so the evidence is the scenario
+`shards_that_have_stored_nothing_yet_continue_but_a_shard_that_lost_two_disks_is_refused`.
+
 ## Limits
 
 - A surviving loop that spent a lost version can be neither completed nor undone, since a later write on its other shard may

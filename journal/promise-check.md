@@ -276,7 +276,8 @@ Findings 14 and 15 have only unit tests, besides their seeds.
 
 ### Not fixed
 
-Findings 16 and 17 came after the last change of the servers.
+Findings 16 and 17 came after the last change of the servers. [Finding 16](archive-reads.md) and
+[seed 21,200,400](log-recovery.md#a-shard-that-has-stored-nothing-yet) were fixed later.
 
 - **16. Concurrent reads of the archive can starve each other.** In run A, the audit's sixteen threads got almost no answer for 120 s to reads
   of 100 closed offers, of receipts and of fills. That began while eight replicas were being copied, and seven of eight attempts gave up after 1 s.
