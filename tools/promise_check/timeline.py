@@ -13,10 +13,12 @@ MECHANISM_COUNTERS = (
     "gateway_joined_retries",
     "machine_log_suffixes_dropped",
     "sequencer_elections_won",
+    "sequencer_leader_depositions",
     "sequencer_single_chain_renewals",
     "sequencer_chain_repair_appends",
     "shard_archive_uploaded_bytes",
     "shard_history_evictions",
+    "shard_runs_imported",
 )
 
 
