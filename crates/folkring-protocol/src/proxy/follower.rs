@@ -1,5 +1,7 @@
 //! Supplies the proxy's [`Cache`] with the committed log, and with pages of what was logged before it started.
 
+use std::time::Duration;
+
 use folkring_book::Revision;
 
 use super::cache::Cache;
@@ -9,14 +11,18 @@ use crate::codec::{decode_value, encode_value};
 use crate::map::REPLICA_COUNT;
 use crate::relay::{group_parts, send_parts};
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
-use crate::validation::{Answer, BatchName, Check, ValidationPart, ValidationReply};
+use crate::validation::{Answer, BatchName, Check, PageCursor, ValidationPart, ValidationReply};
 use crate::{Context, Instant, Message, NodeId, Role};
 
 /// Keeps the names of page requests apart from those of validation rounds.
 const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
+/// A page waits a tick or two for the log, so one at a time would take a quarter of an hour at scale 10.
+const MAX_PENDING_PAGE_COUNT: usize = 8;
+const PAGE_CPU_TIME: Duration = Duration::from_micros(800);
 
 struct PageRequest {
     name: BatchName,
+    cursor: PageCursor,
     deadline: Instant,
     reply: Option<ValidationReply>,
 }
@@ -26,10 +32,11 @@ pub(super) struct LogFollower {
     pub(super) cache: Option<Cache>,
     /// The map from which the cache's budget was derived.
     map_version: u64,
-    page_request: Option<PageRequest>,
+    page_requests: Vec<PageRequest>,
     page_count: u64,
     failed_page_count: u64,
-    next_page_at: Instant,
+    /// When the pause after each recent page ends. Until then one cursor stays idle.
+    pause_ends: Vec<Instant>,
     /// When the cache started or last installed a page.
     progress_at: Instant,
 }
@@ -54,10 +61,10 @@ impl LogFollower {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             cache: None,
             map_version: 0,
-            page_request: None,
+            page_requests: Vec::new(),
             page_count: 0,
             failed_page_count: 0,
-            next_page_at: context.now,
+            pause_ends: Vec::new(),
             progress_at: context.now,
         }
     }
@@ -90,14 +97,14 @@ impl LogFollower {
 
     fn restart_stream(&mut self, context: &mut Context) {
         context.count_event("proxy_cache_resets");
-        (self.cache, self.page_request) = (None, None);
+        (self.cache, self.page_requests) = (None, Vec::new());
         self.subscriber.restart_at(None, None);
     }
 
     fn start_cache(&mut self, context: &Context, position: Position) {
         self.cache =
             Some(Cache::new(position, context.map(), &context.settings, compute_budget_bytes(context)));
-        (self.page_request, self.progress_at) = (None, context.now);
+        (self.page_requests, self.progress_at) = (Vec::new(), context.now);
     }
 
     pub(super) fn handle_link_down(&mut self, peer: NodeId) {
@@ -118,6 +125,7 @@ impl LogFollower {
             has_advanced = true;
             match (event, &mut self.cache) {
                 (StreamEvent::Batch(batch), Some(cache)) if cache.can_apply_batch(&batch) => {
+                    context.background_budget.observe_batch(context.now, &batch);
                     cache.apply_batch(&batch)
                 }
                 (StreamEvent::Batch(batch), _) => {
@@ -136,7 +144,7 @@ impl LogFollower {
     }
 
     pub(super) fn handle_page_replies(&mut self, name: BatchName, mut replies: Vec<ValidationReply>) {
-        if let Some(request) = self.page_request.as_mut().filter(|request| request.name == name) {
+        if let Some(request) = self.page_requests.iter_mut().find(|request| request.name == name) {
             request.reply = replies.pop();
         }
     }
@@ -150,29 +158,33 @@ impl LogFollower {
         if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
             cache.set_max_bytes(compute_budget_bytes(context));
         }
-        if let Some(is_installed) =
-            self.page_request.as_ref().and_then(|request| request.try_finish(context, cache))
-        {
-            self.page_request = None;
+        self.page_requests.retain(|request| {
+            let Some(is_installed) = request.try_finish(context, cache) else { return true };
             if is_installed {
                 context.count_event("proxy_cache_pages");
-                (self.progress_at, self.next_page_at) =
-                    (context.now, context.now + context.get_tick_length());
+                self.progress_at = context.now;
+                self.pause_ends.push(context.now + context.get_tick_length());
             } else {
                 context.count_event("proxy_cache_failed_pages");
-                cache.abandon_page();
+                cache.abandon_page(request.cursor);
                 self.failed_page_count += 1;
-                self.next_page_at = context.now + context.settings.stream_heartbeat();
+                self.pause_ends.push(context.now + context.settings.stream_heartbeat());
             }
-        }
-        if self.page_request.is_none() && !cache.is_warm() && context.is_due(self.next_page_at) {
-            self.request_page(context, selector);
+            false
+        });
+        self.pause_ends.retain(|&pause_end| !context.is_due(pause_end));
+        for _ in self.pause_ends.len()..cache.count_idle_cursors() {
+            if self.page_requests.len() < MAX_PENDING_PAGE_COUNT && context.is_background_step_due() {
+                self.request_page(context, selector);
+            }
         }
     }
 
     fn request_page(&mut self, context: &mut Context, selector: &ReplicaSelector) {
         let Some(cache) = &mut self.cache else { return };
-        let Some(check) = cache.begin_page().map(Check::CachePage) else { return };
+        let Some(cursor) = cache.begin_page() else { return };
+        let check = Check::CachePage(cursor);
+        context.charge_background_step(PAGE_CPU_TIME);
         // Cursors also rotate after a failure, so a plain rotation could give one of them the same replica every time.
         let rank = (self.failed_page_count.wrapping_mul(0x9e37_79b9) >> 16) as usize % REPLICA_COUNT;
         let replica = selector.rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
@@ -187,7 +199,7 @@ impl LogFollower {
         send_parts(context, name, group_parts(context, vec![part]));
         let deadline = context.now + context.settings.read_attempt_timeout();
         context.request_poll(deadline);
-        self.page_request = Some(PageRequest { name, deadline, reply: None });
+        self.page_requests.push(PageRequest { name, cursor, deadline, reply: None });
     }
 }
 
@@ -197,7 +209,7 @@ impl PageRequest {
         match self.reply.as_ref().filter(|reply| reply.position.index <= cache.position().index) {
             Some(reply) => Some(matches!(
                 reply.answers.as_deref().map(decode_value),
-                Some(Answer::CachePage(page)) if cache.install_page(&page, reply.position, reply.log_time)
+                Some(Answer::CachePage(page)) if cache.install_page(self.cursor, &page, reply.position, reply.log_time)
             )),
             None => context.is_due(self.deadline).then_some(false),
         }

@@ -130,17 +130,15 @@ impl IdFilter {
         second
     }
 
-    /// `page` must not be older than the first inserted request. Returns whether it has made further slots known.
-    pub fn add_earlier_ids(&mut self, page: &CachePage) -> bool {
+    /// `page` must not be older than the first inserted request.
+    pub fn add_earlier_ids(&mut self, page: &CachePage) {
         // Later pages would only add the times of ids that this filter has.
-        let has_new_slots = !page.served_slots.is_subset(&self.known_slots);
-        if has_new_slots {
+        if !page.served_slots.is_subset(&self.known_slots) {
             self.apply_horizon(page.id_horizon);
             let ranges = page.id_times_s.ranges().iter().filter(|range| range.end > self.floor_s);
             ranges.for_each(|range| self.unknown_times_s.insert_range(range.clone()));
             page.served_slots.iter().for_each(|slot| self.known_slots.insert(slot));
         }
-        has_new_slots
     }
 
     /// A lowered horizon has no effect, because the fingerprints before the floor are gone.

@@ -19,6 +19,8 @@ const OFFSET_BITS: u32 = 19;
 const OFFSET_MASK: u32 = (1 << OFFSET_BITS) - 1;
 const GROUP_SIZE: usize = 16;
 const MAX_PARTITION_BYTES: usize = 1 << OFFSET_BITS;
+/// With less, compactions would cost more than asking the shards for evicted offers.
+const MIN_SLACK_PERCENT: usize = 8;
 
 /// An offer id, of which a record omits the part that selects the partition.
 #[derive(Clone, Copy)]
@@ -151,25 +153,27 @@ impl Partition {
         records.push((0, byte_count));
     }
 
-    /// Replaces the records by those of `scratch`, with room for one of `record_bytes` and for `slack_percent` more. It
-    /// evicts the first records to stay within `max_bytes`, and returns their number.
+    /// Replaces the records by those of `scratch`, with room for one of `record_bytes` and for `slack_percent` more. To stay
+    /// within `max_bytes` it reduces the slack and then evicts the first records, whose number it returns.
     fn rebuild_from(
         &mut self,
         scratch: &Scratch,
         record_bytes: usize,
-        slack_percent: usize,
+        mut slack_percent: usize,
         max_bytes: usize,
     ) -> usize {
-        let add_slack = |size: usize| size + size * slack_percent / 100;
         let (&(_, end_offset), all_records) =
             scratch.records.split_last().expect("the last one marks the end");
         let mut records = all_records;
         let get_start_offset = |records: &[(u64, usize)]| records.first().map_or(end_offset, |first| first.1);
         let (capacity, group_count) = loop {
+            let add_slack = |size: usize| size + size * slack_percent / 100;
             let capacity = add_slack(end_offset - get_start_offset(records)) + record_bytes;
             let group_count = (8 * (add_slack(records.len()) + 1)).div_ceil(7 * GROUP_SIZE);
             if capacity + size_of::<Group>() * group_count <= max_bytes {
                 break (capacity, group_count);
+            } else if slack_percent > MIN_SLACK_PERCENT {
+                slack_percent -= 1;
             } else if records.split_off_first().is_none() {
                 break (0, 0);
             }
@@ -422,6 +426,20 @@ mod tests {
 
     fn draw_value(random: &mut StdRng) -> u64 {
         (random.random::<u64>() >> random.random_range(0..64)) * random.random_range(0..2)
+    }
+
+    #[test]
+    fn gives_up_slack_before_it_evicts() {
+        let (max_bytes, mut offer_count) = (4 << 20, 0);
+        let mut table = OfferTable::new(max_bytes, BASE_REVISION);
+        while table.eviction_count == 0 {
+            offer_count += 1;
+            let version = Revision(BASE_REVISION.0 + offer_count);
+            let state = OfferState { version, terms_version: version, ..Default::default() };
+            table.insert_offer(OfferId::new(version, Slot(0)), &state, &[&[0; 87]]);
+        }
+        // A record and its index entry take 100 bytes.
+        assert!(offer_count as usize * 100 > max_bytes * 9 / 10, "offer_count is {offer_count}");
     }
 
     #[test]

@@ -36,8 +36,8 @@ fn build_page() -> CachePage {
 }
 
 fn warm_cache(cache: &mut Cache, page: &CachePage) {
-    cache.begin_page();
-    assert!(cache.install_page(page, cache.position(), TIME_S * 1_000));
+    let cursor = cache.begin_page().unwrap();
+    assert!(cache.install_page(cursor, page, cache.position(), TIME_S * 1_000));
 }
 
 /// The next batch, with one transaction under `key`. Unless that is a rejection, it cancels or edits `OFFER_ID`.
@@ -102,13 +102,28 @@ fn dropped_fingerprints_make_their_times_unknown() {
 fn page_is_installed_only_at_a_position_that_the_cache_has_passed_since_the_request() {
     let mut cache = create_cache(1 << 20, Settings::default());
     cache.apply_batch(&build_rejection_batch(&cache, build_key(1, TIME_S)));
-    cache.begin_page();
+    let cursor = cache.begin_page().unwrap();
     let (current, next) = (cache.position(), build_batch(&cache, build_key(2, TIME_S), Detail::CloseOffers));
     for position in [START, Position { hash: 9, ..current }, next.position] {
-        assert!(!cache.install_page(&build_page(), position, 0), "{position:?}");
+        assert!(!cache.install_page(cursor, &build_page(), position, 0), "{position:?}");
     }
     cache.apply_batch(&next);
-    assert!(cache.install_page(&build_page(), current, 0));
+    assert!(cache.install_page(cursor, &build_page(), current, 0));
+    let answer = cache.answer_check(Check::Offer(OFFER_ID));
+    assert!(matches!(answer, Some(Answer::Offer { state, .. }) if state.status == OfferStatus::Cancelled));
+}
+
+#[test]
+fn pages_of_several_shards_are_pending_at_once_and_each_keeps_its_changes() {
+    let mut cache = create_cache(1 << 20, Settings::default());
+    let cursors = Vec::from_iter(std::iter::from_fn(|| cache.begin_page()));
+    cache.apply_batch(&build_batch(&cache, build_key(1, TIME_S), Detail::CloseOffers));
+    cache.abandon_page(cursors[1]);
+    assert_eq!(cache.begin_page(), Some(cursors[1]));
+    for &cursor in &cursors[1..] {
+        assert!(cache.install_page(cursor, &CachePage::default(), cache.position(), 0) && !cache.is_warm());
+    }
+    assert!(cache.install_page(cursors[0], &build_page(), START, 0) && cache.is_warm());
     let answer = cache.answer_check(Check::Offer(OFFER_ID));
     assert!(matches!(answer, Some(Answer::Offer { state, .. }) if state.status == OfferStatus::Cancelled));
 }
@@ -116,11 +131,11 @@ fn page_is_installed_only_at_a_position_that_the_cache_has_passed_since_the_requ
 #[test]
 fn page_does_not_undo_a_later_edit() {
     let mut cache = create_cache(1 << 20, Settings::default());
-    cache.begin_page();
+    let cursor = cache.begin_page().unwrap();
     let (identity, wants) = (&encode_value(&OfferIdentity::default()), &[0]);
     let terms = LoggedTerms { lot_size: 3, minimum_fill: 0, expires_at: None, identity, wants };
     cache.apply_batch(&build_batch(&cache, build_key(1, TIME_S), Detail::Terms(terms)));
-    assert!(cache.install_page(&build_page(), START, 0));
+    assert!(cache.install_page(cursor, &build_page(), START, 0));
     assert!(
         matches!(cache.answer_check(Check::Offer(OFFER_ID)), Some(Answer::Offer { state, .. }) if state.lot_size == 3)
     );

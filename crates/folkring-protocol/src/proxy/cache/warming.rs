@@ -1,4 +1,4 @@
-//! Adds the offers and id times from before the start of the cache, one page of a replica at a time.
+//! Adds the offers and id times from before the start of the cache, one page of each shard at a time.
 //!
 //! A page holds at the replica's position, while the cache moves on. If a cancel commits after the page was built and
 //! is applied before it arrives, the cache ignores it, and the page would then install an open offer. So from the
@@ -28,7 +28,7 @@ struct PendingPage {
 pub(super) struct Warming {
     /// The first one is requested next.
     cursors: VecDeque<PageCursor>,
-    pending: Option<PendingPage>,
+    pending: Vec<PendingPage>,
 }
 
 impl Warming {
@@ -40,55 +40,74 @@ impl Warming {
             end_slot.0 += owners.len() as u16;
             PageCursor { first_id, end_slot }
         });
-        Self { cursors: cursors.collect(), pending: None }
+        Self { cursors: cursors.collect(), pending: Vec::new() }
     }
 
     pub fn record_position(&mut self, position: Position) {
-        if let Some(pending) = &mut self.pending {
+        for pending in &mut self.pending {
             pending.positions.push_position(position);
         }
     }
 
     pub fn record_changes(&mut self, changes: &[LoggedChange]) {
-        let Some(pending) = &mut self.pending else { return };
-        let slots = pending.cursor.first_id.slot()..pending.cursor.end_slot;
-        for &(revision, change, has_terms) in
-            changes.iter().filter(|logged| slots.contains(&logged.1.offer_id.slot()))
-        {
-            let last = pending.changes.entry(change.offer_id).or_insert((revision, change, Revision(0)));
-            *last = (revision, change, if has_terms { revision } else { last.2 });
+        for pending in &mut self.pending {
+            let slots = pending.cursor.first_id.slot()..pending.cursor.end_slot;
+            for &(revision, change, has_terms) in
+                changes.iter().filter(|logged| slots.contains(&logged.1.offer_id.slot()))
+            {
+                let last = pending.changes.entry(change.offer_id).or_insert((revision, change, Revision(0)));
+                *last = (revision, change, if has_terms { revision } else { last.2 });
+            }
         }
     }
 }
 
 impl Cache {
     pub fn is_warm(&self) -> bool {
-        self.warming.cursors.is_empty()
+        self.warming.cursors.is_empty() && self.warming.pending.is_empty()
+    }
+
+    /// The cursors that have no pending page.
+    pub fn count_idle_cursors(&self) -> usize {
+        self.warming.cursors.len()
     }
 
     /// Returns the cursor of the next page, which must be built at the cache's revision or later.
     pub fn begin_page(&mut self) -> Option<PageCursor> {
-        let cursor = *self.warming.cursors.front()?;
-        self.warming.pending =
-            Some(PendingPage { cursor, positions: Default::default(), changes: Default::default() });
-        self.warming.record_position(self.position);
+        let (cursor, mut positions) = (self.warming.cursors.pop_front()?, RecentPositions::default());
+        positions.push_position(self.position);
+        self.warming.pending.push(PendingPage { cursor, positions, changes: Default::default() });
         Some(cursor)
     }
 
-    /// The other shards come first, so that one that is down does not keep them out of the cache.
-    pub fn abandon_page(&mut self) {
-        if self.warming.pending.take().is_some() {
-            self.warming.cursors.rotate_left(1);
-        }
+    fn take_pending_page(&mut self, cursor: PageCursor) -> PendingPage {
+        let mut pending = self.warming.pending.extract_if(.., |pending| pending.cursor == cursor);
+        pending.next().expect("cursor is from begin_page")
+    }
+
+    pub fn abandon_page(&mut self, cursor: PageCursor) {
+        self.take_pending_page(cursor);
+        self.warming.cursors.push_back(cursor);
     }
 
     /// Installs `page`, which a replica built at `position` and `log_time`, or returns false if the cache has not
-    /// passed that position since [`Self::begin_page`].
-    pub fn install_page(&mut self, page: &CachePage, position: Position, log_time: UnixMillis) -> bool {
-        let Some(pending) = self.warming.pending.take_if(|pending| pending.positions.contains(position))
-        else {
+    /// passed that position since [`Self::begin_page`] returned `cursor`.
+    pub fn install_page(
+        &mut self,
+        cursor: PageCursor,
+        page: &CachePage,
+        position: Position,
+        log_time: UnixMillis,
+    ) -> bool {
+        if !self
+            .warming
+            .pending
+            .iter()
+            .any(|pending| pending.cursor == cursor && pending.positions.contains(position))
+        {
             return false;
-        };
+        }
+        let pending = self.take_pending_page(cursor);
         self.advance_log_time(self.log_time.max(log_time));
         let mut offers = decode_values::<PageOffer>(&page.offers).peekable();
         while offers.peek().is_some() {
@@ -110,13 +129,8 @@ impl Cache {
                 self.offers.insert_offer(offer_id, &state, &[terms]);
             }
         }
-        let cursors = &mut self.warming.cursors;
-        cursors.pop_front();
-        // No id is answered before one page of its shard, so every shard gets an early turn.
-        let index = if self.ids.add_earlier_ids(page) { cursors.len() } else { 0 };
-        if let Some(first_id) = page.next_id {
-            cursors.insert(index, PageCursor { first_id, ..pending.cursor });
-        }
+        self.ids.add_earlier_ids(page);
+        self.warming.cursors.extend(page.next_id.map(|first_id| PageCursor { first_id, ..cursor }));
         true
     }
 }
