@@ -13,7 +13,9 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The nodes to which `node_id`, which has `spec`, turns after a failure of another node.
 pub fn list_standby_peers(map: &ClusterMap, node_id: NodeId, spec: &NodeSpec) -> BTreeSet<NodeId> {
     let mut peers: BTreeSet<_> = spec.log_sources.iter().filter_map(|source| source.as_relay()).collect();
-    if matches!(spec.role, Role::Proxy | Role::Sequencer) || spec.log_sources.contains(&LogSource::Leader) {
+    if matches!(spec.role, Role::Proxy | Role::Sequencer | Role::STORAGE_RELAY)
+        || spec.log_sources.contains(&LogSource::Leader)
+    {
         peers.extend(map.list_nodes(Role::Sequencer).filter(|&sequencer| sequencer != node_id));
     }
     if spec.role == Role::Proxy {

@@ -39,6 +39,11 @@ impl<'a> TransactionReader<'a> {
         Self { rest, next_revision: Revision(revision), base_time_s }
     }
 
+    /// Continues where another reader of the same sequence had `rest` left, after it took the record of `revision`.
+    pub fn resume_after(self, revision: Revision, rest: &'a [u8]) -> Self {
+        Self { rest, next_revision: revision.next(), ..self }
+    }
+
     /// The bytes after the last record that was taken.
     pub fn rest(&self) -> &'a [u8] {
         self.rest

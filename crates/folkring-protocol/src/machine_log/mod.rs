@@ -13,7 +13,6 @@
 //! [`Relay`]. See `journal/machine-log.md`.
 
 mod replicas;
-mod report_route;
 mod store;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -23,7 +22,6 @@ use std::time::Duration;
 use folkring_storage::Result;
 
 use self::replicas::LocalReplicas;
-use self::report_route::ReportRoute;
 use self::store::{Slice, SliceStore};
 pub use self::store::{Suffix, SuffixEntry};
 use crate::batch::{CommittedBatch, Control};
@@ -40,7 +38,6 @@ pub struct MachineLog {
     relay: Relay,
     store: SliceStore,
     replicas: LocalReplicas,
-    route: ReportRoute,
     /// The last committed entry had several transactions, and the replicas have not received it.
     is_busy: bool,
     /// Since when its delivery has waited only for a write.
@@ -55,7 +52,6 @@ impl MachineLog {
             relay: Relay::new(context),
             store: SliceStore::open(context, &config.file_system)?,
             replicas: LocalReplicas::default(),
-            route: ReportRoute::default(),
             is_busy: false,
             held_since: Instant::NEVER,
             prompt_until: Instant::default(),
@@ -132,10 +128,6 @@ impl RoleMachine for MachineLog {
                 let suffix = Box::new(self.read_suffix(from, position, map_version));
                 context.send_message(from, Message::Suffix { attempt_id, suffix });
             }
-            Message::Leader { term, leader } => {
-                self.route.observe_leader(context, from, term, leader);
-                self.relay.handle_message(context, from, message);
-            }
             message => self.relay.handle_message(context, from, message),
         }
     }
@@ -149,14 +141,13 @@ impl RoleMachine for MachineLog {
 
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
         self.replicas.remove_replica(peer);
-        self.route.handle_link_down(peer);
         self.relay.handle_link_down(context, peer);
     }
 
     fn poll(&mut self, context: &mut Context) {
         self.store_new_batches(context);
         let upstream = self.relay.subscriber.get_upstream(context);
-        if let Some(recipient) = self.route.select_recipient(context, upstream) {
+        if let Some(recipient) = self.relay.report_route.select_recipient(context, upstream) {
             self.replicas.send_reports(context, &self.store, recipient);
         }
         // A disk job starts only when this poll has returned, so the replicas' slices are cut in the next one.

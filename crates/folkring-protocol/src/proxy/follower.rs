@@ -6,7 +6,7 @@ use folkring_book::Revision;
 
 use super::cache::Cache;
 use super::replicas::ReplicaSelector;
-use crate::batch::{LogGeneration, Position};
+use crate::batch::{CommittedBatch, LogGeneration, Position};
 use crate::codec::{decode_value, encode_value};
 use crate::map::REPLICA_COUNT;
 use crate::relay::{group_parts, send_parts};
@@ -30,6 +30,8 @@ struct PageRequest {
 pub(super) struct LogFollower {
     subscriber: Subscriber,
     pub(super) cache: Option<Cache>,
+    /// The batch that the cache has begun to apply.
+    unfinished_batch: Option<CommittedBatch>,
     /// The map from which the cache's budget was derived.
     map_version: u64,
     page_requests: Vec<PageRequest>,
@@ -60,6 +62,7 @@ impl LogFollower {
         Self {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             cache: None,
+            unfinished_batch: None,
             map_version: 0,
             page_requests: Vec::new(),
             page_count: 0,
@@ -73,7 +76,7 @@ impl LogFollower {
     pub(super) fn get_current_cache(&self, context: &Context, min_revision: Revision) -> Option<&Cache> {
         self.cache
             .as_ref()
-            .filter(|cache| cache.position().revision >= min_revision && self.subscriber.is_current(context))
+            .filter(|cache| cache.revision() >= min_revision && self.subscriber.is_current(context))
     }
 
     /// Whether another proxy should be preferred for now. It is false without progress, so that nothing waits for a
@@ -97,7 +100,7 @@ impl LogFollower {
 
     fn restart_stream(&mut self, context: &mut Context) {
         context.count_event("proxy_cache_resets");
-        (self.cache, self.page_requests) = (None, Vec::new());
+        (self.cache, self.unfinished_batch, self.page_requests) = (None, None, Vec::new());
         self.subscriber.restart_at(None, None);
     }
 
@@ -120,13 +123,25 @@ impl LogFollower {
             return false;
         }
         self.subscriber.handle_message(context, from, message);
+        self.unfinished_batch.is_none() && self.apply_log(context)
+    }
+
+    /// Returns whether the cache has advanced. An entry takes 10 ms at scale 10, so it is applied in steps, between which
+    /// the proxy handles requests and verdicts.
+    pub(super) fn apply_log(&mut self, context: &mut Context) -> bool {
         let mut has_advanced = false;
-        while let Some(event) = self.subscriber.take_event() {
+        while let Some(event) =
+            self.unfinished_batch.take().map(StreamEvent::Batch).or_else(|| self.subscriber.take_event())
+        {
             has_advanced = true;
             match (event, &mut self.cache) {
                 (StreamEvent::Batch(batch), Some(cache)) if cache.can_apply_batch(&batch) => {
                     context.background_budget.observe_batch(context.now, &batch);
-                    cache.apply_batch(&batch)
+                    if !cache.apply_transactions(&batch, context.settings.shard_step_count / 2) {
+                        self.unfinished_batch = Some(batch);
+                        context.request_poll(context.now);
+                        break;
+                    }
                 }
                 (StreamEvent::Batch(batch), _) => {
                     context.count_event("proxy_cache_resets");
@@ -188,11 +203,8 @@ impl LogFollower {
         // Cursors also rotate after a failure, so a plain rotation could give one of them the same replica every time.
         let rank = (self.failed_page_count.wrapping_mul(0x9e37_79b9) >> 16) as usize % REPLICA_COUNT;
         let replica = selector.rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
-        let part = ValidationPart {
-            replica,
-            min_revision: cache.position().revision,
-            checks: encode_value(&check).into(),
-        };
+        let part =
+            ValidationPart { replica, min_revision: cache.revision(), checks: encode_value(&check).into() };
         self.page_count += 1;
         let sequence = FIRST_PAGE_SEQUENCE + self.page_count;
         let name = BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence };

@@ -71,7 +71,7 @@ impl Proxy {
     fn look_up_request(&mut self, context: &mut Context, mut request: Request) {
         let cache = (self.follower.get_current_cache(context, self.earlier_commit_revisions[1]))
             .filter(|_| !request.bypasses_cache && request.task.can_use_cache());
-        if cache.is_some_and(|cache| cache.position().revision < compute_required_revision(&request)) {
+        if cache.is_some_and(|cache| cache.revision() < compute_required_revision(&request)) {
             context.count_event("proxy_cache_waits");
             return self.awaiting_log.push((request, context.now + context.get_min_hedge_delay()));
         }
@@ -92,7 +92,7 @@ impl Proxy {
         if self.awaiting_log.is_empty() {
             return;
         }
-        let cache_revision = self.cache().map_or(Revision(0), |cache| cache.position().revision);
+        let cache_revision = self.cache().map_or(Revision(0), |cache| cache.revision());
         let is_ready = |(request, deadline): &mut (Request, _)| {
             let is_behind = cache_revision < compute_required_revision(request);
             request.bypasses_cache = is_behind && context.now >= *deadline;

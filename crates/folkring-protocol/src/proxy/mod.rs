@@ -348,7 +348,9 @@ impl RoleMachine for Proxy {
         while let Some(due) = self.loading.first_entry().filter(|entry| context.is_due(*entry.key())) {
             due.remove().into_iter().for_each(|request| self.start_attempt(context, request, false));
         }
-        if self.awaiting_log.first().is_some_and(|&(_, deadline)| context.now >= deadline) {
+        if self.follower.apply_log(context)
+            || self.awaiting_log.first().is_some_and(|&(_, deadline)| context.now >= deadline)
+        {
             self.resume_awaiting_requests(context);
         }
         self.release_backlog(context);

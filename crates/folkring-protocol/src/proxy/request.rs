@@ -84,13 +84,13 @@ impl RequestState {
             self.observations.push(match cache.and_then(|cache| Some((cache, cache.answer_check(check)?))) {
                 Some((cache, answer)) => {
                     hit_count += 1;
-                    Observation { answer, revision: cache.position().revision, log_time: cache.log_time() }
+                    Observation { answer, revision: cache.revision(), log_time: cache.log_time() }
                 }
                 None => Observation::MISSING,
             });
         });
         if let Some(cache) = cache.filter(|_| hit_count > 0) {
-            self.positions.push(cache.position());
+            self.positions.push(cache.get_covering_position());
         }
         hit_count == self.observations.len()
     }

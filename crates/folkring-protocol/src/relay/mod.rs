@@ -11,7 +11,8 @@ pub(crate) use self::scatter::{group_parts, send_parts};
 use crate::batch::{CommittedBatch, Control, Projection};
 use crate::status::{NodeHealth, RoleStatus};
 use crate::stream::{
-    GapPolicy, Publisher, PublisherMessage, ReportAggregator, StreamEvent, Subscriber, SubscriberMessage,
+    GapPolicy, Publisher, PublisherMessage, ReportAggregator, ReportRoute, StreamEvent, Subscriber,
+    SubscriberMessage,
 };
 use crate::topology::collect_relayed_slots;
 use crate::{Context, Message, NodeId, Pacer, Role, RoleMachine};
@@ -23,6 +24,7 @@ pub struct Relay {
     /// The map version from which the subscribed slots were derived.
     pub(crate) slots_map_version: u64,
     reports: ReportAggregator,
+    pub(crate) report_route: ReportRoute,
     scatter: ValidationScatter,
     health: BTreeMap<NodeId, NodeHealth>,
     health_pacer: Pacer,
@@ -36,6 +38,7 @@ impl Relay {
             revision: Revision::default(),
             slots_map_version: 0,
             reports: ReportAggregator::default(),
+            report_route: ReportRoute::default(),
             scatter: ValidationScatter::default(),
             health: BTreeMap::new(),
             health_pacer: Pacer::default(),
@@ -83,6 +86,10 @@ impl Relay {
     }
 }
 
+fn is_storage_relay(context: &Context, node_id: NodeId) -> bool {
+    context.map().nodes.get(&node_id).is_some_and(|spec| spec.role == Role::STORAGE_RELAY)
+}
+
 /// Nothing in a batch shows that it is a projection, and a map of storage format 2 has machine logs below zone relays.
 /// A node that the map lacks may be such a subscriber.
 fn can_serve_subscriber(context: &Context, subscriber: NodeId) -> bool {
@@ -98,12 +105,24 @@ impl RoleMachine for Relay {
             {
                 context.send_message(from, Message::Map(context.map().clone()))
             }
-            Message::FromSubscriber(message) => self.publisher.handle_message(context, from, message),
+            Message::FromSubscriber(message) => {
+                if matches!(message, SubscriberMessage::Subscribe { .. })
+                    && is_storage_relay(context, from)
+                    && let Some(announcement) = self.report_route.build_announcement()
+                {
+                    context.send_message(from, announcement);
+                }
+                self.publisher.handle_message(context, from, message)
+            }
             Message::FromPublisher(PublisherMessage::Batches { depth, end, .. }) => {
                 // A heartbeat would make the children current at a position that the source does not have.
                 if end.index >= self.subscriber.get_index() {
                     self.publisher.forward_heartbeat(depth);
                 }
+                self.subscriber.handle_message(context, from, message);
+            }
+            Message::Leader { term, leader } => {
+                self.report_route.observe_leader(context, from, term, leader);
                 self.subscriber.handle_message(context, from, message);
             }
             Message::Durable(reports) => self.reports.add_reports(context, from, reports),
@@ -118,19 +137,23 @@ impl RoleMachine for Relay {
 
     fn handle_link_down(&mut self, _: &mut Context, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
+        self.report_route.handle_link_down(peer);
     }
 
     fn poll(&mut self, context: &mut Context) {
         self.receive_log(context, |_, _, _| {});
-        if context.get_own_spec().is_some_and(|spec| spec.role == Role::STORAGE_RELAY) {
+        let is_storage_relay = is_storage_relay(context, context.node_id);
+        if is_storage_relay {
             self.publisher.tail.clone_from(self.subscriber.tail());
         }
         self.publisher.poll(context);
         self.subscriber.poll(context);
         self.scatter.poll(context);
         let Some(upstream) = self.subscriber.get_upstream(context) else { return };
+        let recipient =
+            if is_storage_relay { self.report_route.select_recipient(context, Some(upstream)) } else { None };
         if let Some(reports) = self.reports.take_due_reports(context) {
-            context.send_message(upstream, Message::Durable(reports));
+            context.send_message(recipient.unwrap_or(upstream), Message::Durable(reports));
         }
         if !self.health.is_empty()
             && self.health_pacer.try_acquire(context, context.settings.health_interval() / 4)

@@ -20,11 +20,11 @@ impl CommittedLog {
             "a cache is at the uncommitted {position:?}"
         );
         if LogGeneration::from_index(position.index) != self.generations.current
-            || position.revision > self.last_revision
+            || cache.revision() > self.last_revision
         {
             return;
         }
-        let applied_count = self.transactions.partition_point(|logged| logged.revision <= position.revision);
+        let applied_count = self.transactions.partition_point(|logged| logged.revision <= cache.revision());
         for sampled_count in [applied_count.min(RECENT_TRANSACTION_COUNT), applied_count] {
             let Some(age) = (sample_number as usize).checked_rem(sampled_count) else { return };
             let logged = &self.transactions[applied_count - 1 - age];
@@ -45,7 +45,7 @@ impl CommittedLog {
         };
         let position = cache.position();
         let mut versions =
-            self.offers[&offer_id].iter().rev().filter(|offer| offer.version <= position.revision);
+            self.offers[&offer_id].iter().rev().filter(|offer| offer.version <= cache.revision());
         let cached = Offer::from_parts(offer_id, identity, wants, &state);
         assert_eq!(Some(&cached), versions.clone().next(), "a cache at {position:?} has a wrong offer");
         let has_new_terms = |offer: &&Offer| {

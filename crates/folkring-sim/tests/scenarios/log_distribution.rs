@@ -159,3 +159,27 @@ fn stalled_follower_of_the_single_chain_adds_little_to_the_bytes_that_the_leader
         assert!(copy_count < 1.5, "the leader sent {copy_count} copies when {follower} stalled");
     }
 }
+
+#[test]
+fn storage_relays_report_to_each_leader_directly_unless_they_cannot_reach_it() {
+    run_configured_scenario(
+        |config| config.add_storage_relays(3),
+        |fixture| {
+            for is_leader_reachable in [true, true, false] {
+                let (leader, relays) =
+                    (fixture.list_sequencers()[0], fixture.cluster.list_nodes(Role::STORAGE_RELAY));
+                fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                    let is_indirect_report =
+                        matches!(envelope.message, Message::Durable(_)) && envelope.to != leader;
+                    relays.contains(&envelope.from)
+                        && if is_leader_reachable { is_indirect_report } else { envelope.to == leader }
+                });
+                fixture.run_for(SECOND);
+                assert_writes_are_prompt(fixture);
+                fixture.change_leader();
+                fixture.cluster.clear_faults();
+                fixture.wait_until_healthy();
+            }
+        },
+    );
+}

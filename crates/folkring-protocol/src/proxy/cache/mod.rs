@@ -1,6 +1,6 @@
 //! A partial copy of the book and of recent request ids, with which a proxy validates without a shard.
 //!
-//! Every answer holds at the cache's position, so the certifier treats it like a replica's. What the cache lacks is
+//! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
 //! unknown, never missing. [`super::follower`] supplies it with the log. See `journal/proxy-cache.md`.
 
 mod ids;
@@ -17,7 +17,9 @@ use folkring_book::{OfferId, RequestKey, Revision, UnixMillis};
 use self::ids::{IdFilter, TimedId};
 use self::offers::OfferTable;
 use self::warming::Warming;
-use crate::batch::{Change, CommittedBatch, Control, Detail, LoggedTerms, Position};
+use crate::batch::{
+    Change, CommittedBatch, Control, Detail, LoggedTerms, Position, Transaction, TransactionReader,
+};
 use crate::validation::{Answer, Check};
 use crate::{ClusterMap, Context, Settings};
 
@@ -29,8 +31,18 @@ const ID_BUDGET_DIVISOR: usize = 16;
 /// Changes whose offers are prefetched together.
 const PREFETCH_GROUP_SIZE: usize = 64;
 
-pub struct Cache {
+/// A batch of which only the first transactions are applied.
+#[derive(Clone, Copy)]
+struct PartialBatch {
     position: Position,
+    applied_revision: Revision,
+    applied_bytes: usize,
+}
+
+pub struct Cache {
+    /// After the last batch that is wholly applied.
+    position: Position,
+    partial_batch: Option<PartialBatch>,
     log_time: UnixMillis,
     max_bytes: usize,
     fill_retention_ms: u64,
@@ -49,6 +61,7 @@ impl Cache {
     pub fn new(position: Position, map: &ClusterMap, settings: &Settings, max_bytes: usize) -> Self {
         Self {
             position,
+            partial_batch: None,
             log_time: 0,
             max_bytes,
             fill_retention_ms: settings.fill_retention_ms,
@@ -61,6 +74,16 @@ impl Cache {
 
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Of the last applied transaction.
+    pub fn revision(&self) -> Revision {
+        self.partial_batch.map_or(self.position.revision, |partial| partial.applied_revision)
+    }
+
+    /// A log that contains this position also contains every applied transaction.
+    pub fn get_covering_position(&self) -> Position {
+        self.partial_batch.map_or(self.position, |partial| partial.position)
     }
 
     pub fn log_time(&self) -> UnixMillis {
@@ -78,13 +101,28 @@ impl Cache {
         batch.previous == self.position && !batch.starts_generation() && batch.log_time >= self.log_time
     }
 
-    /// `batch` must be neither a slice nor the projection for gateways.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) {
+        self.apply_transactions(batch, usize::MAX);
+    }
+
+    /// Applies the next `max_count` transactions of `batch`, and returns whether it has ended. Otherwise the next call
+    /// must pass the same `batch`, which is neither a slice nor the projection for gateways.
+    pub fn apply_transactions(&mut self, batch: &CommittedBatch, max_count: usize) -> bool {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
         let (mut group, mut terms) =
             (Vec::with_capacity(PREFETCH_GROUP_SIZE), Vec::with_capacity(PREFETCH_GROUP_SIZE));
-        let mut ids = Vec::with_capacity(batch.transactions.len() / 32);
-        batch.visit_transactions(|transaction| {
+        let mut ids = Vec::with_capacity(max_count.min(batch.transactions.len() / 32));
+        let (mut reader, mut transaction) =
+            (TransactionReader::new(&batch.transactions), Transaction::create_empty());
+        if let Some(partial) = self.partial_batch.take() {
+            assert_eq!(partial.position, batch.position, "a partly applied batch must be completed");
+            reader =
+                reader.resume_after(partial.applied_revision, &batch.transactions[partial.applied_bytes..]);
+        }
+        for _ in 0..max_count.max(1) {
+            if reader.overwrite_transaction(&mut transaction).is_none() {
+                break;
+            }
             if let Some(request) = &transaction.request {
                 if let Some(id) = TimedId::from_request(request) {
                     ids.push(id);
@@ -106,15 +144,24 @@ impl Cache {
                     self.apply_group(&mut group, &mut terms);
                 }
             }
-        });
+        }
         self.apply_group(&mut group, &mut terms);
         ids.chunks(PREFETCH_GROUP_SIZE).for_each(|ids| self.ids.insert_ids(ids));
+        if !reader.rest().is_empty() {
+            self.partial_batch = Some(PartialBatch {
+                position: batch.position,
+                applied_revision: transaction.revision,
+                applied_bytes: batch.transactions.len() - reader.rest().len(),
+            });
+            return false;
+        }
         if let Some(Control::IdHorizon(horizon)) = batch.control {
             self.ids.apply_horizon(horizon);
         }
         self.advance_log_time(batch.log_time);
         self.position = batch.position;
         self.warming.record_position(batch.position);
+        true
     }
 
     /// `terms` has those of each post and edit in `group`.

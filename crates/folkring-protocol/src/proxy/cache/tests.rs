@@ -129,6 +129,37 @@ fn pages_of_several_shards_are_pending_at_once_and_each_keeps_its_changes() {
 }
 
 #[test]
+fn partly_applied_batch_gives_answers_at_its_last_applied_revision() {
+    let mut cache = create_cache(1 << 20, Settings::default());
+    warm_cache(&mut cache, &build_page());
+    let (mut writer, keys) =
+        (TransactionWriter::default(), [1, 2, 3].map(|number| build_key(number, TIME_S)));
+    for (revision, key) in (11..).zip(keys) {
+        let request = RequestDigest { key, body_hash: 0 }.into();
+        writer.append_fields(
+            Revision(revision),
+            TIME_S,
+            Some(&request),
+            std::iter::empty(),
+            &Detail::CloseOffers,
+        );
+    }
+    let position = Position { index: 6, revision: Revision(13), hash: 1 };
+    let batch = CommittedBatch {
+        position,
+        transactions: writer.into_bytes(),
+        ..build_rejection_batch(&cache, keys[0])
+    };
+    assert!(!cache.apply_transactions(&batch, 2));
+    assert_eq!((cache.revision(), cache.get_covering_position()), (Revision(12), position));
+    assert_eq!(keys.map(|key| is_absent(&cache, key)), [false, false, true]);
+    let cursor = cache.begin_page().unwrap();
+    assert!(cache.apply_transactions(&batch, 2) && !is_absent(&cache, keys[2]));
+    assert!(!cache.install_page(cursor, &build_page(), START, 0));
+    assert!(cache.install_page(cursor, &build_page(), position, 0));
+}
+
+#[test]
 fn page_does_not_undo_a_later_edit() {
     let mut cache = create_cache(1 << 20, Settings::default());
     let cursor = cache.begin_page().unwrap();

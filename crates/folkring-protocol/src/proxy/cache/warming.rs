@@ -75,7 +75,10 @@ impl Cache {
     /// Returns the cursor of the next page, which must be built at the cache's revision or later.
     pub fn begin_page(&mut self) -> Option<PageCursor> {
         let (cursor, mut positions) = (self.warming.cursors.pop_front()?, RecentPositions::default());
-        positions.push_position(self.position);
+        // A page from before a partly applied batch would lack changes that were not recorded.
+        if self.partial_batch.is_none() {
+            positions.push_position(self.position);
+        }
         self.warming.pending.push(PendingPage { cursor, positions, changes: Default::default() });
         Some(cursor)
     }

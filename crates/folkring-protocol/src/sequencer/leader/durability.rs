@@ -25,11 +25,18 @@ pub(in crate::sequencer) struct DurabilityTracker {
     synced_revisions: Vec<Revision>,
     fence_timers: Vec<FenceTimer>,
     refusals: Vec<Option<Refusal>>,
+    has_storage_relays: bool,
 }
 
 impl DurabilityTracker {
     pub fn durability(&self) -> &Durability {
         &self.durability
+    }
+
+    /// The entries that are usually on their way to being durable. Storage relays make that way three times as long, but no
+    /// machine slower, so they lengthen the wait for durability instead of the tick. See `journal/leader-roofline.md`.
+    pub fn pipeline_depth(&self) -> u32 {
+        if self.has_storage_relays { 3 } else { 1 }
     }
 
     pub fn refusals(&self) -> &[Option<Refusal>] {
@@ -48,6 +55,7 @@ impl DurabilityTracker {
         let (shard_count, revision) = (state.map.shards.len(), state.position.revision);
         self.durability =
             Durability { map_version: state.map.version, shard_revisions: vec![Revision(0); shard_count] };
+        self.has_storage_relays = state.map.list_nodes(Role::STORAGE_RELAY).next().is_some();
         self.reports.retain(|replica, _| state.map.nodes.contains_key(replica));
         self.fence_timers.resize(
             shard_count,

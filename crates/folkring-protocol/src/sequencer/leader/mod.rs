@@ -58,7 +58,7 @@ impl Leader {
             if spec.role == Role::Proxy {
                 context
                     .send_message(node_id, Message::TermStarted { term, revision: state.position.revision });
-            } else if spec.log_sources.contains(&LogSource::Leader) {
+            } else if spec.role == Role::STORAGE_RELAY || spec.log_sources.contains(&LogSource::Leader) {
                 context.send_message(node_id, Message::Leader { term, leader: context.node_id });
             }
         }
@@ -259,7 +259,11 @@ impl Leader {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
             self.tick_controller.is_overloaded =
                 self.credits.is_overloaded() || self.credits.exceeds_plan(context);
-            self.tick_controller.record_entry(context, latency, load_percent);
+            self.tick_controller.record_entry(
+                context,
+                latency / self.durability.pipeline_depth(),
+                load_percent,
+            );
         }
     }
 }

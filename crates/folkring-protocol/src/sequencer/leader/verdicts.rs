@@ -1,4 +1,4 @@
-//! Holds verdicts until their entry commits, and then for at most one tick until their shards are durable.
+//! Holds verdicts until their entry commits, and then for a tick, or three with storage relays, until their shards are durable.
 //!
 //! The wait saves a message to the proxy, and another to each gateway. It is short because the batch's rejections and
 //! reads do not depend on those shards. After it, the proxy holds the commits, and the durability follows separately.
@@ -121,7 +121,7 @@ impl VerdictQueue {
         self.committed.retain_mut(|pending| {
             // During a handover the proxy does the waiting, because it would have to repeat a batch without verdicts.
             if consensus.can_propose() && !tracker.is_durable(&pending.shard_revisions) {
-                if !context.is_due(pending.queued_at + context.get_tick_length()) {
+                if !context.is_due(pending.queued_at + context.get_tick_length() * tracker.pipeline_depth()) {
                     return true;
                 }
                 context.count_event("sequencer_verdict_hold_timeouts");

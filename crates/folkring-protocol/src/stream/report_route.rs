@@ -1,15 +1,15 @@
 //! Sends reports straight to the leader while it is known to be reachable, and otherwise through the log's source.
 //!
-//! A machine log that follows a follower hears nothing else from the leader. Without probes, a broken link between the
+//! A machine log or storage relay below a follower hears nothing else from the leader. Without probes, a broken link between the
 //! two would silence the machine although it has the whole log.
 
-use crate::{Context, Instant, Message, NodeId, Pacer};
+use crate::{Context, Instant, Message, NodeId, Pacer, Role};
 
-/// With more storage groups, the leader cannot afford a report from each machine, and the followers merge them.
+/// With more storage groups, the leader cannot afford a report from each machine, and followers or storage relays merge them.
 const MAX_DIRECT_GROUP_COUNT: usize = 3;
 
 #[derive(Default)]
-pub(super) struct ReportRoute {
+pub struct ReportRoute {
     term: u64,
     leader: Option<NodeId>,
     reachable_until: Instant,
@@ -26,6 +26,11 @@ impl ReportRoute {
         }
     }
 
+    /// A node below a relay would otherwise not learn which sequencer leads.
+    pub fn build_announcement(&self) -> Option<Message> {
+        Some(Message::Leader { term: self.term, leader: self.leader? })
+    }
+
     pub fn handle_link_down(&mut self, peer: NodeId) {
         if self.leader == Some(peer) {
             self.reachable_until = Instant::default();
@@ -33,7 +38,8 @@ impl ReportRoute {
     }
 
     pub fn select_recipient(&mut self, context: &mut Context, upstream: Option<NodeId>) -> Option<NodeId> {
-        let is_direct = context.map().layout().storage_group_count <= MAX_DIRECT_GROUP_COUNT;
+        let is_direct = context.map().layout().storage_group_count <= MAX_DIRECT_GROUP_COUNT
+            || context.get_own_spec().is_some_and(|spec| spec.role == Role::STORAGE_RELAY);
         let Some(leader) = self.leader.filter(|_| is_direct && self.leader != upstream) else {
             return upstream;
         };
