@@ -171,8 +171,9 @@ fn cancel_that_commits_while_a_page_is_in_flight_is_not_lost() {
         });
         let cancel = create_timed_request(fixture, fixture.build_cancel(), 0);
         expect_commit(fixture.execute_write(&cancel, other_gateway));
+        pages.extend(fixture.cluster.network.take_held_messages());
         fixture.cluster.network.clear_faults();
-        fixture.cluster.deliver_message(pages.remove(0));
+        pages.into_iter().for_each(|page| fixture.cluster.deliver_message(page));
         fixture.run_for(2 * SECOND);
         assert_eq!(fixture.cluster.get_process_counter(proxy, "proxy_cache_failed_pages"), 0);
         let proposal = create_timed_request(fixture, fixture.proposal.operation.clone(), 0);
