@@ -33,8 +33,10 @@ const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
 const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
-/// Scarce credits mean an overload if the throughput is this much above that before them.
-const OVERLOAD_RATE_FACTOR: f64 = 1.2;
+/// Scarce credits mean an overload if the completed and the waiting writes exceed the throughput before them by the first
+/// factor. A leader without a reserve completes no more than before, but a fault makes it complete less than the second.
+const OVERLOAD_RATE_FACTOR: f64 = 1.3;
+const MIN_OVERLOAD_THROUGHPUT_FACTOR: f64 = 0.9;
 const MAX_LEASE_S: f64 = 1.0;
 /// A standing queue would become the base latency. So while credits are scarce, they periodically allow no queue and
 /// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
@@ -248,8 +250,7 @@ impl CreditController {
         if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
         } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 4 * SAMPLE_PERIOD)
-            // The backlog of a stall raises the latest throughput, but not the mean since before the stall.
-            && self.measure_results(duration + self.estimate.latency).0 > OVERLOAD_RATE_FACTOR * self.ordinary_weight_per_s
+            && self.has_load_risen(duration + self.estimate.latency)
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
@@ -276,6 +277,15 @@ impl CreditController {
             lease_us: (lease_s.min(MAX_LEASE_S) * 1e6) as u64,
             base_latency_us: base_latency.as_micros() as u64,
         }
+    }
+
+    /// The backlog of a stall raises the latest throughput, but not the mean over a `duration` that includes the stall.
+    fn has_load_risen(&self, duration: Duration) -> bool {
+        let [throughput_factor, waiting_factor] =
+            [self.measure_results(duration).0, self.divider.sum_weights() as f64 / duration.as_secs_f64()]
+                .map(|weight_per_s| weight_per_s / self.ordinary_weight_per_s);
+        throughput_factor > MIN_OVERLOAD_THROUGHPUT_FACTOR
+            && (self.is_overloaded() || throughput_factor + waiting_factor > OVERLOAD_RATE_FACTOR)
     }
 
     /// Returns for how long the credits have limited the load. A gap shorter than two samples does not end that time.
@@ -305,6 +315,27 @@ mod tests {
             controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
         }
         assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
+    }
+
+    /// The load is 100 writes per millisecond at first, with a latency of 10 ms.
+    #[test]
+    fn burst_is_an_overload_even_without_a_reserve_but_a_loss_of_capacity_is_none() {
+        for (offered_count, completed_count, is_overloaded) in
+            [(150, 100, true), (100, 95, false), (150, 50, false)]
+        {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let (mut controller, mut weight) = (CreditController::new(context.now), 1_000);
+            for now_ms in 0..4_000 {
+                context.now = Instant(now_ms * 1_000);
+                let [offered_weight, completed_weight] =
+                    if now_ms < 3_000 { [100; 2] } else { [offered_count, completed_count] };
+                weight += offered_weight - completed_weight;
+                let latency_sum_us = completed_weight * 10_000;
+                let demand = Demand { weight, completed_weight, latency_sum_us, ..Demand::default() };
+                controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
+            }
+            assert_eq!(controller.is_overloaded(), is_overloaded, "{completed_count} of {offered_count}");
+        }
     }
 
     /// One gateway floods a cluster that acknowledges any load after 10 ms, but applies only 100 writes per millisecond.

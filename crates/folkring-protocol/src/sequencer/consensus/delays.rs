@@ -29,6 +29,9 @@ pub(super) const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
 /// The pause after a handover that has not helped. It quadruples with each further one.
 const MIN_HANDOVER_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE_EXPONENT: u32 = 4;
+/// From this load on, the pause is this much longer.
+const BUSY_LOAD_PERCENT: u8 = 65;
+const BUSY_PAUSE_FACTOR: u32 = 16;
 const SATURATED_LOAD_PERCENT: u8 = 75;
 
 /// Describes one hop. The two clocks are unrelated, but their difference cancels out in the sum of both transit times.
@@ -206,7 +209,11 @@ impl Consensus {
         if delays.unsuspected_period_count >= CONFIRMATION_PERIOD_COUNT {
             (delays.futile_handover_count, delays.is_leaving) = (0, false);
         }
-        if !delays.is_leaving && context.now < delays.leading_since + delays.compute_handover_pause() {
+        // If leading saturates every voter, each handover leaves a backlog for which no leader has a reserve.
+        let pause_factor = if context.load_percent >= BUSY_LOAD_PERCENT { BUSY_PAUSE_FACTOR } else { 1 };
+        let pause = (delays.compute_handover_pause() * pause_factor)
+            .min(MIN_HANDOVER_PAUSE * 4_u32.pow(MAX_PAUSE_EXPONENT));
+        if !delays.is_leaving && context.now < delays.leading_since + pause {
             return;
         }
         let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
