@@ -44,3 +44,8 @@ When the leader is the limit, the figures are 75 ms and 6,557 commits/s. The bac
 
 After a burst of 1.5 times the load for a second, the backlog lasts 0.2, 0.9 and **1.8 s** if the leader can take about 1.4, 1.3 and 1.2 times the ordinary load. That is the
 excess divided by the reserve, so only refusing writes for good would shorten it.
+
+## On real machines
+
+One run of commit da48ee8 on 100 servers, with the overloads in a shortened workload, had a cancel p99 of **71 ms**. It also had a cheaper leader, two storage groups and
+generators with four cores, so it does not show what these changes gain by themselves. It preceded the limit of the base latency.

@@ -49,3 +49,5 @@ A limit of 10 Mbit/s on a follower, a zone relay or a storage machine needed no 
 
 After a change of leader, one zone's subscribers used to move to the previous leader, until their probes found it slow. They now avoid it for 20 s. Alone,
 that shortened one of the five recoveries, by 0.1 s, and reduced the validations by shards, which a lagging cache causes, from 8,089 to 6,090.
+
+On 100 real servers, commit da48ee8 ran once with ten attempts 100 ms apart. The effect of a limit of 30 Mbit/s on the leader was gone within 2 s.

@@ -94,7 +94,13 @@ impl Membership {
     /// Voters are only exchanged, or added or removed in pairs, so their count stays odd.
     pub fn plan_change(&self, live: &[LiveSequencer], map: &ClusterMap) -> Option<Self> {
         let mut next = Self { outgoing_voters: BTreeSet::new(), ..self.clone() };
+        // A replaced voter supplies its subscribers until it leaves the map, so it keeps receiving the log.
+        let is_in_map = |raft_id: RaftId| map.nodes.contains_key(&raft_id.node_id());
         if self.is_joint() {
+            let is_replaced = |&old: &RaftId| {
+                is_in_map(old) && self.voters.iter().all(|new| new.node_id() != old.node_id())
+            };
+            next.learners.extend(self.outgoing_voters.iter().copied().filter(is_replaced));
             return Some(next);
         }
         let voter_count = compute_voter_count(map);
@@ -108,7 +114,7 @@ impl Membership {
             live.iter().any(|other| other.raft_id.node_id() == raft_id.node_id() && other.raft_id != raft_id)
         };
         let is_obsolete = |raft_id: RaftId| is_superseded(raft_id) || is_retiring(raft_id.node_id());
-        next.learners.retain(|&learner| !is_obsolete(learner));
+        next.learners.retain(|&learner| is_in_map(learner) && !is_superseded(learner));
         let mut spare_learner = None;
         for sequencer in live.iter().filter(|live| !self.is_voter(live.raft_id) && !is_obsolete(live.raft_id))
         {

@@ -133,7 +133,9 @@ impl Cluster {
             "node {node_id} ({role:?}) is in a busy loop"
         );
         let durable_mark = process.node.as_role::<Sequencer>().and_then(|(role, _)| role.get_durable_mark());
-        let actions: Vec<Action> = process.node.context.drain_actions().collect();
+        let mut actions: Vec<Action> = process.node.context.drain_actions().collect();
+        // A real supervisor reads the saved map later, so it cannot stop a removed node within this poll.
+        actions.sort_by_key(|action| matches!(action, Action::SaveMap(_)));
         if let Some((gateway, _)) = process.node.as_gateway() {
             let outputs: Vec<_> = gateway.drain_outputs().map(|output| (node_id, output)).collect();
             self.gateway_outputs.extend(outputs);

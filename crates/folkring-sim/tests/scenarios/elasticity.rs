@@ -73,7 +73,7 @@ fn run_load_until(fixture: &mut Fixture, is_done: impl Fn(&ClusterMap) -> bool) 
     }
 }
 
-fn run_command(fixture: &mut Fixture, command: AdminCommand) {
+pub fn run_command(fixture: &mut Fixture, command: AdminCommand) {
     // The gateway of an added machine refuses requests until it has the log.
     let gateway = fixture.gateways.last().copied();
     fixture.execute_read(ReadRequest::Admin(command), gateway).unwrap();

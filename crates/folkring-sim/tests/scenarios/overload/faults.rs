@@ -2,6 +2,7 @@
 //!
 //! A repeated write costs a shard far more than a new one, so these tests also bound the repetitions.
 
+use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::{MachineId, Message, NodeId, Role};
 use folkring_sim::{Cluster, CrashKind, MessageFate};
 
@@ -151,6 +152,31 @@ fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
         ));
         assert!(recovery_ms <= 1_000);
     }
+}
+
+#[test]
+fn load_that_saturates_any_leader_causes_at_most_one_handover() {
+    let mut run = LoadRun::start_large_cluster(0, 1);
+    run.set_cost(Role::Sequencer, 220);
+    run.offer_load(ORDINARY_RATE, 10_000);
+    run.print_timeline(&format!("no reserve: {}", describe_repetitions(&run)));
+    assert!(run.get_counter("sequencer_handovers") <= 1);
+}
+
+#[test]
+fn replaced_follower_supplies_its_subscribers_until_it_leaves_the_map() {
+    let mut run = LoadRun::start_large_cluster(0, 1);
+    let cluster = &run.fixture.cluster;
+    let follower = cluster.map.select_follower(0, find_leader(cluster));
+    let (machine_id, initial_count) =
+        (cluster.hosts[&follower].machine_id, run.get_counter("stream_alternate_subscriptions"));
+    crate::elasticity::run_command(&mut run.fixture, AdminCommand::DrainMachine { machine_id });
+    while run.fixture.cluster.map.nodes.contains_key(&follower) {
+        assert!(run.now_ms < 20_000, "the follower is still in the map");
+        run.offer_load(1, 100);
+    }
+    run.offer_load(1, 500);
+    assert_eq!(run.get_counter("stream_alternate_subscriptions"), initial_count);
 }
 
 #[test]
