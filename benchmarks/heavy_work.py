@@ -20,7 +20,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from functools import cache
 from pathlib import Path
@@ -32,7 +32,7 @@ KINDS = ["resumed_feeds", "stalled_feeds", "receipts", "wide_offers", "snapshots
 # Each kind follows QUIET_S without any work, and its effects may last for RECOVERY_S after it.
 QUIET_S, WORK_S, RECOVERY_S = 5, 8, 2
 EXPIRY_TIMEOUT_S = 70
-REQUEST_TIMEOUT_S = 15
+REQUEST_TIMEOUT_S, RETRY_COUNT = 15, 10
 READER_COUNT, STALLED_FEED_COUNT = 30, 600
 WIDE_OFFER_COUNT, WIDE_WANT_COUNT = 900, 1024
 # `folkring bench` trades no offer of a member above its `member_count`.
@@ -47,18 +47,36 @@ def create_tls_context(ca_file: Path) -> ssl.SSLContext:
 
 @dataclass(frozen=True)
 class Gateway:
-    url: str
+    """Uses the first of `urls` that accepts a connection, because a gateway's machine can get another role."""
+
+    urls: list[str]
     token: str
     ca_file: Path
 
+    def open_connection(self) -> http.client.HTTPConnection:
+        for url in map(urlsplit, self.urls):
+            connection = http.client.HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT_S)
+            if url.scheme == "https":
+                context = create_tls_context(self.ca_file)
+                connection = http.client.HTTPSConnection(
+                    url.netloc, timeout=REQUEST_TIMEOUT_S, context=context
+                )
+            with suppress(OSError):
+                connection.connect()
+                return connection
+        raise ConnectionError(f"none of {len(self.urls)} gateways accepts a connection")
+
+    def rotate_urls(self, count: int) -> "Gateway":
+        index = count % len(self.urls)
+        return replace(self, urls=self.urls[index:] + self.urls[:index])
+
+    def fetch_gateways(self, job: str) -> "Gateway":
+        lists = self.request_json("/v1/gateways")
+        return replace(self, urls=lists.get(f"{job}_endpoints") or lists["endpoints"])
+
     def send_request(self, stack: ExitStack, path: str, body: Any = None) -> http.client.HTTPResponse:
         """Returns a response with status 200, on a new connection that closes with `stack`."""
-        url = urlsplit(self.url)
-        connection = http.client.HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT_S)
-        if url.scheme == "https":
-            context = create_tls_context(self.ca_file)
-            connection = http.client.HTTPSConnection(url.netloc, timeout=REQUEST_TIMEOUT_S, context=context)
-        stack.enter_context(closing(connection))
+        connection = stack.enter_context(closing(self.open_connection()))
         method, payload = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
         connection.request(method, path, payload, {"Authorization": f"Bearer {self.token}"})
         response = stack.enter_context(connection.getresponse())
@@ -67,6 +85,10 @@ class Gateway:
         return response
 
     def request_json(self, path: str, body: Any = None) -> Any:
+        for attempt_index in range(RETRY_COUNT):
+            with suppress(*TRANSPORT_ERRORS), ExitStack() as stack:
+                return json.load(self.rotate_urls(attempt_index).send_request(stack, path, body))
+            time.sleep(0.2)
         with ExitStack() as stack:
             return json.load(self.send_request(stack, path, body))
 
@@ -126,8 +148,8 @@ def run_reader(reader: Reader, gateway: Gateway, path: str, end_s: float) -> Cou
     return counts
 
 
-def wait_for_gateways(arguments: argparse.Namespace) -> list[Gateway]:
-    """Waits until the cluster is healthy, and returns the gateways that --gateways selects."""
+def wait_for_gateways(arguments: argparse.Namespace) -> Gateway:
+    """Waits until the cluster is healthy, and returns its gateways for reads."""
     command = [arguments.binary, "cluster", "status", "--json", "--directory", arguments.directory]
     while time.time() < arguments.measure_at_unix_s:
         status = json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
@@ -136,9 +158,7 @@ def wait_for_gateways(arguments: argparse.Namespace) -> list[Gateway]:
                 Path(status["token_file"]).read_text().strip(),
                 arguments.directory / "bundle" / "ca.pem",
             )
-            lists = Gateway(status["endpoints"][0], *credentials).request_json("/v1/gateways")
-            urls = lists.get(f"{arguments.gateways}_endpoints") or lists["endpoints"]
-            return [Gateway(url, *credentials) for url in urls]
+            return Gateway(status["endpoints"], *credentials).fetch_gateways("read")
         time.sleep(1)
     sys.exit(f"the cluster of {arguments.directory} was not healthy before --measure-at-unix-s")
 
@@ -152,10 +172,6 @@ def post_wide_offers(gateway: Gateway) -> list[str]:
     def post_offer(index: int) -> str:
         post = {"request_id": str(uuid.uuid4()), "member_id": FIRST_MEMBER_ID + index, "quantity": 1}
         post |= {"give_good": FIRST_GOOD, "wants": wants}
-        for _ in range(10):
-            with suppress(*TRANSPORT_ERRORS):
-                return str(gateway.request_json("/v1/offers", post)["offer"]["offer_id"])
-            time.sleep(0.5)
         return str(gateway.request_json("/v1/offers", post)["offer"]["offer_id"])
 
     with ThreadPoolExecutor(32) as executor:
@@ -218,8 +234,7 @@ def run_work(arguments: argparse.Namespace, executor: ProcessPoolExecutor, recor
         csv_path = Path(temporary_directory, "offers.csv")
         if "expiry" in kinds:
             write_expiring_offers(csv_path, member_ids, start_times["expiry"])
-        gateways = wait_for_gateways(arguments)
-        gateway = gateways[-1]
+        gateway = wait_for_gateways(arguments).rotate_urls(-1)
         wide_ids = post_wide_offers(gateway) if "wide_offers" in kinds else []
         expiring_ids = import_offers(arguments, gateway, csv_path, member_ids) if "expiry" in kinds else []
     record["prepared_at_s"] = time.time()
@@ -229,9 +244,9 @@ def run_work(arguments: argparse.Namespace, executor: ProcessPoolExecutor, recor
     threading.Thread(target=sample_memory, args=[gateway, record["memory"]], daemon=True).start()
 
     def run_readers(reader: Reader, path: str, reader_count: int) -> Counter[str]:
-        end_s = time.time() + WORK_S
+        gateways, end_s = gateway.fetch_gateways(arguments.gateways), time.time() + WORK_S
         futures = [
-            executor.submit(run_reader, reader, gateways[index % len(gateways)], path, end_s)
+            executor.submit(run_reader, reader, gateways.rotate_urls(index), path, end_s)
             for index in range(reader_count)
         ]
         return sum((future.result() for future in futures), Counter())
