@@ -47,7 +47,7 @@ def create_tls_context(ca_file: Path) -> ssl.SSLContext:
 
 @dataclass(frozen=True)
 class Gateway:
-    """Uses the first of `urls` that accepts a connection, because a gateway's machine can get another role."""
+    """Uses the first of `urls` that accepts a connection, because a machine's role can change."""
 
     urls: list[str]
     token: str
