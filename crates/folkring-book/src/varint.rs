@@ -30,24 +30,8 @@ fn append_varint_word(buffer: &mut Vec<u8>, is_present: bool, value: u64, longes
     let last_index = (spread_bits(longest_value) | 1).ilog2() as usize / 8;
     let continuation_bits = CONTINUATION_BITS & ((1_u64 << (8 * last_index)) - 1);
     let length = buffer.len() + select_unpredictable(is_present, last_index + 1, 0);
-    // In a large encoder, the compiler would call the `reserve` of `extend_from_slice` for every value.
-    if buffer.capacity() - buffer.len() < size_of::<u64>() {
-        reserve_word(buffer);
-    }
-    // SAFETY: the buffer has room for the word, which initializes all of the at most 8 bytes up to `length`.
-    unsafe {
-        buffer
-            .as_mut_ptr()
-            .add(buffer.len())
-            .cast::<u64>()
-            .write_unaligned((word | continuation_bits).to_le());
-        buffer.set_len(length);
-    }
-}
-
-#[cold]
-fn reserve_word(buffer: &mut Vec<u8>) {
-    buffer.reserve(size_of::<u64>());
+    buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
+    buffer.truncate(length);
 }
 
 /// Spreads 56 bits into groups of 28, 14 and then 7.
