@@ -95,7 +95,7 @@ define_settings! {
     fence_timeout_ms: u64 = 2_000 => fence_timeout(from_millis);
     /// Above this log rate, the leader sends each entry only once, to a chain of followers.
     single_chain_bytes_per_s: u64 = 1 << 30;
-    /// Recently written offers that the certifier remembers.
+    /// Recently written offers that the certifier remembers, for each 255,000 planned requests/s.
     window_entries: usize = 1 << 19;
     /// Beyond this much uncommitted or unsynced log, new writes are refused.
     max_uncommitted_bytes: usize = 64 << 20;

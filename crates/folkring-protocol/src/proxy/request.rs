@@ -42,6 +42,8 @@ pub(super) struct RequestState {
     pub(super) read_revision: Option<Revision>,
     /// The cache was behind or insufficient for this request, so only shards validate it.
     pub(super) bypasses_cache: bool,
+    /// The leader has returned a candidate of this request for another validation.
+    pub(super) was_returned: bool,
     /// `observations` holds a committed result, which waits only for `read_revision`.
     pub(super) has_stored_commit: bool,
     /// In the order of [`Task::visit_checks`].
@@ -66,6 +68,7 @@ impl RequestState {
             min_revision: Revision(0),
             read_revision: None,
             bypasses_cache: false,
+            was_returned: false,
             has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),

@@ -81,7 +81,8 @@ impl Proxy {
         let result = match (verdict, &request.task) {
             (Verdict::Revalidate { min_revision }, _) => {
                 context.count_event("proxy_repeated_validations");
-                request.bypasses_cache = true;
+                // The usual cause is an eviction from the window, and the cache has advanced since. Other causes recur.
+                request.bypasses_cache |= std::mem::replace(&mut request.was_returned, true);
                 return self.revalidate_request(context, request, min_revision);
             }
             (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),

@@ -22,7 +22,7 @@ mod tests;
 use bytes::Bytes;
 use folkring_storage::Result;
 
-use self::certifier::Certifier;
+use self::certifier::{Certifier, compute_window_entry_count};
 use self::consensus::Consensus;
 pub use self::consensus::{DurableMark, SequencerMessage};
 use self::entry::{AppliedState, EntryHeader, LogEntry};
@@ -218,7 +218,7 @@ impl Sequencer {
 }
 
 fn create_certifier(context: &Context) -> Certifier {
-    Certifier::new(context.settings.window_entries, Default::default())
+    Certifier::new(compute_window_entry_count(context), Default::default())
 }
 
 fn publish_map(context: &mut Context, state: &AppliedState) {
@@ -321,6 +321,9 @@ impl RoleMachine for Sequencer {
             self.publication.poll_leader(context, &self.consensus);
             self.map_sender.poll(context, &leader.health);
         } else {
+            if let Some(certifier) = &mut self.spare_certifier {
+                certifier.grow_window(compute_window_entry_count(context));
+            }
             self.publication.poll_follower(context, &mut self.consensus);
         }
         self.consensus.send_paced_appends(context);

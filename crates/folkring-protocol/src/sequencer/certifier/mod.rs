@@ -21,6 +21,15 @@ use crate::codec::{append_value, decode_value};
 /// Candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 96;
 
+/// A window must cover the age of a validation, so it grows with the planned load. Otherwise nearly 1% of the loops are
+/// validated twice at scale 10, and more whenever the proxies lag.
+pub(super) fn compute_window_entry_count(context: &crate::Context) -> usize {
+    const SCALE_PER_WINDOW: f64 = 3.0;
+    const MAX_FACTOR: usize = 8;
+    let factor = (context.map().layout().plan.load.get_request_scale() / SCALE_PER_WINDOW).ceil() as usize;
+    context.settings.window_entries * factor.clamp(1, MAX_FACTOR)
+}
+
 /// The conditions under which one batch is certified.
 pub struct Conditions<'a> {
     pub log_time: UnixMillis,
@@ -49,6 +58,7 @@ pub struct Certifier {
     /// Whether a write waits for that.
     pub is_rewind_required: std::cell::Cell<bool>,
     revision: Revision,
+    window_entry_count: usize,
     offers: Window<OfferState>,
     /// Keyed by the slot and the fingerprint. A collision only causes another validation.
     request_ids: Window<()>,
@@ -63,6 +73,7 @@ impl Certifier {
     pub fn new(window_entry_count: usize, revision: Revision) -> Self {
         Self {
             revision,
+            window_entry_count,
             offers: Window::new(window_entry_count, revision),
             request_ids: Window::new(window_entry_count / 2, revision),
             recent_terms: RecentTerms::new(window_entry_count),
@@ -72,6 +83,15 @@ impl Certifier {
             disputed_times: 0..0,
             is_rewind_required: false.into(),
             slot_loads: vec![0; SLOT_COUNT],
+        }
+    }
+
+    /// A larger window starts empty, so every earlier validation is then repeated.
+    pub fn grow_window(&mut self, window_entry_count: usize) {
+        if window_entry_count > self.window_entry_count {
+            let Self { offers, request_ids, recent_terms, .. } = Self::new(window_entry_count, self.revision);
+            (self.offers, self.request_ids, self.recent_terms) = (offers, request_ids, recent_terms);
+            self.window_entry_count = window_entry_count;
         }
     }
 

@@ -12,7 +12,7 @@ use self::log_time::Horizons;
 use self::maintenance::Maintenance;
 pub(super) use self::maintenance::Plan;
 use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
-use super::certifier::{Certifier, Conditions, Output};
+use super::certifier::{Certifier, Conditions, Output, compute_window_entry_count};
 use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
@@ -244,6 +244,7 @@ impl Leader {
     }
 
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        self.certifier.grow_window(compute_window_entry_count(context));
         self.durability.follow_commits(context, consensus.applied());
         consensus.set_overloaded(self.credits.is_overloaded());
         if consensus.can_propose() {

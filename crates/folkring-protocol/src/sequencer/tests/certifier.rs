@@ -170,6 +170,20 @@ fn evicted_write_is_never_missed() {
 }
 
 #[test]
+fn write_from_before_the_window_grew_is_never_missed() {
+    let mut fixture = Fixture::new(8);
+    fixture.commit_candidate(&encode_cancel(1, 1, START));
+    fixture.certifier.grow_window(1_024);
+    assert_eq!(
+        fixture.certify_candidate(&encode_loop(2, [1, 2, 3], VersionCheck::Exact)),
+        build_revalidate(101)
+    );
+    for id in 3..50 {
+        fixture.commit_candidate(&encode_cancel(id, id, Revision(101)));
+    }
+}
+
+#[test]
 fn posts_evict_no_write_of_another_offer() {
     let mut fixture = Fixture::new(8);
     for id in 1..50 {
