@@ -20,6 +20,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [batch-ticks](batch-ticks.md) | Let a request wait once, for a tick that all gateways share, instead of for a timer at every stage. |
 | [derived-tick](derived-tick.md) | Let the leader derive the tick's length from entry latency and CPU load. |
 | [wire-encoding](wire-encoding.md) | Shorten the log, candidates and verdicts, because bytes limited the leader. |
+| [leader-roofline](leader-roofline.md) | At scale 10, send the log once along a chain that repairs itself, and let storage relays cut the slices. |
 | [log-distribution](log-distribution.md) | Let followers publish the log, and send each subscriber only its part. |
 | [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
 
