@@ -50,6 +50,13 @@ not, so it scales the credits down. That has only a model test, because applying
 We expected the central controller to be simpler than the window. It is not: telling a queue from a long path needs as many rules in one place as in many.
 When the capacity falls to a third, cancels still take up to 600 ms during the first second.
 
+## The start of a load
+
+When scale 10 started on 140 real servers, writes waited up to 0.5 s for credits during the first 5 s, although the rest of their path often took 25 to 45 ms. Scarce credits
+had cut the leases to three quarters of a mean that still included the idle time. While no role is busy, the leases now keep twice that mean, up to the planned rate.
+In a simulated start, 199 instead of 4,488 of 32,000 writes waited. Without the bound of the planned rate, the first half second of an overload raised the cancel p99
+from 92 to 129 ms. A real burst at scale 5 also waited for credits, which the simulator did not reproduce: 54 of 12,000 writes waited there.
+
 ## What was removed, and what stays
 
 - **The window** with `target_latency_ms`: see the first table. Its probe survives as the leader's periodic drain.

@@ -33,6 +33,8 @@ const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
 const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
+/// The share of the planned requests that passes the stale filter.
+const PLANNED_WRITE_SHARE: f64 = 0.5;
 /// Scarce credits mean an overload if the completed and the waiting writes exceed the throughput before them by the first
 /// factor. A leader without a reserve completes no more than before, but a fault makes it complete less than the second.
 const OVERLOAD_RATE_FACTOR: f64 = 1.3;
@@ -151,7 +153,7 @@ impl CreditController {
         if demand.has_backlog && self.samples.len() > 1 {
             self.warmup_end = context.now;
         }
-        let total = self.compute_total_grant(context, replica_lag);
+        let total = self.compute_total_grant(context, load_percent, replica_lag);
         context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
         context.set_gauge("sequencer_credits", total.credit_count);
         self.grant = (context.now >= self.warmup_end).then(|| self.divider.divide_grant(total));
@@ -240,7 +242,7 @@ impl CreditController {
         (weight / duration.as_secs_f64(), Duration::from_secs_f64(latency_sum_s / weight))
     }
 
-    fn compute_total_grant(&mut self, context: &Context, replica_lag: Duration) -> Grant {
+    fn compute_total_grant(&mut self, context: &Context, load_percent: u8, replica_lag: Duration) -> Grant {
         let Estimate { mean_weight_per_s, peak_weight_per_s, base_latency, .. } = self.estimate;
         let target_latency = self.estimate.compute_target_latency();
         let credit_count = (peak_weight_per_s * target_latency.as_secs_f64())
@@ -254,7 +256,15 @@ impl CreditController {
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
-        let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
+        // The mean lags behind a load that starts, which would otherwise wait for credits although no role is busy.
+        let planned_weight_per_s =
+            PLANNED_WRITE_SHARE * context.map().layout().plan.load.requests_per_s as f64;
+        let rate_factor = match limited_duration {
+            Some(_) if load_percent >= SATURATED_LOAD_PERCENT => LIMITED_RATE_FACTOR,
+            Some(_) => (planned_weight_per_s / mean_weight_per_s.max(1.0))
+                .clamp(LIMITED_RATE_FACTOR, SPARE_RATE_FACTOR),
+            None => SPARE_RATE_FACTOR,
+        };
         let lease_s =
             if self.is_congested { MAX_LEASE_S } else { credit_count / (rate_factor * mean_weight_per_s) };
 

@@ -4,7 +4,7 @@
 
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::{MachineId, Message, NodeId, Role};
-use folkring_sim::{Cluster, CrashKind, MessageFate};
+use folkring_sim::{Cluster, CrashKind, MessageFate, SECOND};
 
 use super::load_run::{
     AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE, RetryPolicy, WORKLOAD_POLICY,
@@ -215,4 +215,16 @@ fn large_cluster_recovers_from_the_loss_of_its_leader_and_every_twentieth_machin
         });
         assert!(pause_ms <= 500 && recovery_ms <= max_recovery_ms);
     }
+}
+
+#[test]
+fn credits_delay_few_writes_when_the_planned_load_starts_on_machines_that_stall() {
+    let mut run = LoadRun::start_large_cluster(0, 1);
+    run.add_round_trip(6);
+    let Cluster { map, network, now, .. } = &mut run.fixture.cluster;
+    map.machines.keys().for_each(|&machine_id| network.add_stalls(machine_id, *now..*now + 5 * SECOND, 0.15));
+    run.offer_load(2 * ORDINARY_RATE, 4_000);
+    let delayed_count = run.get_counter("gateway_delayed_writes");
+    println!("start of the load: {delayed_count} delayed writes");
+    assert!(delayed_count < 1_000, "{delayed_count} of 32,000 writes waited for a credit");
 }
