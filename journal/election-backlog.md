@@ -17,7 +17,8 @@ All figures are simulated, one seed each (`cargo test -p folkring-sim --test sce
 | Scale 10, 1.6 times | Ordinary | Not run | 431 ms, 1.0 s |
 | Scale 10, 1.6 times | Burst | 693 ms, none in 3.3 s | 463 ms, **1.4 s** |
 
-The last two are at the leader's limit: with 60% in reserve, the backlog of 0.37 s takes another 0.6 s even without a burst.
+The last two are at the leader's limit: with 60% in reserve, the backlog of 0.37 s takes another 0.6 s even without a burst. Later changes of the credits
+moved their recoveries to 0.9 and 1.6 s.
 
 | Variant | Result |
 |---|---|

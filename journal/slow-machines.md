@@ -123,7 +123,7 @@ Two later runs showed more of the same kind:
 
 | Run | Finding | Change |
 |---|---|---|
-| Scale 10 on 140 servers | The leader was about 90% busy or stolen before a burst, so the burst's backlog lasted 6 s. Its throughput could not rise by the 20% that defined an overload. It therefore handed over during the backlog, and refusals rose from 97,000 to 657,000 per second. | Waiting writes count toward an overload. A busy leader whose predecessor's handover was futile waits 16 times as long. |
+| Scale 10 on 140 servers | The leader was about 90% busy or stolen before a burst, so the burst's backlog lasted 6 s. Its throughput could not rise by the 20% that defined an overload. It therefore handed over during the backlog, and refusals rose from 97,000 to 657,000 per second. | Waiting writes count toward an overload, but only while results arrive without gaps: the first version took a stalling leader for an overloaded one. A busy leader whose predecessor's handover was futile waits 16 times as long. |
 | Scale 1 on 100 servers | One second had a p99 of 276 ms. A replaced follower left the Raft group 0.4 s before it left the map, so its subscribers waited for their timeout. | It remains a learner until it leaves the map. |
 
 ## Limits

@@ -35,10 +35,10 @@ const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
 /// The share of the planned requests that passes the stale filter.
 const PLANNED_WRITE_SHARE: f64 = 0.5;
-/// Scarce credits mean an overload if the completed and the waiting writes exceed the throughput before them by the first
-/// factor. A leader without a reserve completes no more than before, but a fault makes it complete less than the second.
-const OVERLOAD_RATE_FACTOR: f64 = 1.3;
-const MIN_OVERLOAD_THROUGHPUT_FACTOR: f64 = 0.9;
+/// Scarce credits mean an overload if, relative to the throughput before them, the completed writes exceed the first
+/// factor, and the second together with the waiting ones. A leader without a reserve completes no more than before.
+const MIN_OVERLOAD_RATE_FACTOR: f64 = 0.9;
+const OVERLOAD_DEMAND_FACTOR: f64 = 1.3;
 const MAX_LEASE_S: f64 = 1.0;
 /// A standing queue would become the base latency. So while credits are scarce, they periodically allow no queue and
 /// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
@@ -252,7 +252,7 @@ impl CreditController {
         if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
         } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 4 * SAMPLE_PERIOD)
-            && self.has_load_risen(duration + self.estimate.latency)
+            && self.has_load_risen(context.now, duration + self.estimate.latency)
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
@@ -290,12 +290,21 @@ impl CreditController {
     }
 
     /// The backlog of a stall raises the latest throughput, but not the mean over a `duration` that includes the stall.
-    fn has_load_risen(&self, duration: Duration) -> bool {
+    fn has_load_risen(&self, now: Instant, duration: Duration) -> bool {
         let [throughput_factor, waiting_factor] =
             [self.measure_results(duration).0, self.divider.sum_weights() as f64 / duration.as_secs_f64()]
                 .map(|weight_per_s| weight_per_s / self.ordinary_weight_per_s);
-        throughput_factor > MIN_OVERLOAD_THROUGHPUT_FACTOR
-            && (self.is_overloaded() || throughput_factor + waiting_factor > OVERLOAD_RATE_FACTOR)
+        // Repeated stalls also make writes wait at the ordinary throughput, but few results arrive during a stall.
+        let mut end = self.sample_start;
+        let is_continuous = now < end + 2 * SAMPLE_PERIOD
+            && self.samples.iter().rev().take(RISING_SAMPLE_COUNT).all(|sample| {
+                let duration_s =
+                    std::mem::replace(&mut end, sample.start).duration_since(sample.start).as_secs_f64();
+                sample.completed_weight as f64 > self.estimate.mean_weight_per_s * duration_s / 2.0
+            });
+        is_continuous
+            && throughput_factor > MIN_OVERLOAD_RATE_FACTOR
+            && (self.is_overloaded() || throughput_factor + waiting_factor > OVERLOAD_DEMAND_FACTOR)
     }
 
     /// Returns for how long the credits have limited the load. A gap shorter than two samples does not end that time.
