@@ -103,6 +103,9 @@ class FaultInjector:
             self.record.faults.append({"name": "accept_surviving_disks", "result": result})
             if result["exit_status"] == 0:
                 return time.sleep(2 * MARGIN_S)
+            if "no disk has to be accepted" in result["stderr"]:
+                # The sequencers have recovered by themselves, and `cluster start` waits for a rebuild.
+                return None
             if time.monotonic() > deadline:
                 raise TimeoutError("accept-surviving-disks kept failing")
             time.sleep(1)

@@ -32,6 +32,7 @@ class Workload:
         self.writes: list[Request] = []
         self.proposal_ids: list[str] = []
         self.feed_positions: dict[RecordingClient, int] = {}
+        self.has_audit_failed = False
 
     def run_with_faults(self, inject_faults: Callable[[], None]) -> None:
         """Applies load until `inject_faults` returns, then resolves every write and reads everything."""
@@ -189,11 +190,12 @@ class Workload:
         def complete_partition(index: int) -> None:
             client = RecordingClient(self.target, self.record, index)
             for request in pending[index::AUDIT_THREAD_COUNT]:
-                if self.record.liveness_failures:
+                if self.has_audit_failed:
                     break
                 exchange = self.complete_request(client, request, AUDIT_TIMEOUT_S)
                 if not exchange.is_final or (request.body is None and exchange.http_status != 200):
                     self.record.liveness_failures.append(f"the audit got no final answer: {exchange}")
+                    self.has_audit_failed = True
             client.close_connections()
 
         with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as pool:
