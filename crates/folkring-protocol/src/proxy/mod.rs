@@ -19,6 +19,7 @@ mod lookup;
 mod replicas;
 mod request;
 mod responder;
+mod rivals;
 mod submitter;
 #[cfg(test)]
 mod tests;
@@ -217,7 +218,7 @@ impl Proxy {
             return self.refuse_request(context, request, Refusal::Unavailable);
         }
         match decide_next_step(&request, self.commit_revision) {
-            Decision::Certify => self.submitter.add_candidate(context, request, None),
+            Decision::Certify => self.submitter.add_candidate_or_rival(context, request),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
             }
@@ -360,7 +361,11 @@ impl RoleMachine for Proxy {
         self.submitter.poll(context);
         for batch in std::mem::take(&mut self.submitter.abandoned) {
             context.request_poll(context.now);
-            batch.writers.into_iter().for_each(|request| self.add_to_backlog(context, request));
+            batch
+                .writers
+                .into_iter()
+                .chain(batch.rivals.requests)
+                .for_each(|request| self.add_to_backlog(context, request));
             batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
         }
         self.validator.poll(context, self.commit_revision);

@@ -44,6 +44,7 @@ pub(super) struct RequestState {
     pub(super) bypasses_cache: bool,
     /// The leader has returned a candidate of this request for another validation.
     pub(super) was_returned: bool,
+    pub(super) has_awaited_rival: bool,
     /// `observations` holds a committed result, which waits only for `read_revision`.
     pub(super) has_stored_commit: bool,
     /// In the order of [`Task::visit_checks`].
@@ -69,6 +70,7 @@ impl RequestState {
             read_revision: None,
             bypasses_cache: false,
             was_returned: false,
+            has_awaited_rival: false,
             has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),

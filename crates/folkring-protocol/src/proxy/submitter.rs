@@ -8,6 +8,7 @@ use folkring_book::Rejection;
 use super::allocate_batch_name;
 use super::candidate::CandidateEncoder;
 use super::request::Request;
+use super::rivals::Rivals;
 use crate::batch::Position;
 use crate::flow::CreditDivider;
 use crate::stream::LeaderTracker;
@@ -15,12 +16,15 @@ use crate::validation::BatchName;
 use crate::{ClusterMap, Context, Instant, Message, NodeId};
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Bounds the search for a rival while the leader does not answer.
+const MAX_SEARCHED_BATCH_COUNT: usize = 8;
 
 pub(super) struct Batch {
     /// One per candidate.
     pub(super) writers: Vec<Request>,
     /// Requests that only need the commit revision.
     pub(super) readers: Vec<Request>,
+    pub(super) rivals: Rivals,
     /// When the first request was added, and later when the batch was sent.
     pub(super) time: Instant,
     /// The map when the first request was added. Every writer has passed its revocations, and if the leader answers
@@ -89,9 +93,24 @@ impl Submitter {
         self.open_batch.get_or_insert_with(|| Batch {
             writers: Vec::new(),
             readers: Vec::new(),
+            rivals: Rivals::default(),
             time: context.now,
             map: context.map().clone(),
         })
+    }
+
+    pub(super) fn add_candidate_or_rival(&mut self, context: &mut Context, mut request: Request) {
+        if let Some(hash) = request.compute_loop_hash().filter(|_| !request.has_awaited_rival) {
+            let batches = self.open_batch.iter_mut().chain(self.sent_batches.values_mut().rev());
+            if let Some(batch) =
+                batches.take(MAX_SEARCHED_BATCH_COUNT).find(|batch| batch.rivals.loop_hashes.contains(&hash))
+            {
+                request.has_awaited_rival = true;
+                return batch.rivals.requests.push(request);
+            }
+            self.open_batch(context).rivals.loop_hashes.insert(hash);
+        }
+        self.add_candidate(context, request, None);
     }
 
     /// Adds the request's candidate, or its `rejection` with whether that is permanent.

@@ -52,6 +52,10 @@ impl Proxy {
         assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
         let (commit_revision, durable_revision) =
             (reply.commit_revision, self.responder.compute_durable_revision());
+        context.add_to_counter("proxy_deferred_rivals", batch.rivals.requests.len() as u64);
+        for request in batch.rivals.requests {
+            self.revalidate_request(context, request, commit_revision);
+        }
         let revocation_version = batch.map.get_revocation_version();
         for mut request in batch.readers {
             if request.task == Task::ReadRevision {

@@ -302,3 +302,26 @@ fn rare_misses_share_a_round_and_no_miss_adds_a_batch() {
         assert!(batch_count <= 105, "{batch_count} batches with {text_id_count} misses per tick");
     }
 }
+
+#[test]
+fn equal_loops_at_one_proxy_become_one_candidate() {
+    run_configured_scenario(disable_stale_filter, |fixture| {
+        fixture.run_for(SECOND);
+        let count_candidates = |fixture: &Fixture| fixture.cluster.collect_counters()["sequencer_candidates"];
+        let (gateway, initial_count) = (fixture.gateways[0], count_candidates(fixture));
+        let request_indexes = [0, 1, 2].map(|first_leg_index| {
+            let mut operation = fixture.proposal.operation.clone();
+            if let Operation::Propose(proposal) = &mut operation {
+                proposal.legs.rotate_left(first_leg_index);
+            }
+            let request = create_timed_request(fixture, operation, 0);
+            fixture.submit_write(&request, Some(gateway))
+        });
+        fixture.run_for(SECOND / 20);
+        let results = request_indexes.map(|index| fixture.clients.get_result(index).unwrap().clone());
+        let (rejections, commits): (Vec<_>, Vec<_>) =
+            results.into_iter().partition(|result| matches!(result, folkring_book::WriteResult::Rejected(_)));
+        assert_eq!((rejections.len(), count_candidates(fixture) - initial_count), (2, 1));
+        expect_commit(commits[0].clone());
+    });
+}
