@@ -1,6 +1,6 @@
 //! History that has moved to the archive, through the whole write and read path.
 
-use folkring_book::{Refusal, Revision, WriteResult};
+use folkring_book::{Offer, Operation, Refusal, Revision, WriteResult};
 use folkring_protocol::Message;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
@@ -15,6 +15,16 @@ fn configure_archive(config: &mut SimulationConfig) {
 /// Clears the fixture's loop, and returns its result once only the archive has it.
 fn archive_loop(fixture: &mut Fixture) -> WriteResult {
     let result = fixture.execute_proposal(None);
+    // A restart would replay the loop from the log, unless a checkpoint follows it. Repeated cancels cause one.
+    for Offer { member_id, offer_id, .. } in fixture.post_offers(3) {
+        let map = fixture.cluster.map.clone();
+        for &replica in map.get_replicas(map.get_slot_owner(offer_id.slot())) {
+            assert!((0..2_000).any(|_| {
+                fixture.commit_operation(Operation::Cancel { member_id, offer_id });
+                fixture.cluster.get_process_counter(replica, "shard_checkpoints") >= 2
+            }));
+        }
+    }
     fixture.run_workload(300, 10 * MILLISECOND);
     fixture.run_for(20 * SECOND);
     fixture.assert_branch_reached("shard_history_evictions");
