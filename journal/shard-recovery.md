@@ -3,7 +3,7 @@
 Four features need a slot's contents at one revision while writes continue: checkpoints, the rebuild of a
 replica, slot moves and backups. All four scan a pinned revision through the undo log, 2,048 offers per step.
 Sending checkpoint files would have been simpler for a rebuild, but serves neither a move nor a restore to
-another shard count. It was not built.
+another shard count. It was not built. Rebuilds and moves [later stopped scanning most of the history](replica-copies.md).
 
 ## Decisions
 

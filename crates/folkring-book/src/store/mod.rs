@@ -62,6 +62,8 @@ struct RetentionMark {
 #[derive(Debug)]
 pub struct OfferStore {
     tables: Vec<SlotTable>,
+    /// Of slots that were cleared. Freeing a million offers at once would take about 50 ms.
+    cleared_tables: Vec<SlotTable>,
     undo_log: UndoLog,
     closed_ids: ChunkedQueue<OfferId>,
     /// The next entry of `closed_ids` to remove from its table.
@@ -102,6 +104,7 @@ impl Default for OfferStore {
         let closed_ids = ChunkedQueue::default();
         Self {
             tables: std::iter::repeat_with(SlotTable::default).take(SLOT_COUNT).collect(),
+            cleared_tables: Vec::new(),
             undo_log: UndoLog::default(),
             next_closed_sequence: closed_ids.end_sequence,
             closed_ids,
@@ -191,16 +194,27 @@ impl OfferStore {
         Ok(record)
     }
 
-    /// Removes every offer of `slot`.
-    pub fn clear_slot(&mut self, slot: Slot) {
-        let table = std::mem::take(&mut self.tables[slot.index()]);
-        self.open_count -= table.open_count;
-        if self.expiries.is_empty() {
-            return;
+    /// Removes every offer of `slots`. [`Self::free_cleared_slot`] releases their memory.
+    pub fn clear_slots(&mut self, slots: &[Slot]) {
+        let first_index = self.cleared_tables.len();
+        let tables = slots.iter().map(|slot| std::mem::take(&mut self.tables[slot.index()]));
+        self.cleared_tables.extend(tables.filter(|table| table.last_id != OfferId(0)));
+        let tables = &self.cleared_tables[first_index..];
+        let cleared_count: usize = tables.iter().map(|table| table.open_count).sum();
+        self.open_count -= cleared_count;
+        // The shorter of the two scans finds the expiries.
+        if self.expiries.len() <= cleared_count {
+            return self.expiries.retain(|(_, offer_id)| self.tables[offer_id.slot().index()].open_count > 0);
         }
-        for key in table.iterate_records(OfferId(0), Selection::All).filter_map(get_expiry_key) {
+        let records = tables.iter().flat_map(|table| table.iterate_records(OfferId(0), Selection::All));
+        for key in records.filter_map(get_expiry_key) {
             self.expiries.remove(&key);
         }
+    }
+
+    /// Releases the memory of one cleared slot, if there is any.
+    pub fn free_cleared_slot(&mut self) {
+        self.cleared_tables.pop();
     }
 
     /// Overlaps the cache misses of upcoming accesses to a few dozen offers.

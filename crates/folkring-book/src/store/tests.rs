@@ -223,3 +223,31 @@ fn record_preserves_values_of_every_length() {
         }
     }
 }
+
+#[test]
+fn clearing_slots_removes_only_their_offers_and_expiries() {
+    // With one expiry in three there are fewer expiries than cleared offers, and otherwise more.
+    for expiry_period in [1, 3] {
+        let (mut store, mut expected) = (OfferStore::default(), Vec::new());
+        for number in 1..=48 {
+            let (version, slot) = (Revision(number), Slot(number as u16 % 4));
+            let (offer_id, expires_at) =
+                (OfferId::new(version, slot), (number % expiry_period == 0).then_some(number));
+            let state =
+                OfferState { version, terms_version: version, quantity: 1, expires_at, ..Default::default() };
+            store
+                .insert_offer(StoredOffer {
+                    offer_id,
+                    state,
+                    identity: Default::default(),
+                    wants: Default::default(),
+                })
+                .unwrap();
+            expected.extend(expires_at.filter(|_| slot >= Slot(2)).map(|time| (time, offer_id)));
+        }
+        store.clear_slots(&[Slot(0), Slot(1)]);
+        assert_eq!(Vec::from_iter(store.list_due_expiries(u64::MAX)), expected);
+        assert_eq!(store.open_count(), 24);
+        assert!(store.get_offer(OfferId::new(Revision(1), Slot(1))).is_none());
+    }
+}

@@ -52,8 +52,8 @@ impl ShardState {
                     self.history.request_rewrite();
                     self.has_dropped_slots = true;
                 }
+                self.clear_slots(&dropped_slots);
                 for slot in dropped_slots {
-                    self.clear_slot(slot);
                     self.metadata.copied_revisions.remove(&slot);
                 }
             }

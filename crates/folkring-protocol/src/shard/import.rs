@@ -92,7 +92,7 @@ impl SlotImporter {
         match std::mem::take(&mut self.stage) {
             Stage::Idle => {}
             Stage::Runs(copy) => copy.discard(replica),
-            Stage::Pages(round) => round.slots.iter().for_each(|slot| replica.state.clear_slot(slot)),
+            Stage::Pages(round) => replica.state.clear_slots(&Vec::from_iter(round.slots.iter())),
         }
     }
 

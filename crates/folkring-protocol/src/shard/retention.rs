@@ -71,6 +71,7 @@ impl Retention {
         if !self.mark_revision(settings, state, clock_ms) && !self.has_backlog {
             return;
         }
+        state.offers.free_cleared_slot();
         self.pins.retain(|_, pin| now < pin.renewed_at + settings.shard_wait_timeout() * PIN_TIMEOUT_COUNT);
         let oldest_pin = self.pins.iter().find(|(_, pin)| now < pin.created_at + settings.max_pin());
         let pinned_revision =

@@ -181,11 +181,11 @@ impl ShardState {
         }
     }
 
-    /// The slot's history entries stay until a compaction. They are committed facts, so they remain true
-    /// if the slot returns.
-    pub fn clear_slot(&mut self, slot: Slot) {
-        self.offers.clear_slot(slot);
-        self.ledger.hashes.0[slot.index()] = Default::default();
+    /// The slots' history entries stay until a compaction. They are committed facts, so they remain true
+    /// if a slot returns.
+    pub fn clear_slots(&mut self, slots: &[Slot]) {
+        self.offers.clear_slots(slots);
+        slots.iter().for_each(|slot| self.ledger.hashes.0[slot.index()] = Default::default());
     }
 }
 
