@@ -22,6 +22,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [wire-encoding](wire-encoding.md) | Shorten the log, candidates and verdicts, because bytes limited the leader. |
 | [leader-roofline](leader-roofline.md) | At scale 10, send the log once along a chain that repairs itself, and let storage relays cut the slices. |
 | [log-distribution](log-distribution.md) | Let followers publish the log, and send each subscriber only its part. |
+| [striped-log](striped-log.md) | Striped log servers take four fifths of the leader's bytes but none of its messages, for one more sync and a second durable store. |
 | [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
 
 ## Overload and slow machines
