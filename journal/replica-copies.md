@@ -52,6 +52,9 @@ network, so both times are mostly the budget's pauses, whose estimates include 6
 - **Rounds of 32 slots** made the rebuild of a tiny shard need 128 of them. A round now doubles or halves until it has 16 to 64 pages.
 - **The 90 ms.** When the owner changes, all three sources free their offers in one poll, and no write counts as durable until they have synced that map. We inferred this cause
   from the code. They now free one slot in each half tick.
+- **A rebuild inherited its source's progress.** The progress was a field of the metadata that a source sends, and serde skipped it. But some simulator seeds pass messages
+  without encoding them. There a replica that was rebuilt from the destination of an unfinished move skipped history, and answered wrongly. No real cluster could do that, and
+  3,840 seeds had passed. The field is no longer in that type.
 - The test that no archived history is copied compared bytes. Blocks are so much smaller that the fixed records of each slot dominated, with 125 against 142 KB.
   It now compares history entries, with the same ratio.
 

@@ -54,7 +54,7 @@ impl ShardState {
                 }
                 self.clear_slots(&dropped_slots);
                 for slot in dropped_slots {
-                    self.metadata.copied_revisions.remove(&slot);
+                    self.copied_revisions.remove(&slot);
                 }
             }
             Some(Control::IdHorizon(horizon)) => self.set_id_horizon(*horizon, batch.log_time),

@@ -13,6 +13,7 @@ use folkring_storage::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::copy::runs::CopiedRevisions;
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::ledger::Ledger;
 use super::state::{ShardState, StateMetadata};
@@ -40,6 +41,8 @@ pub struct CheckpointSummary {
     pub log_position: LogPosition,
     #[serde(skip)]
     pub ledger: Ledger,
+    #[serde(skip)]
+    pub copied_revisions: CopiedRevisions,
     /// The checkpoint has no ledger, and `manifest` lists runs of release 0.1.0.
     #[serde(skip)]
     pub needs_history_upgrade: bool,
@@ -82,7 +85,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                 let id_horizon = summary.metadata.horizons.id_time;
                 summary.metadata.deleted_ids =
                     deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
-                summary.metadata.copied_revisions = copied_revisions;
+                summary.copied_revisions = copied_revisions;
                 summary.needs_history_upgrade = ledger.is_none();
                 summary.ledger = ledger.unwrap_or_default();
                 return Ok(Some((summary, offers)));
@@ -110,6 +113,7 @@ impl CheckpointScan {
             manifest: state.history.get_manifest(),
             log_position,
             ledger: state.ledger.clone(),
+            copied_revisions: state.copied_revisions.clone(),
             needs_history_upgrade: false,
         };
         Self { summary, next_id: Some(OfferId(0)) }
@@ -177,8 +181,8 @@ impl CheckpointFile {
         assert!(!summary.manifest.has_buffered_runs(), "a checkpoint lists a run that is only in memory");
         self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
         self.write_record(&encode_value(&(LEDGER_RECORD, &summary.ledger)))?;
-        if !summary.metadata.copied_revisions.is_empty() {
-            self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.metadata.copied_revisions)))?;
+        if !summary.copied_revisions.is_empty() {
+            self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.copied_revisions)))?;
         }
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()

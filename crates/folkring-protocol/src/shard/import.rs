@@ -65,7 +65,7 @@ pub struct SlotImporter {
 }
 
 fn get_copied_revisions(state: &ShardState, slot: Slot) -> Range<u64> {
-    state.metadata.copied_revisions.get(&slot).cloned().unwrap_or_default()
+    state.copied_revisions.get(&slot).cloned().unwrap_or_default()
 }
 
 fn list_missing_slots(state: &ShardState) -> impl Iterator<Item = Slot> {
@@ -252,7 +252,7 @@ fn add_slots(
         state.apply_transactions(batch, Some(&copy.slots), copy.revision)?;
     }
     state.metadata.slots.add_copied_slots(&copy.slots, copy.revision);
-    copy.slots.iter().for_each(|slot| _ = state.metadata.copied_revisions.remove(&slot));
+    copy.slots.iter().for_each(|slot| _ = state.copied_revisions.remove(&slot));
     context.add_to_counter("shard_slots_imported", copy.slots.iter().count() as u64);
     Ok(())
 }

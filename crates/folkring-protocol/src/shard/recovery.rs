@@ -115,6 +115,7 @@ pub fn open_replica(
     let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
     offers.expire_before(summary.oldest_revision);
     let mut state = ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger);
+    state.copied_revisions = summary.copied_revisions;
     if summary.needs_history_upgrade {
         recompute_hashes(&mut state)?;
     }

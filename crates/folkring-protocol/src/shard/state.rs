@@ -91,9 +91,7 @@ pub struct StateMetadata {
     /// A checkpoint stores it in a record of its own.
     #[serde(skip)]
     pub(super) deleted_ids: DeletedIdTimes,
-    /// Likewise.
-    #[serde(skip)]
-    pub(super) copied_revisions: CopiedRevisions,
+
     /// Only release 0.1.0 used it.
     pub(super) permanent_id_counts: FxHashMap<Slot, u64>,
 }
@@ -106,6 +104,8 @@ pub struct ShardState {
     pub history: HistoryStore,
     pub loader: HistoryLoader,
     pub ledger: Ledger,
+    /// It describes only this replica's files, so it is not in `metadata`, which a rebuild inherits.
+    pub copied_revisions: CopiedRevisions,
     /// The results without an id time that were applied or imported since the state was opened.
     pub added_permanent_id_count: u64,
     /// Slots were dropped, and their disk space is freed only by a checkpoint.
@@ -135,6 +135,7 @@ impl ShardState {
             offers,
             history,
             ledger,
+            copied_revisions: CopiedRevisions::new(),
             added_permanent_id_count: 0,
             recent_positions: VecDeque::new(),
             loader: HistoryLoader::default(),

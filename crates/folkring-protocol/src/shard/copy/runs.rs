@@ -140,7 +140,7 @@ impl RunCopy {
             let next_start = list.runs.front().map_or(u64::MAX, |run| run.revisions.start);
             self.copied_revisions.end = self.copied_revisions.end.max(next_start.min(list.revisions.end));
             let progress = self.slots.iter().map(|slot| (slot, self.copied_revisions.clone()));
-            replica.state.metadata.copied_revisions.extend(progress);
+            replica.state.copied_revisions.extend(progress);
             let Some(run) = list.runs.front() else { return CopyStatus::Complete };
             let import = replica.state.history.begin_import(run);
             let space_limit = SpaceLimit::new(&context.settings, &replica.maintenance.file_system);
