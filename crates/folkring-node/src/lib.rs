@@ -8,6 +8,7 @@ mod disk_forecast;
 mod envelope;
 mod event_loop;
 mod faults;
+mod huge_pages;
 mod logging;
 mod machine_monitor;
 mod mark_file;
@@ -95,6 +96,7 @@ pub fn run_node(
         is_first_start,
     };
     let mut node = opening::open_node(node_config, config.cluster_id.as_u128())?;
+    node.context.advise_huge_pages = Some(huge_pages::advise_huge_pages);
     node.context.machine_memory_bytes = folkring_host::host_usage::read_memory_bytes();
     if let Some(commit_index) = stopped_commit_index
         && let Some((sequencer, _)) = node.as_role::<Sequencer>()

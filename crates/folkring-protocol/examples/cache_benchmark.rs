@@ -1,6 +1,6 @@
 //! Measures what following the log costs a proxy's cache, and its memory, while the book keeps its size.
 //!
-//! `cargo run --release -p folkring-protocol --example cache_benchmark -- [SCALE]`
+//! `cargo run --release -p folkring-protocol --example cache_benchmark -- [SCALE [reserved|huge-pages]]`
 
 use std::time::Duration;
 
@@ -15,6 +15,9 @@ use folkring_protocol::{Context, NodeId, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
+
+#[path = "../../folkring-node/src/huge_pages.rs"]
+mod huge_pages;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -132,6 +135,11 @@ fn main() {
     let context = &mut Context::new(NodeId(1), 1, map.into(), Settings::default().into());
     let (position, max_bytes) = (Position::default(), context.settings.proxy_cache_bytes as usize);
     let mut cache = Cache::new(position, context.map(), &context.settings, max_bytes);
+    match std::env::args().nth(2).as_deref() {
+        Some("reserved") => cache.reserve_memory(|_| {}),
+        Some("huge-pages") => cache.reserve_memory(huge_pages::advise_huge_pages),
+        mode => assert_eq!(mode, None, "the mode is unknown"),
+    }
     let mut generator = Generator {
         random: ChaCha8Rng::seed_from_u64(1),
         position,

@@ -12,6 +12,9 @@ use crate::map::NodeSpec;
 use crate::pacing::TickClock;
 use crate::{ClusterMap, Instant, Message, NodeId, Settings};
 
+/// Tells the operating system how unused memory will be accessed.
+pub(crate) type MemoryAdvisor = fn(&mut [std::mem::MaybeUninit<u8>]);
+
 /// Jobs on one lane run in submission order. Lanes run concurrently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum DiskLane {
@@ -66,6 +69,8 @@ pub struct Context {
     pub stolen_percent: u8,
     /// The memory of the machine or container, if the driver knows it.
     pub machine_memory_bytes: Option<u64>,
+    /// A server's driver sets it.
+    pub advise_huge_pages: Option<MemoryAdvisor>,
     pub(crate) background_budget: BackgroundBudget,
     pub(crate) tick_clock: TickClock,
     map: Arc<ClusterMap>,
@@ -86,6 +91,7 @@ impl Context {
             packet_loss_percent: 0.0,
             stolen_percent: 0,
             machine_memory_bytes: None,
+            advise_huge_pages: None,
             background_budget: BackgroundBudget::default(),
             tick_clock: TickClock::new(&settings),
             settings,

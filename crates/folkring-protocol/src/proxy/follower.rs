@@ -18,6 +18,7 @@ use crate::{Context, Instant, Message, NodeId, Role};
 const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
 /// A page waits a tick or two for the log, so one at a time would take a quarter of an hour at scale 10.
 const MAX_PENDING_PAGE_COUNT: usize = 8;
+const OFFER_BYTES: u64 = 35;
 const PAGE_CPU_TIME: Duration = Duration::from_micros(800);
 
 struct PageRequest {
@@ -48,6 +49,9 @@ fn compute_budget_bytes(context: &Context) -> usize {
     let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
     let map = context.map();
     let neighbours = map.nodes.values().filter(|spec| map.is_local || Some(spec.machine_id) == machine_id);
+    // A spare stops its gateway when its proxy is warm, and a cache cannot regain what it has evicted by then.
+    let has_spares = !map.is_local && !map.layout().write_gateways.is_empty();
+    let neighbours = neighbours.filter(|spec| !(has_spares && spec.role == Role::Gateway));
     let proxy_count = neighbours.clone().filter(|spec| spec.role == Role::Proxy).count();
     let limit_bytes = context.machine_memory_bytes.map_or(u64::MAX, |memory_bytes| {
         let share_bytes =
@@ -105,8 +109,15 @@ impl LogFollower {
     }
 
     fn start_cache(&mut self, context: &Context, position: Position) {
-        self.cache =
-            Some(Cache::new(position, context.map(), &context.settings, compute_budget_bytes(context)));
+        let max_bytes = compute_budget_bytes(context);
+        let cache = self.cache.insert(Cache::new(position, context.map(), &context.settings, max_bytes));
+        // With huge pages the whole budget becomes resident, so the planned book must need a large part of it.
+        let planned_bytes = context.map().layout().plan.load.open_offer_count.saturating_mul(OFFER_BYTES);
+        if let Some(advise_memory) =
+            context.advise_huge_pages.filter(|_| planned_bytes >= context.settings.proxy_cache_bytes / 3)
+        {
+            cache.reserve_memory(advise_memory);
+        }
         (self.page_requests, self.progress_at) = (Vec::new(), context.now);
     }
 
@@ -137,7 +148,10 @@ impl LogFollower {
             match (event, &mut self.cache) {
                 (StreamEvent::Batch(batch), Some(cache)) if cache.can_apply_batch(&batch) => {
                     context.background_budget.observe_batch(context.now, &batch);
-                    if !cache.apply_transactions(&batch, context.settings.shard_step_count / 2) {
+                    // A cache that lags sends every request to the shards, which would leave it even less time.
+                    let is_behind = self.subscriber.get_index() > batch.position.index;
+                    let max_count = context.settings.shard_step_count / 2 * if is_behind { 8 } else { 1 };
+                    if !cache.apply_transactions(&batch, max_count) {
                         self.unfinished_batch = Some(batch);
                         context.request_poll(context.now);
                         break;
@@ -171,7 +185,11 @@ impl LogFollower {
         self.subscriber.poll(context);
         let Some(cache) = &mut self.cache else { return };
         if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
-            cache.set_max_bytes(compute_budget_bytes(context));
+            let max_bytes = compute_budget_bytes(context);
+            if max_bytes < cache.reserved_bytes() {
+                return self.restart_stream(context);
+            }
+            cache.set_max_bytes(max_bytes);
         }
         self.page_requests.retain(|request| {
             let Some(is_installed) = request.try_finish(context, cache) else { return true };
@@ -225,5 +243,21 @@ impl PageRequest {
             )),
             None => context.is_due(self.deadline).then_some(false),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::{add_node, plan_cluster};
+
+    #[test]
+    fn proxy_on_a_spare_has_the_budget_of_a_machine_without_a_gateway() {
+        let mut map = plan_cluster(vec![Default::default(); 100], &Default::default()).unwrap();
+        let spare = map.nodes[&map.list_feed_gateways()[0]].machine_id;
+        let proxy = add_node(&mut map, spare, Role::Proxy);
+        let mut context = Context::new(proxy, 1, map.into(), Default::default());
+        context.machine_memory_bytes = Some(3 << 30);
+        assert_eq!(compute_budget_bytes(&context), 2 << 30);
     }
 }

@@ -90,6 +90,15 @@ impl Cache {
         self.log_time
     }
 
+    /// For a new cache that will be nearly full. It then never allocates memory for offers again.
+    pub fn reserve_memory(&mut self, advise_memory: crate::context::MemoryAdvisor) {
+        self.offers.reserve_memory(advise_memory);
+    }
+
+    pub fn reserved_bytes(&self) -> usize {
+        self.offers.reserved_bytes
+    }
+
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
         self.max_bytes = max_bytes;
         self.offers.set_max_bytes(max_bytes - max_bytes / ID_BUDGET_DIVISOR);

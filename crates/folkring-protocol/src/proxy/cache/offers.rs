@@ -7,17 +7,22 @@
 
 mod record;
 
+use bytes::{BufMut, BytesMut};
 use folkring_book::store::prefetch_address;
 use folkring_book::{OfferId, OfferState, OfferStatus, Revision};
 use smallvec::SmallVec;
 
 use self::record::{IS_SUPERSEDED, Record, SLOT_MASK, encode_progress, encode_record};
 use crate::batch::Change;
-use crate::codec::append_varints;
+use crate::codec::encode_value;
+use crate::context::MemoryAdvisor;
 
 const OFFSET_BITS: u32 = 19;
 const OFFSET_MASK: u32 = (1 << OFFSET_BITS) - 1;
 const GROUP_SIZE: usize = 16;
+const GROUP_BYTES: usize = 64;
+/// A block of consecutive post revisions shares a partition, so that a post writes to memory that is still cached.
+const BLOCK_BITS: u32 = 7;
 const MAX_PARTITION_BYTES: usize = 1 << OFFSET_BITS;
 /// With less, compactions would cost more than asking the shards for evicted offers.
 const MIN_SLACK_PERCENT: usize = 8;
@@ -36,26 +41,28 @@ fn mix_bits(value: u64) -> u64 {
 }
 
 /// Index entries in one cache line, which a lookup compares all at once. They are filled in order.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Group {
-    /// One byte of each entry's hash, or 0 for an empty entry.
-    tags: [u8; GROUP_SIZE],
-    /// The offset of each record, below five further bits of its hash.
-    values: [[u8; 3]; GROUP_SIZE],
-}
+///
+/// It starts with one byte of each entry's hash, or 0 for an empty entry. Then each has three bytes with the offset of its
+/// record, below five further bits of its hash.
+#[derive(Clone, Copy)]
+struct Group<'a>(&'a [u8; GROUP_BYTES]);
 
-impl Group {
+impl Group<'_> {
+    #[inline(always)]
+    fn get_tags(self) -> u128 {
+        u128::from_le_bytes(self.0.as_chunks().0[0])
+    }
+
     #[inline(always)]
     fn count_entries(&self) -> usize {
-        GROUP_SIZE - u128::from_le_bytes(self.tags).leading_zeros() as usize / 8
+        GROUP_SIZE - self.get_tags().leading_zeros() as usize / 8
     }
 
     /// Returns the high bit of each byte of `tags` that equals `tag`.
     #[inline(always)]
     fn match_tag(&self, tag: u8) -> u128 {
         const LOW_BITS: u128 = u128::from_le_bytes([0x7f; GROUP_SIZE]);
-        let differences = u128::from_le_bytes(self.tags) ^ u128::from_le_bytes([tag; GROUP_SIZE]);
+        let differences = self.get_tags() ^ u128::from_le_bytes([tag; GROUP_SIZE]);
         !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS)
     }
 }
@@ -63,10 +70,12 @@ impl Group {
 #[derive(Default)]
 #[repr(align(64))]
 struct Partition {
-    /// Only a compaction changes the capacity.
-    records: Vec<u8>,
-    /// At most 7/8 full. A full group overflows into the next one.
-    index: Vec<Group>,
+    /// The index, followed by the records.
+    bytes: BytesMut,
+    /// The length of `bytes` at which the next compaction is due.
+    max_length: usize,
+    /// The index is at most 7/8 full. A full group overflows into the next one.
+    group_count: usize,
     offer_count: usize,
 }
 
@@ -75,7 +84,7 @@ impl Partition {
     #[inline(always)]
     fn hash_key(&self, quotient: u64) -> (usize, u8, u32) {
         let hash = mix_bits(quotient);
-        let group_index = ((hash >> 32) * self.index.len() as u64) >> 32;
+        let group_index = ((hash >> 32) * self.group_count as u64) >> 32;
         (group_index as usize, ((hash >> 24) as u8).max(1), hash as u32 & 0x00ff_ffff & !OFFSET_MASK)
     }
 
@@ -83,11 +92,11 @@ impl Partition {
     #[inline(always)]
     fn probe_index<T>(&self, quotient: u64, resolve: impl Fn(usize) -> Option<T>) -> (usize, Option<T>) {
         let (mut group_index, tag, high_bits) = self.hash_key(quotient);
-        while let Some(group) = self.index.get(group_index) {
+        while let Some(group) = self.bytes.as_chunks().0.get(group_index).map(Group) {
             let mut matches = group.match_tag(tag);
             while matches != 0 {
                 let index_in_group = matches.trailing_zeros() as usize / 8;
-                let [low, middle, high] = group.values[index_in_group];
+                let [low, middle, high] = group.0[GROUP_SIZE..].as_chunks().0[index_in_group];
                 let offset = u32::from_le_bytes([low, middle, high, 0]) ^ high_bits;
                 if offset <= OFFSET_MASK
                     && let Some(value) = resolve(offset as usize)
@@ -99,7 +108,7 @@ impl Partition {
             if group.count_entries() < GROUP_SIZE {
                 return (group_index * GROUP_SIZE + group.count_entries(), None);
             }
-            group_index = if group_index + 1 == self.index.len() { 0 } else { group_index + 1 };
+            group_index = if group_index + 1 == self.group_count { 0 } else { group_index + 1 };
         }
         (0, None)
     }
@@ -110,19 +119,19 @@ impl Partition {
             key.quotient,
             #[inline(always)]
             |offset| {
-                let record = Record::parse_at(&self.records, offset);
+                let record = Record::parse_at(&self.bytes, offset);
                 ((record.quotient, record.header & SLOT_MASK) == (key.quotient, key.slot)).then_some(record)
             },
         )
     }
 
     fn has_room(&self, record_bytes: usize) -> bool {
-        self.records.len() + record_bytes <= self.records.capacity().min(MAX_PARTITION_BYTES)
-            && 8 * (self.offer_count + 1) <= 7 * GROUP_SIZE * self.index.len()
+        self.bytes.len() + record_bytes <= self.max_length
+            && 8 * (self.offer_count + 1) <= 7 * GROUP_SIZE * self.group_count
     }
 
     fn count_bytes(&self) -> usize {
-        self.records.capacity() + size_of::<Group>() * self.index.capacity()
+        self.bytes.capacity()
     }
 
     /// Copies the records that are not superseded and satisfy `is_retained` to `scratch`.
@@ -130,20 +139,18 @@ impl Partition {
         /// A copy of this fixed length has no unpredictable branch, and covers a usual record.
         const COPY_BYTES: usize = 48;
         let Scratch { bytes, records } = scratch;
-        bytes.resize(bytes.len().max(self.records.len()), 0);
+        bytes.resize(bytes.len().max(self.bytes.len()), 0);
         records.resize(self.offer_count + 1, (0, 0));
-        let (mut offset, mut byte_count, mut record_count) = (0, 0, 0);
-        while offset < self.records.len() {
-            prefetch_address(self.records.as_ptr().wrapping_add(offset + 1024));
-            let record = Record::parse_at(&self.records, offset);
+        let (mut offset, mut byte_count, mut record_count) = (GROUP_BYTES * self.group_count, 0, 0);
+        while offset < self.bytes.len() {
+            prefetch_address(self.bytes.as_ptr().wrapping_add(offset + 1024));
+            let record = Record::parse_at(&self.bytes, offset);
             let length = record.end_offset - offset;
-            match self.records[offset..].first_chunk::<COPY_BYTES>().filter(|_| length <= COPY_BYTES) {
+            match self.bytes[offset..].first_chunk::<COPY_BYTES>().filter(|_| length <= COPY_BYTES) {
                 Some(chunk) => {
                     *bytes[byte_count..].first_chunk_mut().expect("byte_count is at most offset") = *chunk
                 }
-                None => {
-                    bytes[byte_count..][..length].copy_from_slice(&self.records[offset..record.end_offset])
-                }
+                None => bytes[byte_count..][..length].copy_from_slice(&self.bytes[offset..record.end_offset]),
             }
             (records[record_count], offset) = ((record.quotient, byte_count), record.end_offset);
             let increment = usize::from((record.header & IS_SUPERSEDED == 0) & is_retained(record));
@@ -170,7 +177,7 @@ impl Partition {
             let add_slack = |size: usize| size + size * slack_percent / 100;
             let capacity = add_slack(end_offset - get_start_offset(records)) + record_bytes;
             let group_count = (8 * (add_slack(records.len()) + 1)).div_ceil(7 * GROUP_SIZE);
-            if capacity + size_of::<Group>() * group_count <= max_bytes {
+            if capacity + GROUP_BYTES * group_count <= max_bytes {
                 break (capacity, group_count);
             } else if slack_percent > MIN_SLACK_PERCENT {
                 slack_percent -= 1;
@@ -179,11 +186,16 @@ impl Partition {
             }
         };
         let start_offset = get_start_offset(records);
-        // Both are freed first, so that the allocator can return the same memory, which is still cached.
-        *self = Self { offer_count: records.len(), ..Self::default() };
-        self.records.reserve_exact(capacity);
-        self.records.extend_from_slice(&scratch.bytes[start_offset..end_offset]);
-        self.index = vec![Group::default(); group_count];
+        let index_bytes = GROUP_BYTES * group_count;
+        (self.max_length, self.group_count, self.offer_count) =
+            (index_bytes + capacity, group_count, records.len());
+        // New memory costs page faults, so a partition keeps what it has while the budget allows that.
+        if !(self.max_length..=max_bytes).contains(&self.bytes.capacity()) {
+            self.bytes = allocate_aligned(self.max_length);
+        }
+        self.bytes.clear();
+        self.bytes.resize(index_bytes, 0);
+        self.bytes.extend_from_slice(&scratch.bytes[start_offset..end_offset]);
         let mut entry_counts = vec![0_u8; group_count];
         for &(quotient, offset) in records {
             let mut group_index = self.hash_key(quotient).0;
@@ -191,7 +203,7 @@ impl Partition {
                 group_index = if group_index + 1 == group_count { 0 } else { group_index + 1 };
             }
             let entry_index = group_index * GROUP_SIZE + usize::from(entry_counts[group_index]);
-            self.index_record(entry_index, quotient, offset - start_offset);
+            self.index_record(entry_index, quotient, index_bytes + offset - start_offset);
             entry_counts[group_index] += 1;
         }
         all_records.len() - records.len()
@@ -200,10 +212,19 @@ impl Partition {
     #[inline(always)]
     fn index_record(&mut self, entry_index: usize, quotient: u64, offset: usize) {
         let (_, tag, high_bits) = self.hash_key(quotient);
-        let (group, [value @ .., _]) =
-            (&mut self.index[entry_index / GROUP_SIZE], (high_bits | offset as u32).to_le_bytes());
-        (group.tags[entry_index % GROUP_SIZE], group.values[entry_index % GROUP_SIZE]) = (tag, value);
+        let [value @ .., _] = (high_bits | offset as u32).to_le_bytes();
+        let (tags, values) =
+            self.bytes.as_chunks_mut::<GROUP_BYTES>().0[entry_index / GROUP_SIZE].split_at_mut(GROUP_SIZE);
+        (tags[entry_index % GROUP_SIZE], values.as_chunks_mut().0[entry_index % GROUP_SIZE]) = (tag, value);
     }
+}
+
+/// An empty buffer with exactly `capacity`, which starts at a cache line.
+fn allocate_aligned(capacity: usize) -> BytesMut {
+    let mut bytes = BytesMut::with_capacity(capacity + GROUP_BYTES);
+    let mut aligned = bytes.split_off(bytes.as_ptr().align_offset(GROUP_BYTES));
+    drop(aligned.split_off(capacity));
+    aligned
 }
 
 /// The retained records of a partition during its compaction.
@@ -214,7 +235,8 @@ struct Scratch {
     records: Vec<(u64, usize)>,
 }
 
-/// Converts between post revisions and keys. Revisions near `base_revision` get short quotients.
+/// Converts between post revisions and keys. In a *cycle*, each partition gets one block. Revisions near
+/// `base_revision` get short quotients.
 #[derive(Clone, Copy)]
 struct KeyCodec {
     base_revision: Revision,
@@ -224,24 +246,27 @@ struct KeyCodec {
 impl KeyCodec {
     /// Adding it keeps a periodic pattern of posts from filling only some partitions.
     #[inline(always)]
-    fn compute_rotation(quotient: u64) -> u64 {
-        mix_bits(quotient) >> 32
+    fn compute_rotation(cycle: u64) -> u64 {
+        mix_bits(cycle) >> 32
     }
 
     #[inline(always)]
     fn build_key(self, offer_id: OfferId) -> Key {
         let delta = offer_id.post_revision().0.wrapping_sub(self.base_revision.0);
-        let signed_quotient = delta as i64 >> self.partition_bits;
-        let quotient = (signed_quotient << 1 ^ signed_quotient >> 63) as u64;
+        let signed_cycle = delta as i64 >> (self.partition_bits + BLOCK_BITS);
+        let cycle = (signed_cycle << 1 ^ signed_cycle >> 63) as u64;
         let partition_index =
-            delta.wrapping_add(Self::compute_rotation(quotient)) % (1 << self.partition_bits);
+            (delta >> BLOCK_BITS).wrapping_add(Self::compute_rotation(cycle)) % (1 << self.partition_bits);
+        let quotient = cycle << BLOCK_BITS | (delta % (1 << BLOCK_BITS));
         Key { partition_index: partition_index as usize, quotient, slot: offer_id.slot().0 }
     }
 
     fn compute_post_revision(self, partition_index: usize, quotient: u64) -> Revision {
-        let remainder = (partition_index as u64).wrapping_sub(Self::compute_rotation(quotient));
-        let high_bits = (quotient >> 1 ^ (quotient & 1).wrapping_neg()) << self.partition_bits;
-        Revision(self.base_revision.0.wrapping_add(high_bits | (remainder % (1 << self.partition_bits))))
+        let cycle = quotient >> BLOCK_BITS;
+        let remainder =
+            (partition_index as u64).wrapping_sub(Self::compute_rotation(cycle)) % (1 << self.partition_bits);
+        let block = (cycle >> 1 ^ (cycle & 1).wrapping_neg()) << self.partition_bits | remainder;
+        Revision(self.base_revision.0.wrapping_add(block << BLOCK_BITS | (quotient % (1 << BLOCK_BITS))))
     }
 }
 
@@ -249,6 +274,7 @@ pub(super) struct OfferTable {
     partitions: Box<[Partition]>,
     codec: KeyCodec,
     max_partition_bytes: usize,
+    pub reserved_bytes: usize,
     /// A compaction drops the offers that were closed at or before this revision.
     pub dropped_revision: Revision,
     pub eviction_count: u64,
@@ -263,6 +289,7 @@ impl OfferTable {
             partitions: std::iter::repeat_with(Partition::default).take(partition_count).collect(),
             codec: KeyCodec { base_revision, partition_bits: partition_count.ilog2() },
             max_partition_bytes: max_bytes / partition_count,
+            reserved_bytes: 0,
             dropped_revision: Revision(0),
             eviction_count: 0,
             buffer: Vec::new(),
@@ -270,8 +297,21 @@ impl OfferTable {
         }
     }
 
+    /// Places the partitions of an empty table in one allocation of the whole budget, which is passed to `advise_memory`.
+    pub fn reserve_memory(&mut self, advise_memory: MemoryAdvisor) {
+        assert_eq!(self.count_bytes(), 0, "memory is reserved before the first insertion");
+        self.max_partition_bytes -= self.max_partition_bytes % GROUP_BYTES;
+        self.reserved_bytes = self.max_partition_bytes * self.partitions.len();
+        let mut memory = allocate_aligned(self.reserved_bytes);
+        advise_memory(memory.spare_capacity_mut());
+        for partition in &mut self.partitions {
+            partition.bytes = memory.split_off(memory.capacity() - self.max_partition_bytes);
+        }
+    }
+
     /// Each partition adopts its share at its next compaction.
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        let max_bytes = if self.reserved_bytes > 0 { self.reserved_bytes } else { max_bytes };
         self.max_partition_bytes = (max_bytes / self.partitions.len()).min(MAX_PARTITION_BYTES);
     }
 
@@ -290,12 +330,14 @@ impl OfferTable {
         let lookups = keys.iter().map(|key| (&self.partitions[key.partition_index], key.quotient));
         lookups.clone().for_each(|(partition, _)| prefetch_address(partition));
         for (partition, quotient) in lookups.clone() {
-            prefetch_address(partition.index.as_ptr().wrapping_add(partition.hash_key(quotient).0));
+            prefetch_address(
+                partition.bytes.as_ptr().wrapping_add(GROUP_BYTES * partition.hash_key(quotient).0),
+            );
         }
         // A prefetch that misses the TLB stalls what follows it, so these have their own loop.
         let records: SmallVec<[*const u8; 128]> = lookups
             .filter_map(|(partition, quotient)| {
-                Some(partition.records.as_ptr().wrapping_add(partition.probe_index(quotient, Some).1?))
+                Some(partition.bytes.as_ptr().wrapping_add(partition.probe_index(quotient, Some).1?))
             })
             .collect();
         records.iter().copied().for_each(prefetch_record);
@@ -306,7 +348,7 @@ impl OfferTable {
     pub fn prefetch_appends(&self, offer_ids: &[OfferId]) {
         for &offer_id in offer_ids {
             prefetch_record(
-                self.partitions[self.codec.build_key(offer_id).partition_index].records.as_ptr_range().end,
+                self.partitions[self.codec.build_key(offer_id).partition_index].bytes.as_ptr_range().end,
             );
         }
     }
@@ -336,11 +378,11 @@ impl OfferTable {
         let partition = &mut self.partitions[key.partition_index];
         let (entry_index, Some(record)) = partition.find_record(key) else { return };
         let Record { offset, end_offset, .. } = record;
-        match encode_progress(&mut self.buffer, &partition.records, &record, revision, change) {
+        match encode_progress(&mut self.buffer, &partition.bytes, &record, revision, change) {
             (header, Some(patch)) => {
-                partition.records[offset..][..2].copy_from_slice(&header.to_le_bytes());
+                partition.bytes[offset..][..2].copy_from_slice(&header.to_le_bytes());
                 for (offset, word) in patch {
-                    partition.records[offset..][..word.len()].copy_from_slice(&word);
+                    partition.bytes[offset..][..word.len()].copy_from_slice(&word);
                 }
             }
             (header, None) => self.store_record(key, entry_index, Some((offset, end_offset)), header),
@@ -356,11 +398,11 @@ impl OfferTable {
         old_offsets: Option<(usize, usize)>,
         header: u16,
     ) {
-        // The header, and the word that appending the length needs.
-        let record_bytes = 2 + (3 + self.buffer.len()).max(8);
+        // With the header and the length.
+        let record_bytes = 2 + 3 + self.buffer.len();
         let partition = &mut self.partitions[key.partition_index];
         if let Some((offset, end_offset)) = old_offsets {
-            let (old_header, rest) = partition.records[offset..end_offset].split_at_mut(2);
+            let (old_header, rest) = partition.bytes[offset..end_offset].split_at_mut(2);
             if rest[0] < 0x80 && usize::from(rest[0]) == self.buffer.len() {
                 old_header.copy_from_slice(&header.to_le_bytes());
                 return rest[1..].copy_from_slice(&self.buffer);
@@ -378,11 +420,14 @@ impl OfferTable {
             entry_index = self.partitions[key.partition_index].find_record(key).0;
         }
         let partition = &mut self.partitions[key.partition_index];
-        partition.index_record(entry_index, key.quotient, partition.records.len());
+        partition.index_record(entry_index, key.quotient, partition.bytes.len());
         partition.offer_count += 1;
-        partition.records.extend_from_slice(&header.to_le_bytes());
-        append_varints(&mut partition.records, [self.buffer.len() as u64]);
-        partition.records.extend_from_slice(&self.buffer);
+        partition.bytes.extend_from_slice(&header.to_le_bytes());
+        match self.buffer.len() {
+            length @ ..0x80 => partition.bytes.put_u8(length as u8),
+            length => partition.bytes.extend_from_slice(&encode_value(&length)),
+        }
+        partition.bytes.extend_from_slice(&self.buffer);
     }
 
     #[inline(never)]
@@ -396,9 +441,10 @@ impl OfferTable {
                     > self.dropped_revision
         });
         // All partitions fill at one rate, so with equal slack they would all be compacted at the same time.
-        let seed = (partition_index << OFFSET_BITS | partition.records.len()) as u64;
+        let seed = (partition_index << OFFSET_BITS | partition.bytes.len()) as u64;
         // Far below the budget, more slack costs little memory and saves most compactions.
-        let slack_factor = (self.max_partition_bytes / (2 * partition.records.len() + 1)).clamp(1, 3);
+        let slack_factor = (self.max_partition_bytes / (2 * partition.bytes.len() + 1)).clamp(1, 3);
+        let slack_factor = slack_factor.max(1 + usize::from(self.reserved_bytes > 0));
         let slack_percent = slack_factor * (12 + (mix_bits(seed) >> 60) as usize);
         self.eviction_count +=
             partition.rebuild_from(&self.scratch, record_bytes, slack_percent, self.max_partition_bytes)
@@ -444,9 +490,14 @@ mod tests {
 
     #[test]
     fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
-        for max_bytes in [0, 300, 20_000, 4 << 20] {
+        for (max_bytes, is_reserved) in
+            [0, 300, 20_000, 4 << 20].into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)])
+        {
             let (random, mut table) =
                 (&mut StdRng::seed_from_u64(1), OfferTable::new(max_bytes, BASE_REVISION));
+            if is_reserved {
+                table.reserve_memory(|_| {});
+            }
             let draw_id = |_| OfferId::new(Revision(BASE_REVISION.0 ^ draw_value(random) >> 13), Slot(7));
             let offer_ids: Vec<_> = (0..5_000).map(draw_id).collect();
             let mut expected = BTreeMap::<OfferId, (OfferState, Vec<u8>)>::new();
