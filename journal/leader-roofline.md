@@ -16,7 +16,7 @@ of the workload's, so fewer loops clear. Times are the cleared p50/p99 in ms.
 
 One unit is 34,000 transactions/s and a log of 2.0 MB/s. The measured columns are the median machine of da48ee8 at scale 10, divided by
 ten. The roofline is the fewest bytes that the role must move, at 4.9 ms per MB as on a pure relay, plus its measured computation. The last
-column extrapolates the measured load to 80%.
+column extrapolates the measured load to 80%. Proxies saturate [much sooner](#with-the-whole-book) with the whole book.
 
 | Role | MB/s, counted before | Measured now | Busy | Roofline | Saturates near scale |
 |---|---|---|---|---|---|
@@ -107,7 +107,28 @@ Near its budget a partition now reduces its free space to 8% before it evicts. B
 So a proxy with 4 GiB holds the book up to about scale 12.5. Beyond that it asks the shards for old offers, and has little memory left. We did not run scale 20.
 
 A page of a starting cache waits a tick or two for the log. One at a time gave about 70,000 offers/s by our computation, or a quarter of an hour at
-scale 10. Eight shards now supply pages at once, and the background budget allows at least 250,000 offers/s, or four minutes. Neither time was measured on real machines.
+scale 10. Eight shards now supply pages at once, and the background budget allows at least 250,000 offers/s, or four minutes. Two real proxies with
+little other load each copied about 20 million offers in 36 s.
+
+### With the whole book
+
+Commit f1ad783 ran on 300 servers with 60 million offers and 300 feeds, on older processors. Scale 10 failed with 208/819 ms, and scale 1 had 28/87 while two proxies
+were warming. Proxies were 79% busy, and the leader 78% with 15% stolen. We first suspected evictions, but there was none. Following took an estimated 750 ns per
+change, so the caches lagged. A lagging cache sends its requests to the shards, which costs the proxy still more. Proxies also lost 8 to 13% to the hypervisor, and we suspect the
+page faults of their compactions.
+
+| `cache_benchmark` with mimalloc, two runs each, all at once on a loaded machine | ns per change | Peak resident, with the benchmark's 1.4 GB |
+|---|---|---|
+| Before | 427, 448 | 4.18 GB |
+| Blocks of 128 consecutive revisions share a partition, and an index shares the allocation of its records | 436, 440 | 4.20 GB |
+| That, with all partitions in one allocation | 378, 384 | 3.79 GB |
+| That, with huge pages | 298, 306 | 4.06 GB |
+
+We had expected 30% fewer cache misses from the blocks, and **they showed no gain**. They stay because the workload names recent offers, which this benchmark does not. Huge pages cost no
+memory once the table owns them. A cache that is an entry behind now also takes steps eight times as large. These changes have not run on real machines.
+
+While reading the budget we found that a proxy on a spare machine started with a quarter of the memory, because the spare's gateway still ran. Its partition count
+then limited it to 1 GB for good.
 
 ## The leader's own work: no gain
 
@@ -126,11 +147,12 @@ Both were reverted. On a quiet machine a candidate takes 360 ns, and the profile
 ## What remains
 
 The leader receives 1.9 times the log's bytes, because about 115,000 losing loops per second reach it. The rivals of a herd arrive within 60 ms, and a proxy
-learns of the winner after about 50. Losers are an estimated 18 of its 58 MB/s. These remedies are estimates, and none is built:
+learns of the winner after about 50. Losers are an estimated 18 of its 58 MB/s.
 
-| Remedy | Share of the leader's core |
-|---|---|
-| A proxy holds back a loop that equals one of its own in flight | 4% |
-| A dictionary of solver names, and rejections that omit what the proxy knows | 2.5% |
+| Remedy | Estimated share of the leader's core | State |
+|---|---|---|
+| A proxy holds back a loop that equals one of its own in flight | 4% | Built. It held back 509 of 17,560 candidates in a local run at scale 0.03 with a tick of 25 ms. |
+| The same for a loop that shares one leg | 7% | Not built: such a loop can still win, and would be a round trip late. |
+| A dictionary of solver names, and rejections that omit what the proxy knows | 2.5% | Not built |
 
 The layout follows the planned load, so a lightly loaded large cluster keeps its storage relays, at about 1.4 ms per hop.
