@@ -51,10 +51,12 @@ network, so both times are mostly the budget's pauses, whose estimates include 6
 - **A page covered only consecutive slots,** so 350 scattered slots needed 350 round trips. With the additional steps, a test exceeded its limit. A page now covers any set.
 - **Rounds of 32 slots** made the rebuild of a tiny shard need 128 of them. A round now doubles or halves until it has 16 to 64 pages.
 - **The 90 ms.** When the owner changes, all three sources free their offers in one poll, and no write counts as durable until they have synced that map. We inferred this cause
-  from the code. They now free one slot in each half tick.
+  from the code. They now free one slot in each half tick. The only later run, on a busy host, had a maximum of 120 ms both with and without the move, so it confirms nothing.
 - **A rebuild inherited its source's progress.** The progress was a field of the metadata that a source sends, and serde skipped it. But some simulator seeds pass messages
   without encoding them. There a replica that was rebuilt from the destination of an unfinished move skipped history, and answered wrongly. No real cluster could do that, and
   3,840 seeds had passed. The field is no longer in that type.
+- **Four moves in 16,251 seeds never ended.** A copied run can be buffered and already archived. It was then evicted while the destination's checkpoint waited for its
+  spill. Such a run now stays until it is spilled.
 - The test that no archived history is copied compared bytes. Blocks are so much smaller that the fixed records of each slot dominated, with 125 against 142 KB.
   It now compares history entries, with the same ratio.
 
@@ -80,6 +82,6 @@ Real one-core machines had needed about twice that CPU time, downloads included.
 
 | Option | Result |
 |---|---|
-| Niceness 5 and a time slice of 5 ms for replicas, so that the kernel prefers everything else | Alternating every 7 s in all six runs, it changed the p99 by -0.3 to +0.1 ms. The machine log already preempts them. Not adopted, because a busy neighbour could starve the replicas. A real machine's network process might gain more. |
+| Niceness 5 and a time slice of 5 ms for replicas, so that the kernel prefers everything else | Alternating every 7 s in all six runs, it changed the p99 by -0.3 to +0.1 ms. The machine log already preempts them. Not adopted, because a busy neighbour could starve the replicas. On a busy host it lowered the p99 by 17, 19 and 4% in three runs, so a real machine, whose network process shares the core, might gain more. |
 | Memtables of 64 MiB and no spill, so that an entry is encoded once | Not built. We estimate a fifth of the CPU time, but member queries would read four times as many runs, and scan a memtable eight times as large. |
 | Huge pages | Not repeated; see [background-work](background-work.md). |

@@ -197,7 +197,11 @@ impl HistoryStore {
     /// run. Returns it.
     pub fn evict_oldest_run(&mut self, last_revision: u64) -> Option<Arc<RunFile>> {
         let runs = &mut self.families[RunFamily::Data as usize].runs;
-        let indexes = (0..runs.len()).filter(|&index| !runs[index].is_compacting());
+        // A sealed manifest waits for the spill of its buffered runs, and its last run marks where that spill must end.
+        let first_buffered = runs.iter().position(Run::is_buffered).unwrap_or(runs.len());
+        let awaited = first_buffered..runs.iter().rposition(|run| run.is_sealed).map_or(0, |index| index + 1);
+        let indexes =
+            (0..runs.len()).filter(|index| !runs[*index].is_compacting() && !awaited.contains(index));
         let oldest = indexes.map(|index| (runs[index].file.revisions().end - 1, index)).min();
         let (_, index) = oldest.filter(|&(revision, _)| revision <= last_revision)?;
         let Run { descriptor, file, .. } = runs.remove(index);

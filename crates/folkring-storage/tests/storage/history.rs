@@ -276,3 +276,20 @@ fn corrupt_run_never_returns_wrong_entries() {
     disk.wipe_disk();
     assert!(reopen_and_scan().unwrap_err().is_corruption());
 }
+
+#[test]
+fn eviction_leaves_the_buffered_runs_that_a_sealed_manifest_waits_for() {
+    let file_system: std::sync::Arc<dyn folkring_storage::FileSystem> =
+        std::sync::Arc::new(folkring_storage::MemoryFileSystem::new(0));
+    let mut store = HistoryStore::open(&file_system, &Default::default(), Default::default()).unwrap();
+    store.insert(&HistoryEntry { revision: 1, ..HistoryEntry::default() });
+    store.buffer_memtables(0).unwrap();
+    let mut manifest = store.seal_manifest();
+    assert!(store.evict_oldest_run(1).is_none());
+    let mut job = store.begin_spill(0, u64::MAX).unwrap();
+    job.run_all_steps(|_| true).unwrap();
+    manifest.apply_spill(&job);
+    store.finish_job(job);
+    assert!(!manifest.has_buffered_runs());
+    assert!(store.evict_oldest_run(1).is_some());
+}
