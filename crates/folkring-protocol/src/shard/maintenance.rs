@@ -210,20 +210,11 @@ impl Maintenance {
         self.needs_eviction = false;
         while exceeds_local_limit(state, limit) {
             let archived_revision = state.ledger.coverage.find_common_revision(&state.slots().required);
-            let buffered_bytes = state.history.get_buffered_bytes();
             let Some(run) = state.history.evict_oldest_run(archived_revision.0) else {
                 self.needs_eviction = true;
                 return;
             };
             context.count_event("shard_history_evictions");
-            // A checkpoint waits for the spill of its buffered runs, and an evicted run is never spilled.
-            if let Some(checkpoint) = &mut self.checkpoint
-                && state.history.get_buffered_bytes() < buffered_bytes
-                && checkpoint.scan.summary.manifest.has_buffered_runs()
-            {
-                context.count_event("shard_evictions_during_checkpoint");
-                checkpoint.is_obsolete = true;
-            }
             state.ledger.coverage.record_eviction(Revision(run.revisions().end - 1), run.key_times_s());
             self.disk_space.obsolete_names.extend(state.history.take_unlisted_files(&self.newest_manifest));
         }
