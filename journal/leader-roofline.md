@@ -117,6 +117,9 @@ were warming. Proxies were 79% busy, and the leader 78% with 15% stolen. We firs
 change, so the caches lagged. A lagging cache sends its requests to the shards, which costs the proxy still more. Proxies also lost 8 to 13% to the hypervisor, and we suspect the
 page faults of their compactions.
 
+**The steps were probably a cause too, and our own mistake.** A busy proxy makes only about 340 turns per second, and one step of 1,024 transactions per turn is then no faster than
+the log. Later runs with the small book also bypassed their caches. We infer this from counters, and did not reproduce it.
+
 | `cache_benchmark` with mimalloc, two runs each, all at once on a loaded machine | ns per change | Peak resident, with the benchmark's 1.4 GB |
 |---|---|---|
 | Before | 427, 448 | 4.18 GB |
@@ -142,7 +145,8 @@ because the kernel and the tunnel take most of it. We left them.
 | Unchecked writes of varints, because `Vec::reserve` was not inlined | 909, 916, 937 |
 | That, with operations decoded in place and the book's rules inlined | 880, 888, 904 |
 
-Both were reverted. On a quiet machine a candidate takes 360 ns, and the profile is flat.
+Both were reverted. On a quiet machine a candidate takes 360 ns, and the profile is flat. In the same kind of comparison, the `dist` build profile
+did gain: 773 and 779 against 903 and 929 ns per candidate, 3.0 against 3.7 us per request of a proxy, and 382 against 425 ns per change of its cache.
 
 ## What remains
 
