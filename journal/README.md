@@ -55,6 +55,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [leader-failover](leader-failover.md) | Measure and shorten each stage of the pause after the leader's loss. |
 | [stalled-recovery](stalled-recovery.md) | Nineteen stalled simulator seeds were five defects, not effects of extreme settings. |
 | [shard-recovery](shard-recovery.md) | Use one scan of a pinned revision for checkpoints, rebuilds, slot moves and backups. |
+| [replica-copies](replica-copies.md) | Copy history as stored blocks without a pinned revision, and the rest a few slots at a time. |
+| [replica-restart](replica-restart.md) | Keep the runs written since the checkpoint, and replace no replica that is still opening. |
 | [clock-steps](clock-steps.md) | Bound the cluster's time by monotonic time, and undo a jump, because all clocks can step together. |
 
 ## Storage and backups
