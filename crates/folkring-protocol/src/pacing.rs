@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::clock::{ClockSample, MAX_DERIVED_TICK_US};
-pub(crate) use self::clock::{TickClock, TickController};
+pub(crate) use self::clock::{SATURATED_LOAD_PERCENT, TickClock, TickController};
 use crate::batch::CommittedBatch;
 use crate::{Context, Instant, NodeId, Pacer};
 

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{CreditDivider, Demand, Grant};
+use crate::pacing::SATURATED_LOAD_PERCENT;
 use crate::{Context, Instant, NodeId};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
@@ -23,10 +24,10 @@ pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// A higher latency is a queue, not a round trip.
 pub(super) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
-/// From this load of the busiest role on, a latency above the target is taken to be a queue too.
-const SATURATED_LOAD_PERCENT: u8 = 70;
-/// So is one that has risen within these bounds in each of this many samples. A longer round trip raises it in a few
-/// large steps.
+/// A write takes about this many ticks without any queue.
+const BASE_LATENCY_TICKS: u32 = 3;
+/// A latency above the target is a queue if a role is saturated, or if it has risen within these bounds in each of this
+/// many samples. A longer round trip raises it in a few large steps.
 const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
 const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
@@ -87,7 +88,8 @@ pub(crate) struct CreditController {
     excess_since: Option<Instant>,
     /// The previous leader's base latency, and until when it counts.
     inherited_latency: (Option<Duration>, Instant),
-    /// Set while the load exceeds the plan. A drain does not empty every queue, so the base latency would keep rising.
+    /// Set while the load exceeds the plan or saturates a role. A drain does not empty every queue, so the base latency
+    /// would keep rising.
     base_latency_limit: Option<Duration>,
     /// The mean throughput before the credits began to limit the load.
     ordinary_weight_per_s: f64,
@@ -145,7 +147,8 @@ impl CreditController {
         if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
             let limit =
                 self.base_latency_limit.unwrap_or(QUEUE_DELAY.max(self.estimate.base_latency * 3 / 2));
-            self.base_latency_limit = self.exceeds_plan(context).then_some(limit);
+            self.base_latency_limit = (self.exceeds_plan(context) || load_percent >= SATURATED_LOAD_PERCENT)
+                .then_some(limit.max(context.get_tick_length() * BASE_LATENCY_TICKS));
             self.add_sample(context.now);
             self.detect_congestion(context.now, load_percent);
         }

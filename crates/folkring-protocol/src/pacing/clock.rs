@@ -16,16 +16,21 @@ use crate::{Context, Instant, Settings};
 const INITIAL_TICK_US: u64 = 500;
 const MIN_TICK_US: f64 = 200.0;
 pub const MAX_DERIVED_TICK_US: u64 = 25_000;
-/// An overload lengthens no tick beyond this, because a cancel takes about four ticks in a saturated cluster.
+/// A load beyond the plan lengthens no tick beyond this times the pipeline's depth, because a cancel takes about four
+/// ticks in a saturated cluster.
 const MAX_OVERLOAD_TICK_US: u64 = 9_000;
 /// At this load of the busiest role, a tick equals an entry's latency. Small virtual machines stall above 60%.
 const NEUTRAL_LOAD_PERCENT: f64 = 45.0;
+/// From this load on, a role has a queue. The host of a virtual machine can take most of the remaining time for its packets.
+pub(crate) const SATURATED_LOAD_PERCENT: u8 = 70;
 /// The bounds of a tick, in units of an entry's latency.
 const MIN_LATENCY_FACTOR: f64 = 0.5;
 const MAX_LATENCY_FACTOR: f64 = 4.0;
 const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(500);
 /// Each period covers this share of the distance to the target, because the load responds to the tick.
 const ADJUSTMENT_GAIN: f64 = 0.25;
+/// A saturated role builds a backlog for as long as the tick is too short.
+const SATURATED_GAIN: f64 = 0.75;
 /// Clients must learn each new length, so a smaller change is not announced.
 const MIN_CHANGE_FACTOR: f64 = 1.1;
 /// A new length starts this long after its announcement, so that all gateways change together.
@@ -118,7 +123,7 @@ impl TickClock {
 /// Derives the tick's length on the leader.
 #[derive(Default)]
 pub(crate) struct TickController {
-    pub is_overloaded: bool,
+    pub exceeds_plan: bool,
     latencies: Vec<Duration>,
     period_end: Instant,
     /// Follows the target continuously. The announced length follows it in steps.
@@ -126,9 +131,16 @@ pub(crate) struct TickController {
 }
 
 impl TickController {
-    /// `latency` runs from an entry's proposal to its verdicts, and `load_percent` is that of the busiest role.
-    pub fn record_entry(&mut self, context: &mut Context, latency: Duration, load_percent: u8) {
-        self.latencies.push(latency);
+    /// `latency` runs from an entry's proposal to its verdicts, and should span `pipeline_depth` ticks.
+    /// `load_percent` is that of the busiest role.
+    pub fn record_entry(
+        &mut self,
+        context: &mut Context,
+        latency: Duration,
+        pipeline_depth: u32,
+        load_percent: u8,
+    ) {
+        self.latencies.push(latency / pipeline_depth);
         if context.now < self.period_end {
             return;
         }
@@ -142,9 +154,11 @@ impl TickController {
             .clamp(MIN_TICK_US, MAX_DERIVED_TICK_US as f64);
         let announced_us = context.tick_clock.schedule.length_us;
         let length_us = self.length_us.get_or_insert(announced_us as f64);
-        *length_us += (target_us - *length_us) * ADJUSTMENT_GAIN;
-        if self.is_overloaded {
-            *length_us = length_us.min(announced_us.max(MAX_OVERLOAD_TICK_US) as f64);
+        let is_urgent = load_percent >= SATURATED_LOAD_PERCENT && target_us > *length_us;
+        *length_us += (target_us - *length_us) * if is_urgent { SATURATED_GAIN } else { ADJUSTMENT_GAIN };
+        if self.exceeds_plan {
+            let limit_us = MAX_OVERLOAD_TICK_US * u64::from(pipeline_depth);
+            *length_us = length_us.min(announced_us.max(limit_us) as f64);
         }
         let is_significant = (*length_us / announced_us as f64).ln().abs() >= MIN_CHANGE_FACTOR.ln();
         let next_us = match context.settings.batch_interval_us {
@@ -180,7 +194,7 @@ mod tests {
             context.now = Instant(step * 100_000);
             let length_us = context.tick_clock.schedule.length_us;
             let load_percent = (base_percent + 100 * tick_cost_us / length_us).min(100) as u8;
-            controller.record_entry(context, Duration::from_micros(latency_us), load_percent);
+            controller.record_entry(context, Duration::from_micros(latency_us), 1, load_percent);
             lengths.extend((step >= 200 && step % 10 == 0).then_some(length_us));
         }
         lengths

@@ -42,6 +42,7 @@ pub(super) struct Timing {
     reverse_transit_us: Option<u32>,
     quorum_delay: Option<Duration>,
     futile_handover_count: u8,
+    load_percent: u8,
 }
 
 #[derive(Default)]
@@ -85,6 +86,7 @@ pub(super) struct Delays {
     is_leaving: bool,
     unsuspected_period_count: u32,
     is_overloaded: bool,
+    leader_load_percent: u8,
 }
 
 impl Delays {
@@ -102,7 +104,12 @@ impl Delays {
         }
         if is_from_leader {
             self.futile_handover_count = timing.futile_handover_count;
+            self.leader_load_percent = timing.load_percent;
         }
+    }
+
+    pub fn is_leader_busy(&self) -> bool {
+        self.leader_load_percent >= BUSY_LOAD_PERCENT
     }
 
     /// Leading may be what makes any voter slow.
@@ -137,8 +144,13 @@ impl Consensus {
                 link.sent_at = context.now;
                 let (sent_at_us, reverse_transit_us) =
                     (context.now.0 as u32, link.take_transit_us(context.now));
-                message.timing =
-                    Timing { sent_at_us, reverse_transit_us, quorum_delay, futile_handover_count };
+                message.timing = Timing {
+                    sent_at_us,
+                    reverse_transit_us,
+                    quorum_delay,
+                    futile_handover_count,
+                    load_percent: context.load_percent,
+                };
             }
         }
     }

@@ -60,7 +60,9 @@ impl Consensus {
         if deposition.term != term {
             *deposition = Deposition { term, term_start: now, ..Deposition::default() };
         }
+        // If the leader's CPU is the limit, a successor would have the same load and the election's backlog too.
         let is_late = deposition.append_delay > COMPARISON_PERIOD
+            && !self.delays.is_leader_busy()
             && now >= deposition.term_start + MIN_TERM_DURATION.max(self.delays.compute_handover_pause());
         let previous_objection = deposition.get_objection(now);
         // As on the leader, a backlog counts twice.

@@ -258,11 +258,11 @@ impl Leader {
             self.verdicts.release_verdicts(context, consensus, &mut self.durability, self.credits.grant())
         {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
-            self.tick_controller.is_overloaded =
-                self.credits.is_overloaded() || self.credits.exceeds_plan(context);
+            self.tick_controller.exceeds_plan = self.credits.exceeds_plan(context);
             self.tick_controller.record_entry(
                 context,
-                latency / self.durability.pipeline_depth(),
+                latency,
+                self.durability.pipeline_depth(),
                 load_percent,
             );
         }
