@@ -23,3 +23,9 @@ machine that took 3:29. All rows omit unused features of pasetors and hdrhistogr
 **Wrong guess.** We expected a lower optimization level to matter most. Only level 0 does.
 
 The remaining critical path is 40 s up to raft, 73 s for `folkring-protocol` while the other crates compete with it, and 15 s for the binary.
+
+## Result
+
+Three clean runs of `taskset -c 0-7 cargo run --release -p folkring -- --version`, with the dependencies downloaded, ran on such a machine beside
+the other commit's run on other cores. Commit `8d41cbc` took 130, 124 and 112 s, and `4b882ad`, which has more code, 116, 109 and 98 s. The gain is thus 12%, and most of
+the difference from 3:29 is the machine. On that machine, 12% less would be 3:04; we did not repeat the build there.

@@ -57,6 +57,26 @@ the code. Only the cores in the supervisor's CPU set count now.
 One run at scale 0.5 on 12 cores had a median per-second p99 of 44 ms when quiet, 45 ms while 60 fleets downloaded the book, and 43 ms in the 24 s
 after a machine was destroyed. The downloads took up to 22 s, which is their deadline plus the wait for a shared revision.
 
+## With `benchmarks/heavy_work.py`
+
+Each cell is the ratio of the median per-second p99 to that of the quiet seconds. The two local runs had 3 cores, scale 0.2 and 500,000 expiring offers,
+and a quiet p99 of 46 ms. Other work shared those cores, at load averages near 60 and 100. The run on 100 one-core servers had scale 1, 2 million
+expiring offers and a quiet p99 of 33 ms. No history check failed.
+
+| Work | Local, `8d41cbc` | Local, `b7e991f` | 100 servers |
+|---|---|---|---|
+| Resumed feeds | 1.47 | 1.04 | Skipped, because the import of the offers ended late |
+| Stalled feeds | 1.04 | 0.98 | Skipped |
+| Receipts | 1.34 | 1.79 | 0.95 |
+| Offers with 1,024 wants | 0.90 | 1.36 | 0.97 |
+| Snapshots | 1.07 | 3.15, whose cause we did not find | 0.91 |
+| Expiry | 1.23 | 9.93, which led to [a smaller window](mass-expiry.md#a-smaller-window) | 1.05, for 63 s |
+| Failed attempts | 1 | 12,982, all during the expiry | 0 |
+
+**A single reader is now too slow on one-core servers.** In 9 s it got three pages of 10,000 old receipts, while 8,300 loops cleared per second, so it
+could not catch up. A page is ten consecutive steps, each of which can wait for the budget and for the shard's background thread. We did not measure
+which of those dominates, or the rate for recent receipts. Three pages of wide offers were 150 MB, which is about what a tenth of a core encodes.
+
 ## Not covered
 
 Disk bandwidth is paced only indirectly, through the steps. Flushes, the history's scrub and log catch-up between nodes keep their own rates.

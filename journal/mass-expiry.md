@@ -25,3 +25,22 @@ The three proxies together grew from 462 to 623 MiB, caches included; the old re
 In the simulator, 48,000 offers are each reported exactly once, by one replica.
 
 The scan after the log time was set back still sends from all three replicas, at up to 20,000 offers per second each.
+
+## A smaller window
+
+`benchmarks/heavy_work.py` showed two faults on a local cluster with 8 shards on 3 cores, at scale 0.2.
+
+- **The first second had a p99 of 471 ms.** Each shard had stored tokens for 4,096 offers, so all together reported a second's expiries at once. A
+  shard now stores the tokens of one `shard_tick`.
+- **When other work saturated those cores, the median p99 was 453 ms, and 12,982 attempts failed,** while the expiry still ended in 17 s. So there was
+  no backpressure. The windows together held 32,768 offers, and after a timeout the 24 replicas repeated up to 41,000 per second (derived). The window is now
+  the rate of one tick, plus the offers that have recently received an expiry, and an eighth of that after a timeout.
+
+Three alternating runs of each version, at load averages of 36 to 56, did not saturate the cores. Only the simulator's scenario therefore covers the second fault.
+
+| Version | Median p99 as a multiple of the quiet one | Worst second's p99, ms | Duration, s |
+|---|---|---|---|
+| `8d41cbc` | 1.83, 2.09, 1.70 | 183, 166, 241 | 16 |
+| `cdf73cf` | 1.66, 1.86, 2.05 | 163, 102, 85 | 16 to 17 |
+
+The median did not improve. At this scale, the expiries are five times the other transactions.

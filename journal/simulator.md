@@ -148,6 +148,15 @@ rejection of a valid write; it now excuses only `REFUSED` and `UNKNOWN`.
 
 Mutation fuzzing, with 30 times the inputs of the test suite, found no defect.
 
+## Seeds that the new copies affected
+
+Seed 7100061 timed out at `8d41cbc`, because a rebuild copied two entries per round trip and began again after each complete copy. It passes
+since [copies transfer blocks](replica-copies.md), but on another schedule.
+
+Seed 75400212 at `f1ad783` rejected cancels that had committed, and committed a post twice. It passes on that commit with `a980e18` and `a7cf4d8` added.
+Both traces are equal until 14.62 s, when a replica whose disk had been damaged asks for another part of a copy. The seed does not encode its messages, so that fits the
+progress that a rebuild inherited in such seeds.
+
 ## Message budget
 
 The budget is 4,000 messages and 100 MB per second for a one-core machine. The current figures are in

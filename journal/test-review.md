@@ -118,3 +118,10 @@ state that caused the rejection. No rule had checked even that, so `rejection_st
 | The role driver's test has a fixed tick and a 2 s election timeout | Acceptable. It tests a measuring tool, and injects no fault. |
 | A slow leader does not count among slow voters | Stricter, since the test now also makes the leader slow. |
 | The fixes of findings 10 to 15 of the promise check | No fault found by reading. The recovery's new evidence consists only of committed positions, which it compares by hash. |
+
+## Changes that await a review
+
+| Test | Change |
+|---|---|
+| `validate_checks` of the shard tests | With an archive, it sends all checks at once with 10 attempts, instead of 32 at a time with 30. It lets the archive's jobs end between attempts. |
+| `archive_loop` of the scenarios | It forces a checkpoint after the loop, because a restart could otherwise replay the loop from the log. The assertions are unchanged. |
