@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::delay::{COMPARISON_PERIOD, SlownessDetector};
+use crate::pacing::SATURATED_LOAD_PERCENT;
 use crate::topology::placement::Placement;
 use crate::topology::{MIN_VOTER_COUNT, Sharing};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role};
@@ -73,6 +74,10 @@ fn compute_median<'a>(delays: impl Iterator<Item = &'a Duration>) -> Option<Dura
 pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Assessment) {
     let map = &*placement.map;
     if placement.counts.sharing == Sharing::Full || !map.joining_nodes.is_empty() {
+        return;
+    }
+    // A saturated leader sends the log irregularly, so the nodes' delays then say little about their machines.
+    if assessment.leader_load_percent >= SATURATED_LOAD_PERCENT {
         return;
     }
     // The leader's own load raises its estimate, and it hands over by itself if a follower is faster.
