@@ -291,3 +291,51 @@ Findings 16 and 17 came after the last change of the servers. [Finding 16](archi
   had not stored anything yet, and a machine log had entries beyond both other logs. `accept-surviving-disks` cannot tell that shard from one
   that lost all three disks, so it refuses and changes nothing. Each way around this that we considered could silently lose a write.
 - `folkring bench` did not record the feed of a new log generation, so it reported later writes as unverified. That is [fixed](history-checker.md#a-new-log-generation).
+
+# The third check
+
+## Problem
+
+After `8d41cbc`, the servers gained storage relays, a repaired chain, the deposition of a leader, and new ways to copy a replica, to restart it, to read the
+archive and to download the book. A model that had written none of that read most of those changes in search of schedules, and repeated the check.
+It also wrote the two fixes below, which nobody else has reviewed.
+
+## New promises and their rules
+
+| Promise | Rules or tests |
+|---|---|
+| A rejection's reason held at some time between the first attempt and the response | `rejection_is_justified`, which is [strict again](test-review.md#the-relaxed-rule-for-rejections-was-too-weak) |
+| `current_version` and `remaining_quantity` are the state that caused the rejection | `rejection_state_matches_book` |
+| Linearizable reads are right from the first acknowledgement in a new log generation on | The rules for reads, with a narrower exception in `log_losses.py` |
+| A download in parts is one snapshot | Only the check of `folkring bench` and the API tests, because the recorder does not use gRPC |
+
+The summary's counters now also show depositions, the chain and its repairs, evictions to the archive and copied runs.
+
+## Local runs
+
+Each run had all 37 kinds of fault unless its row says otherwise. The host had 32 cores, which other builds shared.
+
+| Seed | Code | Cluster | Faults | Lost logs | Exchanges | Commits (loops) | Result |
+|---|---|---|---|---|---|---|---|
+| 81 | `9132243` | 7 machines, archive | 51 | 2 | 160,188 | 23,376 (4,380) | Passed |
+| 82 | `9132243` | 6, memtables of 8 KiB; disk faults, kills, moves and lost logs | | 6 | 176,183 | 34,522 (7,161) | No verdict; see finding 20 |
+| 82 | `9132243` | The same, after the fix of the harness | 70 | 7 | 167,597 | 22,263 (4,230) | Passed, with 9,748 copied runs |
+| 91 | `a7cf4d8` | 3 | 53 | 1 | 144,586 | 21,004 (4,026) | Passed |
+| 92 | `a7cf4d8` | 7, archive | 57 | 1 | 159,176 | 24,258 (4,615) | Passed |
+| 93 | `a7cf4d8` | 30, memtables of 8 KiB | 48 | 2 | 182,222 | 26,926 (5,251) | Passed, with depositions |
+
+The harness's clusters have no storage relays. So two clusters from `cluster init` also ran `1a4822c` on loopback addresses, with TLS, MinIO, the single chain and
+`folkring bench` at scale 0.01. One had the default layout of 51 machines. The other had 60 machines, four storage groups and two levels of storage relays.
+Each got slot moves, a drain, old and empty disks, an archive outage and two kills of all machines, and the second also lost all sequencers' logs.
+Neither the recorder (124,613 exchanges) nor the benchmark's check (476,459 requests) found a violation.
+
+## Findings
+
+| | Found by | Fault | Fix and test |
+|---|---|---|---|
+| 18 | The restored rule | A lagging cache rejected a proposal for a reason that an acknowledged edit had removed | See the [review](test-review.md#the-relaxed-rule-for-rejections-was-too-weak) |
+| 19 | Reading | **A moving slot kept writes that a recovery had dropped.** Its destinations lagged behind the log, and copied the slot from the only replica that had some unacknowledged fills. That replica then failed, and `accept-surviving-disks` dropped the fills. The jump of the revision made the copy look current. The clients' retries did not fit it, so all three replicas of the destination shard stayed in quarantine. | A replica copies no revision that it has not applied itself, and a new generation aborts the current step; `dropped_write_is_not_kept_by_the_copy_of_a_moving_slot` |
+| 20 | Run 82 | The harness took a rebuild of 7 s for a lost log, and repeated `accept-surviving-disks` although a leader existed. It then omitted the audit, so the verifier reported thousands of mismatches with its incomplete book. | The harness accepts that refusal, and audits after any failed fault |
+
+For finding 19, discarding the copied offers at the new generation is not enough, because copied history stays. Without the wait before copying runs,
+the test lists six fills where three have committed. No random seed is known to have reached this schedule.

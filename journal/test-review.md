@@ -125,3 +125,20 @@ state that caused the rejection. No rule had checked even that, so `rejection_st
 |---|---|
 | `validate_checks` of the shard tests | With an archive, it sends all checks at once with 10 attempts, instead of 32 at a time with 30. It lets the archive's jobs end between attempts. |
 | `archive_loop` of the scenarios | It forces a checkpoint after the loop, because a restart could otherwise replay the loop from the log. The assertions are unchanged. |
+
+## Changes from `8d41cbc` to `ffe81e9`
+
+The reviewer read every hunk that removed or changed a line of a test or of the simulator. No released limit became looser.
+
+| Change | Verdict |
+|---|---|
+| The test that no archived history is copied counts entries instead of bytes | As strict. The ratio is the same, and entries are what it is about. |
+| `validate_checks` waits for the archive's reads, and makes 10 attempts instead of 30 | As strict. |
+| A zone's brief outage causes three new maps instead of two | Acceptable. The count is still exact, and no node moves. |
+| The layouts of scale 1 have two storage groups | The counts are still exact, and follow the changed capacity model. |
+| The failed follower's test plans for scale 3 | As strict. At a higher load the follower would have only one subscriber. |
+| A simulated link keeps a backlog of 4 s instead of 1.5 s, for each peer | Neither weaker nor stricter. Messages can be older, but one peer's backlog delays the others less. |
+| The feed's delay monitor has new tests | It is a new mechanism. The tests still require a prompt response to a lag, and none to isolated stalls. |
+| The slow-machine scenarios count elections instead of handovers | Stricter, since any change of leader now counts. |
+| The replicas' backlog in the credit model may reach 80,000 | Stricter than the earlier 100,000. It was 75,000 for a few commits. |
+| The checker continues in a new log generation | Stricter, since it verified nothing there before. With several generators, an offer that is missing at the generation's start is unverified and not a violation. |
