@@ -128,7 +128,7 @@ state that caused the rejection. No rule had checked even that, so `rejection_st
 
 ## Changes from `8d41cbc` to `ffe81e9`
 
-The reviewer read every hunk that removed or changed a line of a test or of the simulator. No released limit became looser.
+The reviewer read the changes that removed or altered a line of a test or of the simulator, and found no limit that is looser than at `8d41cbc`.
 
 | Change | Verdict |
 |---|---|
