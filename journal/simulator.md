@@ -150,8 +150,10 @@ Mutation fuzzing, with 30 times the inputs of the test suite, found no defect.
 
 ## Seeds that the new copies affected
 
-Seed 7100061 timed out at `8d41cbc`, because a rebuild copied two entries per round trip and began again after each complete copy. It passes
-since [copies transfer blocks](replica-copies.md), but on another schedule.
+Seed 7100061 timed out at `8d41cbc`, because a rebuild copied two entries per round trip and began again after each complete copy. With
+[copies of blocks](replica-copies.md) it passed at `23671ec`, but **it fails again at `7e339e9`**. Offers and the id index are still copied in pages of
+`shard_step_count`, which is 2 here. One replica sent 1,135 copy requests and ended 45 s after the last fault. The controller's next replacement was then
+under way at the 60 s limit. We saw nothing stall, and did not change the limit.
 
 Seed 75400212 at `f1ad783` rejected cancels that had committed, and committed a post twice. It passes on that commit with `a980e18` and `a7cf4d8` added.
 Both traces are equal until 14.62 s, when a replica whose disk had been damaged asks for another part of a copy. The seed does not encode its messages, so that fits the
