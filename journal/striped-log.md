@@ -117,8 +117,8 @@ The simulator found two liveness faults, and each now has a scenario:
 - A sequencer whose checkpoint lacked bodies fetched them, then chose a later index, lacked others, and never truncated its log.
 - A catch-up read of 1 MiB named hundreds of small bodies, and missed its deadline every time on slow disks. A reply now has about 48.
 
-Of about 2,000 random seeds with one to three stripes, one other failed: a replica lacked two closed offers after it had copied a slot, with an archive.
-Those offers do not pass through the log, and a seed with the same kinds of fault gave a wrong read without stripes too.
+Of about 2,200 random seeds with one to three stripes, one other failed: a replica lacked two closed offers after it had copied a slot, with an archive.
+The cause was unrelated to stripes, and is fixed: in the simulator, a rebuild inherited the copy progress of its source.
 
 We ran 184 of the inline scenarios with two stripes forced, and 171 passed. Seven of the others assume the inline path or its timing. In one, a recovery
 succeeds that the scenario expects to be refused; we did not trace why. Five miss limits of flow control: for example, an overloaded leader commits 5,600
