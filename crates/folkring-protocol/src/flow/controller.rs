@@ -360,6 +360,25 @@ mod tests {
         }
     }
 
+    /// From the third second on, the latency rises from 10 to 210 ms, and no drain lowers it.
+    #[test]
+    fn queue_of_a_saturated_role_does_not_become_the_base_latency() {
+        for (load_percent, expected_us) in [(78, 30_000..30_001), (40, 100_000..210_000)] {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let mut controller = CreditController::new(context.now);
+            for now_ms in 0..12_000_u64 {
+                context.now = Instant(now_ms * 1_000);
+                let latency_sum_us = 10_000 + 20 * now_ms.saturating_sub(2_000);
+                let demand =
+                    Demand { weight: 100_000, completed_weight: 1, latency_sum_us, ..Demand::default() };
+                controller.record_demand(context, NodeId(1), demand, load_percent, Duration::ZERO);
+            }
+            assert!(!controller.exceeds_plan(context));
+            let grant = controller.grant().unwrap();
+            assert!(expected_us.contains(&grant.base_latency_us), "{grant:?} at {load_percent}%");
+        }
+    }
+
     /// One gateway floods a cluster that acknowledges any load after 10 ms, but applies only 100 writes per millisecond.
     #[test]
     fn replicas_that_limit_the_throughput_stay_less_than_a_second_behind() {

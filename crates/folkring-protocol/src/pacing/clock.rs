@@ -214,6 +214,18 @@ mod tests {
     }
 
     #[test]
+    fn saturation_lengthens_the_tick_in_one_period_unless_a_short_pipeline_exceeds_its_plan() {
+        for (exceeds_plan, pipeline_depth, expected_us) in
+            [(false, 1, 18_875), (true, 3, 18_875), (true, 1, 9_000)]
+        {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let mut controller = TickController { exceeds_plan, ..TickController::default() };
+            controller.record_entry(context, Duration::from_millis(60), pipeline_depth, 78);
+            assert_eq!(context.tick_clock.schedule.length_us, expected_us);
+        }
+    }
+
+    #[test]
     fn batch_interval_fixes_the_tick() {
         let settings = Settings { batch_interval_us: 7_000, ..Settings::default() };
         assert_eq!(list_settled_lengths(settings, 1_000, 50, 10), [7_000; 10]);

@@ -164,6 +164,23 @@ fn load_that_saturates_any_leader_causes_at_most_one_handover() {
 }
 
 #[test]
+fn followers_depose_a_late_leader_only_if_it_has_spare_cpu_time() {
+    for (cost_us, is_deposed) in [(20, true), (190, false)] {
+        let mut run = LoadRun::start_large_cluster(0, 1);
+        run.set_cost(Role::Sequencer, cost_us);
+        run.offer_load(ORDINARY_RATE, 3_000);
+        let cluster = &mut run.fixture.cluster;
+        let machine_id = cluster.hosts[&find_leader(cluster)].machine_id;
+        // Each step is too small for an election timeout.
+        for delay_ms in (1..=10).map(|step| 70 * step) {
+            run.fixture.cluster.network.machine_delays.insert(machine_id, delay_ms * SECOND / 1_000);
+            run.offer_load(ORDINARY_RATE, 70);
+        }
+        assert_eq!(run.get_counter("sequencer_leader_depositions") > 0, is_deposed, "cost_us {cost_us}");
+    }
+}
+
+#[test]
 fn replaced_follower_supplies_its_subscribers_until_it_leaves_the_map() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     let cluster = &run.fixture.cluster;

@@ -408,6 +408,18 @@ fn followers_move_one_at_a_time_and_only_while_the_leader_has_spare_cpu_time() {
 }
 
 #[test]
+fn slow_proxy_stays_while_the_leader_is_saturated() {
+    let mut model = Model::new(100);
+    let proxy = model.state.map.list_nodes(Role::Proxy).next().unwrap();
+    model.delays_ms.insert(model.get_machine(proxy), 10);
+    for (load_percent, is_expected) in [(78, true), (60, false)] {
+        model.context.load_percent = load_percent;
+        model.run_for(30);
+        assert_eq!(model.state.map.nodes.contains_key(&proxy), is_expected);
+    }
+}
+
+#[test]
 fn no_node_moves_when_every_machine_is_slow() {
     let mut model = Model::new(100);
     model.delays_ms = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
