@@ -36,6 +36,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [saturated-links](saturated-links.md) | Let a quorum of followers depose a leader that cannot deliver its own handover. |
 | [election-backlog](election-backlog.md) | Give a new leader only a window of the requests that waited for its election. |
 | [cancels-in-a-large-overload](cancels-in-a-large-overload.md) | Throttle by the second-fastest replica, resend nothing while shards sync, and limit the tick and the queue beyond the planned load. |
+| [saturated-leader](saturated-leader.md) | While the leader is saturated, lengthen the tick quickly, bound the queue, and neither depose it nor move processes. |
 | [faults-on-real-machines](faults-on-real-machines.md) | A saturated link delays the leader's own handover, and one storage group has too little reserve for overload and growth. |
 | [slow-nodes](slow-nodes.md) | Clients that all chose the same gateways caused a p99 of a second, so their choice must spread. |
 | [clearing-first](clearing-first.md) | Run reads and catch-up in short steps, under a budget that follows the CPU load. |
