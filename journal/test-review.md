@@ -123,6 +123,7 @@ state that caused the rejection. No rule had checked even that, so `rejection_st
 
 | Test | Change |
 |---|---|
+| `history_in_a_directory` and `history_in_minio` | The cache of blocks answered a repeated read during the outage, where the test expects a refusal. The outage now precedes the first comparison of the answers. The assertions are unchanged. |
 | `validate_checks` of the shard tests | With an archive, it sends all checks at once with 10 attempts, instead of 32 at a time with 30. It lets the archive's jobs end between attempts. |
 | `archive_loop` of the scenarios | It forces a checkpoint after the loop, because a restart could otherwise replay the loop from the log. The assertions are unchanged. |
 

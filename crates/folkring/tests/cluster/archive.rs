@@ -116,6 +116,7 @@ impl ArchivedCluster {
         }
     }
 
+    /// Call it before any read of old history, because a replica answers from the blocks that it has cached.
     fn assert_only_old_history_is_unavailable(&self) {
         let api = Api::for_gateway(&self.cluster, 0);
         let is_refused = |reply: crate::api::Reply| {
@@ -127,6 +128,7 @@ impl ArchivedCluster {
     }
 
     fn assert_rebuild_and_restore_keep_the_answers(&self, location: &str, backup_directory: &Path) {
+        self.assert_same_answers();
         let directory = self.cluster.directory();
         self.cluster.stop().unwrap();
         std::fs::remove_dir_all(directory.get_machine(MachineId(1)).data_directory).unwrap();
@@ -156,7 +158,6 @@ fn history_in_a_directory_gives_the_same_answers() {
     let (cluster, temporary) = (ArchivedCluster::start(Vec::new()), tempfile::tempdir().unwrap());
     let [archive, moved, backup] = ["archive", "moved", "backup"].map(|name| temporary.path().join(name));
     cluster.add_archive(archive.to_str().unwrap());
-    cluster.assert_same_answers();
     let error =
         cluster.run_command(&format!("cluster settings --archive {}-2", archive.display())).unwrap_err();
     assert!(error.contains("is archived in"), "{error}");
@@ -201,7 +202,6 @@ fn history_in_minio_gives_the_same_answers() {
         ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
     ]);
     cluster.add_archive("s3://bucket/history");
-    cluster.assert_same_answers();
 
     kill_process(Pid::from_child(&minio.0), Signal::STOP).unwrap();
     cluster.assert_only_old_history_is_unavailable();
