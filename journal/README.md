@@ -111,6 +111,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [one-large-machine](one-large-machine.md) | The runs on 32 cores since commit `44807c0`, and what each change gained. |
 | [large-machine-first-release](large-machine-first-release.md) | The figures and the roofline on 32 cores before the machine log and the proxy cache. |
 | [large-machine-write-path](large-machine-write-path.md) | On 32 cores, the gateways' event loops limited the short write path. |
+| [manual-figures](manual-figures.md) | The manual's figures come from one commit; this entry keeps the replaced figures and the spoiled runs. |
 | [scale-five](scale-five.md) | Why an early version missed scale 5 on 32 cores, and where its disk space went. |
 | [hundred-machines](hundred-machines.md) | The first runs on up to 100 one-core servers, with the figures that the manual once had. |
 | [thousand-machines](thousand-machines.md) | On 1,000 machines the leader's traffic was the limit, not certification. |

@@ -88,7 +88,7 @@ as missed: unbatched clear efficiency was 0.90 at 22,000/s. With consecutive rev
 
 ## Result
 
-`docs/performance.md` has the table, and `benchmarks/peers/results/results.csv` every point: interleaved runs of 4 s
+The history of `benchmarks/peers/results/results.csv` has every point: interleaved runs of 4 s
 after 3 s of warmup. The first 18 rows are commit 73cc6da, with 84 s of host CPU wait in 303 s. The others are 2f79c75
 on another machine of the same type, with 46 s in 295 s. They include the passing batched points of Folkring's defaults,
 which had missed at 400,000 and 560,000 in the first series; we did not separate the commit from the host.

@@ -162,7 +162,7 @@ progress that a rebuild inherited in such seeds.
 ## Message budget
 
 The budget is 4,000 messages and 100 MB per second for a one-core machine. The current figures are in
-`docs/simulator.md`; their scale-10 run was stopped before its history check finished.
+`docs/simulator.md`.
 This table predates [batch ticks](batch-ticks.md). It gives writes in both
 directions for the busiest machine of each role, from `folkring-sim budget` at scale 1.
 

@@ -1,0 +1,81 @@
+# The manual's figures come from one commit
+
+## Problem
+
+The manual had collected figures from several commits, so a reader could not tell which described the product. We measured those of one
+machine and of the simulator again at `821e3bb`. This entry keeps the figures that they replaced, and the runs that the host spoiled.
+Hosts of one type differ in speed by up to a factor of two, so a difference from the manual does not prove a change in the code.
+
+## Runs at `821e3bb` that the host spoiled
+
+"Stolen" is the mean number of cores that waited for the hypervisor. The generator was late in all three runs, which makes them invalid.
+None had a violation. Times are in ms.
+
+| Case | Stolen; in the worst second | Loops/s | Cleared p50 | Cleared p99 | Send delay p99 |
+|---|---|---|---|---|---|
+| Scale 1 | 3.2; 14.5 | 8,344 | 6.3 | 48 | 2.6 |
+| Scale 1 | 6.1; 16.9 | 8,310 | 16 | 77 | 9.4 |
+| Scale 5 | 5.1; 14.9 | 31,931 | 279 | 8,159 | 7,340 |
+
+Directly afterwards the same machine lost only 0.04 cores, and passed scale 4.
+
+## One large machine at `9e65e6d`
+
+These builds used thin link-time optimization. [The write path's entry](large-machine-write-path.md) has the analysis.
+
+| Case | Loops/s | Cleared p50 | Cleared p99 | Rejected p99 | Cancel p99 | Feed lag p99 | Server cores |
+|---|---|---|---|---|---|---|---|
+| Scale 1, 20 s | 8,388-8,393 | 2.7-2.9 | **5.1-5.8** | 3.2-3.4 | 5.3-6.0 | 15-16 | 9.3 |
+| Scale 5, 120 s: fails | 40,687 | 11 | 74 | 53 | 86 | 77 | 13.0 |
+
+| Measure | Target | Measured |
+|---|---|---|
+| One HTTP post with a UUIDv7 on an idle cluster, p50; an fsync took 0.3-0.4 ms | 2 ms | 1.8-1.95 ms |
+| The same with any other request id, which a shard must check | 2 ms | **2.1-2.2 ms: missed** |
+| `folkring import` of the 6 million offers of `benchmarks/commands.py` | 60 s | 22 s |
+| `folkring export` of them | 30 s | 7.4 s |
+
+A cleared loop at scale 1 spent these mean times in its stages:
+
+| Stages | ms |
+|---|---|
+| The generator's send interval | 0.3 |
+| The client's queue, and its connection in both directions | 0.8 |
+| Admission, and the wait for the next tick | 0.4 |
+| From the gateway to the proxy and the leader, and back | 0.3 |
+| Validation and ordering | 0.15 |
+| The Raft commit, and the machine logs' syncs | 0.85 |
+
+| System | Batched requests/s | Missed at | CPU s per million | Unbatched requests/s | CPU s per million |
+|---|---|---|---|---|---|
+| **Folkring**, defaults | **908,000** | 1,000,000 | 13 | At least **751,000** | 15 |
+| PostgreSQL 18 | 212,000 | 239,000 | 75 | At least 34,000 | 406 |
+| Redis 8 | 88,000 | 119,000 | 13 | At least 41,000 | 32 |
+| etcd 3.5 | 53,000 | 61,000 | 77 | 32,000 | 190 |
+
+## The simulator at `4ebeebf`
+
+The [manual](../docs/simulator.md#traffic) explains the commands and the cells.
+
+| Role | Messages/s, scale 1 | Messages/s, scale 10 | MB/s, scale 10 |
+|---|---|---|---|
+| Proxy | 1,973; 1,976 | 2,001; 2,012 | 21; 22 |
+| Sequencer | 2,642; 2,563 | 2,581; 2,475 | 75; 96 |
+| Zone relay | 266; 258 | 334; 346 | 43; 46 |
+| Feed relay | 454; 526 | 534; 697 | 36; 54 |
+| Storage machine | 754; 1,041 | 773; 782 | 4; 4 |
+| Gateway, without clients | 240; 239 | 258; 266 | 9; 10 |
+
+| Stage | 100, `reset` | 100, `silence` | 650, `reset` | 650, `silence` |
+|---|---|---|---|---|
+| The new leader commits | 49; 89 | 366; 407 | 51; 57 | 363; 369 |
+| First acknowledgement | 75; 118 | 391; 433 | 85; 91 | 392; 402 |
+| Every feed has resumed | 115; 350 | 401; 670 | 252; 325 | 404; 630 |
+| Last result that took over 125 ms | None; 379 | 406; 651 | None; 393 | 454; 673 |
+
+## Other figures
+
+With `--text-ids --feed-count 8 --set id_filter_bytes=150000`, an earlier manual gave scale 1 a cleared p99 of 15 ms on 24 cores, and named no commit.
+
+The [solver's time until it is idle](solver-search.md#threads), the [bytes written](write-volume.md) and [stored](history-archive.md) per transaction, and the
+[bytes per cached offer](proxy-cache.md) were not measured again. The manual keeps the last two as planning values.
