@@ -17,7 +17,8 @@ None had a violation. Times are in ms.
 | Scale 1 | 6.1; 16.9 | 8,310 | 16 | 77 | 9.4 |
 | Scale 5 | 5.1; 14.9 | 31,931 | 279 | 8,159 | 7,340 |
 
-Directly afterwards the same machine lost only 0.04 cores, and passed scale 4.
+Directly afterwards the same machine lost only 0.04 cores, and passed scale 4. We repeated scales 1 and 5 once each on a second machine,
+which lost 0.2 cores. The manual has those runs.
 
 ## One large machine at `9e65e6d`
 
