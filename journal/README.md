@@ -22,7 +22,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [wire-encoding](wire-encoding.md) | Shorten the log, candidates and verdicts, because bytes limited the leader. |
 | [leader-roofline](leader-roofline.md) | At scale 10, send the log once along a chain that repairs itself, and let storage relays cut the slices. |
 | [log-distribution](log-distribution.md) | Let followers publish the log, and send each subscriber only its part. |
-| [striped-log](striped-log.md) | Striped log servers take four fifths of the leader's bytes but none of its messages, for one more sync and a second durable store. |
+| [striped-log](striped-log.md) | Striped log servers take four fifths of the leader's bytes but none of its messages, for one more sync and a second durable store. They win from scale 8 on. |
+| [three-hundred-machines](three-hundred-machines.md) | Seven attempts at scale 10 moved the bottleneck from the followers to the proxies' caches, and then to the leader's core. |
 | [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
 
 ## Overload and slow machines
@@ -37,7 +38,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [election-backlog](election-backlog.md) | Give a new leader only a window of the requests that waited for its election. |
 | [cancels-in-a-large-overload](cancels-in-a-large-overload.md) | Throttle by the second-fastest replica, resend nothing while shards sync, and limit the tick and the queue beyond the planned load. |
 | [saturated-leader](saturated-leader.md) | While the leader is saturated, lengthen the tick quickly, bound the queue, and neither depose it nor move processes. |
-| [faults-on-real-machines](faults-on-real-machines.md) | A saturated link delays the leader's own handover, and one storage group has too little reserve for overload and growth. |
+| [faults-on-real-machines](faults-on-real-machines.md) | A saturated link delays the leader's own handover, and one storage group has too little reserve. After the fixes, a second slow sequencer can still stall the cluster. |
 | [slow-nodes](slow-nodes.md) | Clients that all chose the same gateways caused a p99 of a second, so their choice must spread. |
 | [clearing-first](clearing-first.md) | Run reads and catch-up in short steps, under a budget that follows the CPU load. |
 | [background-work](background-work.md) | Pace flushes and checkpoints, and sync the log with direct I/O, because they share one disk. |

@@ -84,3 +84,41 @@ but more than 300 clients would then exceed the gateways' packet budget.
   quiet.
 - **That a second cluster is free.** To save time we ran 100 more servers beside the alternating runs. Release 0.1.0 had 62 ms without them, 93 ms while
   they were being started and 143 ms beside them. They probably shared physical hosts.
+
+## Figures of commit 1cc25c2
+
+These stood in `docs/scaling.md`. Scale 1 then had one storage group, and nine or ten generators supplied the load.
+
+The workload is `folkring.toml`, whose limit for the three p99s is 50 ms. Times are in ms. The runs of the two versions alternated.
+
+| Servers | Case | Seconds | Loops/s | Cleared p50 | p99 | Rejected p99 | Cancel p99 | Feed lag p99 | Send delay p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 100 x 1 core | Release 0.1.0 | 120 | 8,300 | 36 | 62 | 46 | 61 | 55 | 1.3 |
+| | | 120 | 8,300 | 39 | 93 | 63 | 86 | 74 | 1.5 |
+| | | 120 | 8,300 | 50 | 143 | 95 | 123 | 108 | 1.8 |
+| | Scale 1 | 120 | 8,400 | 22 | 53 | 36 | 56 | 59 | 1.7 |
+| | Scale 1, passed | 120 | 8,300 | 20 | 45 | 29 | 48 | 65 | 1.1 |
+| | Scale 1 | 120 | 8,400 | 21 | 167 | 212 | 210 | 227 | 13, invalid |
+| | `--same-terms` | 30 | 15,900 | 23 | 69 | 41 | 98 | 73 | 1.4 |
+| | Only 8 legs | 30 | 7,200 | 21 | 89 | 94 | 101 | 129 | 5.9, invalid |
+| | `--text-ids` | 30 | 8,200 | 31 | 72 | 54 | 75 | 90 | 1.7 |
+| | Scale 3 | 60 | 23,700 | 45 | 240 | 303 | 322 | 3,523 | 16, invalid |
+| 30 x 1 core | Scale 1 | 120 | 8,300 | 27 | 75 | 60 | 85 | 196 | 3.0, invalid |
+| 9 x 8 cores | Scale 1, passed | 60 | 8,400 | 13 | 27 | 18 | 27 | 33 | 1.3 |
+| 3 x 8 cores | Scale 1 | 60 | 8,400 | 17 | 42 | 34 | 46 | 57 | 2.6, invalid |
+
+Clear efficiency was at least 0.995 in every run. The 8-core hosts ran the slightly earlier commit `6f08713`. The passing run on
+100 servers spent its time in these [stages](../docs/monitoring.md#where-a-writes-time-goes):
+
+| Stage | p50 | p99 |
+|---|---|---|
+| `client_queue` | 1.9 | 7.7 |
+| `client_network` | 2.7 | 10.9 |
+| `admission` | 0.1 | 1.0 |
+| `tick` | 2.1 | 7.3 |
+| `proxy_network` | 2.4 | 10.2 |
+| `validation` | 0.7 | 4.6 |
+| `leader_network` | 1.8 | 8.8 |
+| `ordering` | 0.9 | 4.7 |
+| `commit` | 3.4 | 9.2 |
+| `durability` | 0.4 | 9.1 |

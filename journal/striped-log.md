@@ -123,3 +123,25 @@ The cause was unrelated to stripes, and is fixed: in the simulator, a rebuild in
 We ran 184 of the inline scenarios with two stripes forced, and 171 passed. Seven of the others assume the inline path or its timing. In one, a recovery
 succeeds that the scenario expects to be refused; we did not trace why. Five miss limits of flow control: for example, an overloaded leader commits 5,600
 writes/s instead of at least 5,850. The credits were not tuned for the longer path.
+
+## On real machines
+
+Each cell is one run, with the cleared p50/p99 in ms. The two designs of a row ran on the same one-core servers, one after the other. The runs took 22 or 25 s, except that
+the inline run at scale 10 took 120 s; its first 25 s had a p99 of 172 to 799 ms per second, and the stripes' 108 to 549.
+
+| Servers | Scale | Inline | Striped | Loops/s, inline; striped |
+|---|---|---|---|---|
+| 100, one stripe, on commit 9d96ed1 | 1 | **17/31** | 20/35 | 8,400; 8,300 |
+| | 3 | **24/52** | 31/53 | 24,500; 24,300 |
+| 300, three stripes and 15 proxies instead of 12, on commit 821e3bb | 6 | **52**/196 | 69/**140** | 47,800; 47,300 |
+| | 8 | **65**/971 | 71/**129** | 61,600; 62,800 |
+| | 10 | 130/618 | **76/285** | 75,600; 77,700 |
+| | 12 | 228/1,004 | **141/606** | 76,500; **89,800** |
+
+On 300 servers only the inline run at scale 6 was valid; the others had send delays of 3.8 to 15 ms. At scale 10 the stripes had a feed lag p99 of 395 ms and a clear efficiency of 0.998,
+against 938 ms and 0.974. Their leader was 56% busy at scale 8, with 18 MB/s. At scale 12 the proxies were the busiest, at 73%, and standby proxies were as busy, so following the log is their cost.
+
+Two earlier comparisons decided nothing. In one, 58% of the bytes went inline after spurious timeouts. In the other, the proxies' caches lagged in both designs.
+
+**Stripes lose up to scale 3 and win from scale 8 on**, because their leader absorbs a burst. Neither design meets 90 ms at scale 10. They should therefore become the default for high planned loads, and
+are still an experiment only because three things are missing: a recovery for a lost stripe, a way for an existing cluster to gain stripes, and credits that pass the overload scenarios.
