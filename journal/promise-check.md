@@ -339,3 +339,18 @@ Neither the recorder (124,613 exchanges) nor the benchmark's check (476,459 requ
 
 For finding 19, discarding the copied offers at the new generation is not enough, because copied history stays. Without the wait before copying runs,
 the test lists six fills where three have committed. No random seed is known to have reached this schedule.
+
+## Two clusters of real machines
+
+Commit 821e3bb ran at scale 1 with an archive in MinIO, the benchmark and the recorder. The faults were killed and paused nodes, slow links and disks, partitions, clock steps of 600 s, old and
+empty disks, an outage of the archive, slot moves, and two power losses on all servers. **The check failed.** No node panicked.
+
+| Cluster | Result |
+|---|---|
+| 51 servers with the default layout | The recorder's audit of 28,579 exchanges was complete and had no violation, and neither had the benchmark's history. The longest pause in commits was 25 s. Three of nine generators could not download the final book, so their part of it is unverified. |
+| 60 servers with storage relays and the single chain; the second power loss also deleted all five logs | `accept-surviving-disks` refused 23 times, because a surviving loop depended on a post that no disk had. The cluster never resumed. The audit is therefore incomplete, and the mismatches that the recorder reports are neither confirmed nor refuted. |
+
+The refusal is the documented one, but it leaves only a backup. It needs at least two storage groups, and the loss of all logs together with a power loss under load. Preventing it would
+mean spending only durable versions, or storing more in each slice.
+
+The downloads probably waited behind the audit's reads of history. In that commit a replica started no query while four were reading its disk, although a scan of open offers reads only memory.

@@ -180,3 +180,14 @@ machines. After a failure, one relay served six children instead of three.
 
 No machine exceeded 28 MB/s. The log is about 2.1 MB/s per unit of scale, and a feed relay has nine links. By
 extrapolation it reaches 100 MB/s near scale 5.4, so scale 10 needs a smaller fan-out or a smaller encoding.
+
+## One hundred thousand seeds
+
+Commit 821e3bb ran the seeds from 90,000,000 to 90,099,999, in an hour on 28 threads. Fourteen failed.
+
+| Failure | Seeds | Diagnosis |
+|---|---|---|
+| `VersionRegression` | 90007232, 90017778, 90027948, 90044815 | The simulator's reference log missed an entry that reached only feed relays before the sequencers lost their logs. The servers were not at fault. |
+| The same | 90080579 | Not examined |
+| A write times out | 90032918, 90051230, 90051515, 90060834, 90072494, 90091619, 90093865 | Not found |
+| `accept-surviving-disks` refuses | 90026363, 90070671 | The first is a documented refusal. The second was not examined. |
