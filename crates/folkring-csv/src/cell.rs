@@ -71,15 +71,25 @@ fn is_grouping(groups: &[&str], separators: &[&str]) -> bool {
         && [2, 3].iter().any(|&length| middle.iter().all(|group| group.len() == length))
 }
 
+/// Whether `text` has the form in which a spreadsheet saves a long number, such as `4.00638E+12`.
+pub(crate) fn is_rounded_number(text: &str) -> bool {
+    let are_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let Some((mantissa, exponent)) = text.split_once('+') else { return false };
+    let Some(mantissa) = mantissa.strip_suffix(['e', 'E']) else { return false };
+    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, "0"));
+    whole.len() == 1 && [whole, fraction, exponent].into_iter().all(are_digits)
+}
+
 /// Leading apostrophes are skipped so that `=A1` and `'=A1` have different escaped forms.
 fn needs_escape(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
         || text.starts_with(char::is_control)
         || text.trim().len() != text.len()
+        || is_rounded_number(text)
 }
 
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate or that [`unescape_text`] would trim.
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate, or that the import would trim or refuse.
 pub(crate) fn escape_text(text: &str) -> Cow<'_, str> {
     if needs_escape(text) { format!("'{text}").into() } else { text.into() }
 }
@@ -90,15 +100,19 @@ pub(crate) fn unescape_text(cell: &str) -> &str {
 }
 
 /// Gives one result for references that a person would take for the same: those that differ only in letter case,
-/// Unicode form, the kind and length of spaces, or final periods.
+/// Unicode form, the kind and length of spaces, final periods, or the leading zeros of a number.
 pub(crate) fn normalize_reference(reference: &str) -> CompactString {
     if reference.bytes().all(|byte| byte.is_ascii_graphic()) {
-        let mut normalized = CompactString::from(reference.trim_end_matches('.'));
+        let mut normalized = CompactString::from(remove_leading_zeros(reference.trim_end_matches('.')));
         normalized.make_ascii_lowercase();
         return normalized;
     }
     let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(reference).to_lowercase();
-    Vec::from_iter(composed.trim_end_matches('.').split_whitespace()).join(" ").into()
+    remove_leading_zeros(&Vec::from_iter(composed.trim_end_matches('.').split_whitespace()).join(" ")).into()
+}
+
+fn remove_leading_zeros(text: &str) -> &str {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) { text.trim_start_matches('0') } else { text }
 }
 
 #[cfg(test)]

@@ -82,8 +82,11 @@ fn find_column(name: &[u8]) -> Option<usize> {
 
 impl Header {
     pub fn find(prefix: &[u8]) -> Result<Self> {
-        let count_bytes = |expected| prefix.iter().filter(|&&byte| byte == expected).count();
-        let terminator = if count_bytes(b'\r') > 2 * count_bytes(b'\n') { b'\r' } else { b'\n' };
+        // Any number of carriage returns may precede a line feed.
+        let return_count =
+            prefix.windows(2).filter(|pair| matches!(pair, [b'\r', next] if !b"\r\n".contains(next))).count();
+        let line_feed_count = prefix.iter().filter(|&&byte| byte == b'\n').count();
+        let terminator = if return_count > 2 * line_feed_count { b'\r' } else { b'\n' };
         let (mut best, mut best_count) = (None, 0);
         for (terminator, delimiter) in [terminator, b'\n']
             .into_iter()

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use folkring_api::encode_write;
 use folkring_book::{
-    Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
+    Edit, MemberId, Offer, OfferId, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
 };
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
@@ -14,7 +14,8 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::matching::{Match, match_offers, resolve_terms};
-use crate::request_ids::assign_request_ids;
+use crate::reader::Row;
+use crate::request_ids::{RequestIds, compute_terms_key};
 use crate::spool::Spool;
 use crate::{Error, ImportPlan, OfferFile, Result};
 
@@ -117,33 +118,7 @@ impl Import {
             }
             let (rows, offers) =
                 (self.file.read_batch(index)?, self.known_offers.read_share(index, batch_count)?);
-            let matches = match_offers(&rows, &offers);
-            let (row_numbers, batch): (Vec<_>, _) = (rows.into_iter().zip(&matches))
-                .map(|(row, row_match)| match row_match {
-                    Match::Different(offer) => (row.number, resolve_terms(&row, offer)),
-                    _ => (row.number, row.terms),
-                })
-                .unzip();
-            for (((request_id, terms), row_match), row_number) in
-                assign_request_ids(batch).zip(matches).zip(row_numbers)
-            {
-                match row_match {
-                    Match::Equal | Match::Closed => {}
-                    Match::Absent => queue.submit_post(&request_id, terms).await,
-                    Match::Different(offer) => {
-                        queue
-                            .submit_edit(
-                                &request_id,
-                                PendingEdit::new(row_number, &request_id, offer, terms).into(),
-                            )
-                            .await;
-                    }
-                    Match::Ambiguous(_) | Match::Respelled(_) => {
-                        unreachable!("the plan has rejected row {row_number}")
-                    }
-                }
-                queue.collect_results(RESULT_QUEUE_LENGTH).await?;
-            }
+            queue.write_batch(rows, &offers).await?;
             report_progress(queue.report.offer_count);
         }
         queue.collect_results(0).await?;
@@ -151,7 +126,7 @@ impl Import {
     }
 }
 
-/// One member of each slot with a row that no open offer matches.
+/// One member of each slot with a row that equals no open offer.
 fn list_unmatched_slots(
     file: &mut OfferFile,
     open_offers: &mut Spool<Offer>,
@@ -163,7 +138,7 @@ fn list_unmatched_slots(
         }
         let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
         for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers)) {
-            if row_match == Match::Absent {
+            if !matches!(row_match, Match::Equal(_)) {
                 slots.insert(row.terms.member_id.slot(), row.terms.member_id);
             }
         }
@@ -172,6 +147,67 @@ fn list_unmatched_slots(
 }
 
 impl WriteQueue<'_> {
+    async fn write_batch(&mut self, rows: Vec<Row>, offers: &[Offer]) -> Result<()> {
+        let (matches, mut request_ids) = (match_offers(&rows, offers), RequestIds::default());
+        for (row, row_match) in rows.iter().zip(&matches) {
+            if let Match::Equal(offer) | Match::Closed(offer) = row_match {
+                request_ids.add_paired_offer(compute_terms_key(&row.terms), offer.offer_id);
+            }
+        }
+        let mut additional_posts = Vec::new();
+        for (row, row_match) in rows.into_iter().zip(matches) {
+            match row_match {
+                Match::Equal(_) | Match::Closed(_) => {}
+                Match::Absent => match compute_terms_key(&row.terms) {
+                    key if request_ids.has_paired_offer(key) => additional_posts.push(row.terms),
+                    key => self.submit_post(&request_ids.allocate_id(key), row.terms).await,
+                },
+                Match::Different(offer) => {
+                    let terms = resolve_terms(&row, offer);
+                    let request_id = request_ids.allocate_id(compute_terms_key(&row.terms));
+                    self.submit_edit(
+                        &request_id,
+                        PendingEdit::new(row.number, &request_id, offer, terms).into(),
+                    )
+                    .await;
+                }
+                Match::Ambiguous(_) | Match::Respelled(_) => {
+                    unreachable!("the plan has rejected row {}", row.number)
+                }
+            }
+            self.collect_results(RESULT_QUEUE_LENGTH).await?;
+        }
+        self.post_additional_offers(additional_posts, request_ids).await
+    }
+
+    /// Posts offers whose terms an existing offer of the file has too, each under the first id that no such offer has used.
+    async fn post_additional_offers(
+        &mut self,
+        posts: Vec<OfferTerms>,
+        mut request_ids: RequestIds,
+    ) -> Result<()> {
+        let client = self.client;
+        let submit_post = async |request_id: RequestId, terms: OfferTerms| {
+            (client.submit(encode_write(&request_id, &Operation::Post(terms.clone()))).await, terms)
+        };
+        let mut results = VecDeque::new();
+        for terms in posts {
+            results.push_back(submit_post(request_ids.allocate_id(compute_terms_key(&terms)), terms).await);
+        }
+        while let Some((result, terms)) = results.pop_front() {
+            let result = result.await;
+            let offer_id = result.offer.as_ref().map(|offer| OfferId(offer.offer_id));
+            if (offer_id.is_some() || result.reason() == Reason::IdConflict)
+                && let Some(request_id) = request_ids.replace_id(compute_terms_key(&terms), offer_id)
+            {
+                results.push_back(submit_post(request_id, terms).await);
+            } else {
+                self.report.add_post_result(result, self.start_revision)?;
+            }
+        }
+        Ok(())
+    }
+
     async fn submit_post(&mut self, request_id: &RequestId, terms: OfferTerms) {
         let result = self.client.submit(encode_write(request_id, &Operation::Post(terms))).await;
         self.results.push_back((result.boxed(), None));

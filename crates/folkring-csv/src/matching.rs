@@ -3,25 +3,25 @@
 //! A member and an `offer_ref` usually name one offer on each side. The cluster does not require that, and an export
 //! can have several that only `offer_id` distinguishes. Those are paired by their terms and ids, and never by a guess.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use folkring_book::{MemberId, Offer, OfferStatus, OfferTerms};
+use folkring_book::{CompactString, Good, MemberId, Offer, OfferStatus, OfferTerms};
 
 use crate::cell::normalize_reference;
 use crate::reader::Row;
-use crate::request_ids::hash_terms;
+use crate::request_ids::{TermsKey, compute_terms_key, hash_terms};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Match<'a> {
     /// No open offer. The post's request id decides whether an earlier import had one.
     Absent,
     /// A closed offer has the row's terms, whoever posted it.
-    Closed,
-    Equal,
+    Closed(&'a Offer),
+    Equal(&'a Offer),
     Different(&'a Offer),
     /// The row may describe this open offer or another.
     Ambiguous(&'a Offer),
-    /// The row may describe this open offer, whose `offer_ref` is spelled differently.
+    /// The row may describe this offer, whose `offer_ref` is spelled differently.
     Respelled(&'a Offer),
 }
 
@@ -44,6 +44,10 @@ fn get_key(row: &Row) -> (MemberId, &str) {
     (row.terms.member_id, &row.terms.client_reference)
 }
 
+fn get_offer_key(offer: &Offer) -> (MemberId, &str) {
+    (offer.member_id, &offer.client_reference)
+}
+
 /// The terms with which `row` would replace those of `offer`. An export states remainders, whereas an offer has its
 /// lifetime total, so the fills are added again if `offer` is the one that was exported.
 pub(crate) fn resolve_terms(row: &Row, offer: &Offer) -> OfferTerms {
@@ -55,92 +59,239 @@ pub(crate) fn resolve_terms(row: &Row, offer: &Offer) -> OfferTerms {
     }
 }
 
-/// Returns one match for each of `rows`, whose alternatives have been merged.
-pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'a>> {
-    let mut matches = vec![Match::Absent; rows.len()];
-    if offers.is_empty() {
-        return matches;
-    }
-    let hashes: Vec<_> = rows.iter().map(|row| hash_terms(&row.terms)).collect();
-    let (mut unpaired_offers, closed_offers): (Vec<_>, Vec<_>) = (offers.iter())
-        .map(|offer| (offer, hash_terms(&extract_terms(offer))))
-        .partition(|(offer, _)| offer.status == OfferStatus::Open);
-    let mut unpaired_indexes: Vec<_> = (0..rows.len()).collect();
-    // Terms precede ids, because an export of another cluster can have this cluster's ids by coincidence.
-    for (compares_terms, compares_ids) in [(true, true), (true, false), (false, true)] {
-        if compares_ids && unpaired_indexes.iter().all(|&index| rows[index].offer_id == 0) {
-            continue;
+/// A one-to-one assignment of offers to rows.
+struct Pairing<'a, 'r> {
+    rows: &'r [Row],
+    row_hashes: Vec<u128>,
+    /// Each with the hash of its terms.
+    offers: Vec<(&'a Offer, u128)>,
+    /// By row: an index into `offers`.
+    offer_indexes: Vec<Option<usize>>,
+    /// By offer.
+    is_paired: Vec<bool>,
+}
+
+impl<'a, 'r> Pairing<'a, 'r> {
+    fn new(rows: &'r [Row], offers: &'a [Offer]) -> Self {
+        // An offer that closed during the download is there in both states.
+        let is_closed = |offer: &&Offer| offer.status != OfferStatus::Open;
+        let closed_ids: HashSet<_> = offers.iter().filter(is_closed).map(|offer| offer.offer_id).collect();
+        let offers: Vec<_> = (offers.iter())
+            .filter(|offer| is_closed(offer) || !closed_ids.contains(&offer.offer_id))
+            .map(|offer| (offer, hash_terms(&extract_terms(offer))))
+            .collect();
+        Self {
+            rows,
+            row_hashes: rows.iter().map(|row| hash_terms(&row.terms)).collect(),
+            offer_indexes: vec![None; rows.len()],
+            is_paired: vec![false; offers.len()],
+            offers,
         }
-        let mut candidates: HashMap<_, Vec<_>> = HashMap::with_capacity(unpaired_offers.len());
-        for (offer, hash) in unpaired_offers {
-            let key = (offer.member_id, offer.client_reference.as_str());
-            let key = (key, compares_terms.then_some(hash), compares_ids.then_some(offer.offer_id.0));
-            candidates.entry(key).or_default().push((offer, hash));
-        }
-        unpaired_indexes.retain(|&index| {
-            let (row, hash) = (&rows[index], hashes[index]);
-            let key = (get_key(row), compares_terms.then_some(hash), compares_ids.then_some(row.offer_id));
-            let Some((offer, offer_hash)) = candidates.get_mut(&key).and_then(Vec::pop) else { return true };
-            matches[index] = if offer_hash == hash { Match::Equal } else { Match::Different(offer) };
-            false
-        });
-        unpaired_offers = candidates.into_values().flatten().collect();
     }
 
-    let mut groups: HashMap<_, (Vec<&Offer>, Vec<usize>)> = HashMap::new();
-    let mut similar_offers = HashMap::new();
-    for (offer, _) in unpaired_offers {
-        similar_offers
-            .insert((offer.member_id, offer.give_good, normalize_reference(&offer.client_reference)), offer);
-        groups.entry((offer.member_id, offer.client_reference.as_str())).or_default().0.push(offer);
+    fn list_unpaired_rows(&self) -> Vec<usize> {
+        (0..self.rows.len()).filter(|&index| self.offer_indexes[index].is_none()).collect()
     }
-    let mut absent_rows: HashMap<_, Vec<_>> = HashMap::new();
-    for index in unpaired_indexes {
-        let row @ Row { terms, .. } = &rows[index];
-        if let Some((_, indexes)) = groups.get_mut(&get_key(row)) {
-            indexes.push(index);
-        } else if row.offer_id == 0
-            && let Some(offer) = similar_offers.get(&(
-                terms.member_id,
-                terms.give_good,
-                normalize_reference(&terms.client_reference),
-            ))
+
+    fn list_unpaired_offers(&self, is_open: bool) -> impl Iterator<Item = usize> {
+        (0..self.offers.len()).filter(move |&index| {
+            !self.is_paired[index] && (self.offers[index].0.status == OfferStatus::Open) == is_open
+        })
+    }
+
+    /// The hash of the terms that the row's offer had in the cluster that exported it, if that differs from the row's.
+    fn hash_total_terms(&self, row_index: usize) -> Option<u128> {
+        let Row { terms, filled_quantity, .. } = &self.rows[row_index];
+        (*filled_quantity > 0)
+            .then(|| hash_terms(&OfferTerms { quantity: terms.quantity + filled_quantity, ..terms.clone() }))
+    }
+
+    /// By row: the offer with its member, `offer_ref` and `offer_id`.
+    fn find_named_offers(&self) -> Vec<Option<usize>> {
+        let indexes: HashMap<_, _> =
+            self.offers.iter().enumerate().map(|(index, (offer, _))| (offer.offer_id.0, index)).collect();
+        let find_offer = |row: &Row| {
+            let index = *indexes.get(&row.offer_id)?;
+            (get_offer_key(self.offers[index].0) == get_key(row)).then_some(index)
+        };
+        self.rows.iter().map(find_offer).collect()
+    }
+
+    fn pair_row(&mut self, row_index: usize, offer_index: usize) {
+        (self.offer_indexes[row_index], self.is_paired[offer_index]) = (Some(offer_index), true);
+    }
+
+    /// `should_pair` receives the indexes of a row and of the offer that it names, if neither is paired.
+    fn pair_by_id(
+        &mut self,
+        named_offers: &[Option<usize>],
+        should_pair: impl Fn(&Self, usize, usize) -> bool,
+    ) {
+        for row_index in self.list_unpaired_rows() {
+            if let Some(offer_index) = named_offers[row_index]
+                && !self.is_paired[offer_index]
+                && should_pair(self, row_index, offer_index)
+            {
+                self.pair_row(row_index, offer_index);
+            }
+        }
+    }
+
+    fn pair_by_terms(&mut self, is_open: bool) {
+        let mut candidates: HashMap<_, Vec<_>> = HashMap::new();
+        for index in self.list_unpaired_offers(is_open) {
+            let (offer, hash) = self.offers[index];
+            candidates.entry((offer.member_id, hash)).or_default().push(index);
+        }
+        for compares_total in [false, true] {
+            let mut row_indexes = self.list_unpaired_rows();
+            // A row with fills can still be paired by its total.
+            row_indexes.sort_by_key(|&index| self.rows[index].filled_quantity > 0);
+            for index in row_indexes {
+                let hash =
+                    if compares_total { self.hash_total_terms(index) } else { Some(self.row_hashes[index]) };
+                let key = hash.map(|hash| (self.rows[index].terms.member_id, hash));
+                if let Some(offer_index) = key.and_then(|key| candidates.get_mut(&key)?.pop()) {
+                    self.pair_row(index, offer_index);
+                }
+            }
+        }
+    }
+
+    fn get_match(&self, row_index: usize) -> Match<'a> {
+        let Some((offer, hash)) = self.offer_indexes[row_index].map(|index| self.offers[index]) else {
+            return Match::Absent;
+        };
+        if offer.status != OfferStatus::Open {
+            Match::Closed(offer)
+        } else if hash == self.row_hashes[row_index]
+            || hash == hash_terms(&resolve_terms(&self.rows[row_index], offer))
         {
-            matches[index] = Match::Respelled(offer);
+            Match::Equal(offer)
         } else {
-            absent_rows.entry((terms.member_id, hashes[index])).or_default().push(index);
+            Match::Different(offer)
+        }
+    }
+}
+
+/// The unpaired offers, by the keys under which a row that spells their reference differently finds them.
+#[derive(Default)]
+struct Respellings<'a> {
+    by_id: HashMap<u64, &'a Offer>,
+    open_offers: HashMap<(MemberId, Good, CompactString), &'a Offer>,
+    closed_offers: HashMap<TermsKey, &'a Offer>,
+}
+
+fn compute_normalized_key(terms: OfferTerms) -> TermsKey {
+    compute_terms_key(&OfferTerms { client_reference: normalize_reference(&terms.client_reference), ..terms })
+}
+
+impl<'a> Respellings<'a> {
+    fn new(pairing: &Pairing<'a, '_>) -> Self {
+        let mut respellings = Self::default();
+        for index in pairing.list_unpaired_offers(true).chain(pairing.list_unpaired_offers(false)) {
+            let offer = pairing.offers[index].0;
+            respellings.by_id.insert(offer.offer_id.0, offer);
+            if offer.status == OfferStatus::Open {
+                let key = (offer.member_id, offer.give_good, normalize_reference(&offer.client_reference));
+                respellings.open_offers.insert(key, offer);
+            } else {
+                respellings.closed_offers.insert(compute_normalized_key(extract_terms(offer)), offer);
+            }
+        }
+        respellings
+    }
+
+    fn find_named_offer(&self, Row { offer_id, terms, .. }: &Row) -> Option<&'a Offer> {
+        self.by_id.get(offer_id).copied().filter(|offer| {
+            offer.member_id == terms.member_id
+                && offer.client_reference != terms.client_reference
+                && normalize_reference(&offer.client_reference)
+                    == normalize_reference(&terms.client_reference)
+        })
+    }
+
+    /// An `offer_id` that names no such offer states that the row is another offer.
+    fn find_similar_offer(&self, row @ Row { terms, .. }: &Row, row_match: Match) -> Option<&'a Offer> {
+        if row.offer_id != 0 {
+            return None;
+        }
+        let key = (terms.member_id, terms.give_good, normalize_reference(&terms.client_reference));
+        let quantities = [terms.quantity, terms.quantity + row.filled_quantity];
+        let find_closed_offer = |quantity| {
+            self.closed_offers.get(&compute_normalized_key(OfferTerms { quantity, ..terms.clone() }))
+        };
+        let is_absent = row_match == Match::Absent && !self.closed_offers.is_empty();
+        self.open_offers
+            .get(&key)
+            .or_else(|| quantities.into_iter().filter(|_| is_absent).find_map(find_closed_offer))
+            .copied()
+    }
+}
+
+/// Returns one match for each of `rows`, whose alternatives have been merged. No offer is paired with two rows.
+pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'a>> {
+    if offers.is_empty() {
+        return vec![Match::Absent; rows.len()];
+    }
+    let mut pairing = Pairing::new(rows, offers);
+    let named_offers = pairing.find_named_offers();
+    pairing.pair_by_id(&named_offers, |pairing, row_index, offer_index| {
+        let hash = pairing.offers[offer_index].1;
+        hash == pairing.row_hashes[row_index] || Some(hash) == pairing.hash_total_terms(row_index)
+    });
+    // An export of another cluster can have this cluster's ids by coincidence, so a row with an offer's terms precedes
+    // the row with its id.
+    let stated_terms: HashSet<_> = (pairing.list_unpaired_rows().into_iter())
+        .map(|index| (rows[index].terms.member_id, pairing.row_hashes[index]))
+        .collect();
+    pairing.pair_by_id(&named_offers, |pairing, _, offer_index| {
+        let (offer, hash) = pairing.offers[offer_index];
+        offer.status == OfferStatus::Open && !stated_terms.contains(&(offer.member_id, hash))
+    });
+    pairing.pair_by_terms(true);
+    pairing
+        .pair_by_id(&named_offers, |pairing, _, index| pairing.offers[index].0.status == OfferStatus::Open);
+    let remaining_rows = pairing.list_unpaired_rows();
+    pairing.pair_by_terms(false);
+    let mut matches: Vec<_> = (0..rows.len()).map(|index| pairing.get_match(index)).collect();
+
+    // Each remaining row may correct an open offer that no row has taken.
+    let mut groups: HashMap<_, (Vec<&Offer>, Vec<usize>)> = HashMap::new();
+    let mut open_offers: Vec<_> =
+        pairing.list_unpaired_offers(true).map(|index| pairing.offers[index].0).collect();
+    open_offers.sort_unstable_by_key(|offer| std::cmp::Reverse(offer.offer_id.post_revision()));
+    for offer in open_offers {
+        groups.entry(get_offer_key(offer)).or_default().0.push(offer);
+    }
+    let respellings = Respellings::new(&pairing);
+    for index in remaining_rows {
+        if let Some(offer) = respellings.find_named_offer(&rows[index]) {
+            matches[index] = Match::Respelled(offer);
+        } else if let Some((offers, indexes)) = groups.get_mut(&get_key(&rows[index])) {
+            match named_offers[index].filter(|&offer_index| !pairing.is_paired[offer_index]) {
+                None => indexes.push(index),
+                // The row names a closed offer, which only a later post can have replaced.
+                Some(closed_index)
+                    if offers[0].offer_id.post_revision() > pairing.offers[closed_index].0.version =>
+                {
+                    matches[index] = Match::Ambiguous(offers[0]);
+                }
+                Some(_) => {}
+            }
+        } else if let Some(offer) = respellings.find_similar_offer(&rows[index], matches[index]) {
+            matches[index] = Match::Respelled(offer);
         }
     }
     for (offers, indexes) in groups.into_values() {
-        let build_match =
-            if offers.len() == 1 && indexes.len() == 1 { Match::Different } else { Match::Ambiguous };
-        indexes.into_iter().for_each(|index| matches[index] = build_match(offers[0]));
-    }
-    let mut closed_counts: HashMap<_, usize> = HashMap::new();
-    for (offer, hash) in closed_offers {
-        *closed_counts.entry((offer.member_id, hash)).or_default() += 1;
-    }
-    absent_rows.retain(|&(member_id, hash), indexes| {
-        let Row { terms, filled_quantity, .. } = &rows[indexes[0]];
-        let total_hash = (*filled_quantity > 0)
-            .then(|| hash_terms(&OfferTerms { quantity: terms.quantity + filled_quantity, ..terms.clone() }));
-        let counts =
-            total_hash.into_iter().chain([hash]).filter_map(|hash| closed_counts.get(&(member_id, hash)));
-        let is_closed = counts.sum::<usize>() >= indexes.len();
-        indexes.iter().filter(|_| is_closed).for_each(|&index| matches[index] = Match::Closed);
-        !is_closed
-    });
-    for (index, row) in rows.iter().enumerate() {
-        matches[index] = match matches[index] {
-            // Of identical rows, any may be the one that an interrupted import posted. Their request ids tell which.
-            Match::Equal if absent_rows.contains_key(&(row.terms.member_id, hashes[index])) => Match::Absent,
-            Match::Different(offer)
-                if hash_terms(&resolve_terms(row, offer)) == hash_terms(&extract_terms(offer)) =>
-            {
-                Match::Equal
-            }
-            row_match => row_match,
-        };
+        for &index in &indexes {
+            // Without an `offer_id`, the reference names the open offer, whatever terms the closed ones had.
+            let is_unique = offers.len() == 1
+                && indexes.len() == 1
+                && (rows[index].offer_id == 0 || matches[index] == Match::Absent);
+            matches[index] =
+                if is_unique { Match::Different(offers[0]) } else { Match::Ambiguous(offers[0]) };
+        }
     }
     matches
 }
@@ -166,10 +317,10 @@ mod tests {
             match_offers(&Vec::from_iter(rows.iter().map(build_row)), &offers[..open_count])
         };
         assert_eq!(match_rows(&[(0, 11)], 1), [Different(&offers[0])]);
-        assert_eq!(match_rows(&[(1, 10), (2, 11)], 2), [Equal, Different(&offers[1])]);
+        assert_eq!(match_rows(&[(1, 10), (2, 11)], 2), [Equal(&offers[0]), Different(&offers[1])]);
         assert_eq!(match_rows(&[(2, 12), (1, 11)], 2), [Different(&offers[1]), Different(&offers[0])]);
-        assert_eq!(match_rows(&[(1, 11), (8, 10)], 1), [Absent, Equal]);
-        assert_eq!(match_rows(&[(7, 10), (8, 10)], 1), [Absent, Absent]);
+        assert_eq!(match_rows(&[(1, 11), (8, 10)], 1), [Absent, Equal(&offers[0])]);
+        assert_eq!(match_rows(&[(7, 10), (8, 10)], 1), [Equal(&offers[0]), Absent]);
         assert_eq!(match_rows(&[(7, 11), (8, 12)], 1), [Ambiguous(&offers[0]); 2]);
         assert!(matches!(match_rows(&[(0, 11)], 2)[..], [Ambiguous(_)]));
     }

@@ -90,7 +90,7 @@ fn check_spellings(offers: &[Row], normalized_references: &[CompactString]) -> R
 
 pub(crate) fn build_spelling_error(row: &Row, other_offer: &str) -> Error {
     let cause = format!(
-        "{:?} differs from {other_offer} only in letter case, spaces, a final period or Unicode form; copy that spelling if \
+        "{:?} differs from {other_offer} only in letter case, spaces, a final period, leading zeros or Unicode form; copy that spelling if \
          they are one offer, or else give them different numbers in a column offer_id",
         row.terms.client_reference
     );
@@ -125,7 +125,7 @@ fn add_alternative(first: &mut Row, row: Row) -> Result<()> {
         if actual != expected {
             let [actual, expected] = [actual, expected].map(|value| format_cell(column, value));
             let cause = format!(
-                "{actual} conflicts with {expected} in row {}, which also has offer_ref {reference:?}; the rows of one offer may differ only in want_good and the limits",
+                "{actual} conflicts with {expected} in row {}, which also has offer_ref {reference:?}; the rows of one offer may differ only in want_good and the limits, so give two offers different numbers in a column offer_id",
                 first.number
             );
             return Err(column.build_error(row.number, cause));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use folkring_book::{Offer, OfferTerms};
+use folkring_book::{Offer, OfferStatus, OfferTerms};
 use serde::Serialize;
 
 use crate::header::{COLUMN_NAMES, Column};
@@ -51,8 +51,8 @@ impl ImportPlan {
         let OfferTerms { member_id, give_good, client_reference: reference, .. } = &row.terms;
         match row_match {
             Match::Absent => self.absent_count += 1,
-            Match::Closed => self.closed_count += 1,
-            Match::Equal => self.unchanged_count += 1,
+            Match::Closed(_) => self.closed_count += 1,
+            Match::Equal(_) => self.unchanged_count += 1,
             Match::Different(offer) if offer.give_good == *give_good => {
                 check_total_quantity(row, offer)?;
                 self.add_change(row, offer);
@@ -66,7 +66,8 @@ impl ImportPlan {
                 return Err(Column::GiveGood.build_error(row.number, cause));
             }
             Match::Respelled(offer) => {
-                let other = format!("{:?} of open offer {}", offer.client_reference, offer.offer_id);
+                let status = if offer.status == OfferStatus::Open { "open" } else { "closed" };
+                let other = format!("{:?} of {status} offer {}", offer.client_reference, offer.offer_id);
                 return Err(build_spelling_error(row, &other));
             }
             Match::Ambiguous(offer) => {

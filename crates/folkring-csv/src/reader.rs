@@ -9,7 +9,7 @@ use folkring_book::limits::{MAX_CLIENT_REFERENCE_BYTES, MAX_QUANTITY};
 use folkring_book::{Good, MemberId, OfferTerms, Want};
 use serde::{Deserialize, Serialize};
 
-use crate::cell::{parse_integer, unescape_text};
+use crate::cell::{is_rounded_number, parse_integer, unescape_text};
 use crate::header::{Column, HEADER_SEARCH_BYTES, Header, REQUIRED_COLUMN_COUNT, configure_reader};
 use crate::time::{AMBIGUOUS_DATE, parse_ordered_time};
 use crate::{Error, FileFormat, Result};
@@ -91,7 +91,22 @@ impl RowParser<'_> {
                 char::from(self.header.delimiter)
             )));
         }
-        let reference = unescape_text(self.get_cell(Column::OfferRef)?);
+        // The rest of a line ending would make the parser keep the quotation marks of the first cell.
+        if let [b'\r' | b'\n', rest @ ..] = &self.record[0]
+            && rest.trim_ascii_start().starts_with(b"\"")
+        {
+            return Err(Error::InvalidFile(format!(
+                "row {}: the file mixes line endings; save it with LF, CR LF or CR only",
+                self.number
+            )));
+        }
+        let cell = self.get_cell(Column::OfferRef)?;
+        if is_rounded_number(cell.trim()) {
+            let cause = "may have lost digits in scientific notation; format the column as text, or put an apostrophe \
+                         before a reference that is spelled like this";
+            return Err(self.reject_value(Column::OfferRef, cell, cause));
+        }
+        let reference = unescape_text(cell);
         if reference.len() > MAX_CLIENT_REFERENCE_BYTES {
             return Err(self.reject_value(
                 Column::OfferRef,
@@ -127,8 +142,10 @@ impl RowParser<'_> {
     fn get_cell(&self, column: Column) -> Result<&str> {
         let Some(index) = self.header.field_indexes[column as usize] else { return Ok("") };
         let mut bytes = self.record.get(index).unwrap_or_default();
-        if index + 1 == self.record.len() {
-            bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+        while index + 1 == self.record.len()
+            && let Some(rest) = bytes.strip_suffix(b"\r")
+        {
+            bytes = rest;
         }
         let text = str::from_utf8(bytes).map_err(|_| {
             self.reject_value(

@@ -1,20 +1,61 @@
 //! Derives an offer's request id from its `offer_ref` and terms. The cluster remembers such ids forever, so
 //! repeating an import, or resuming an interrupted one, posts each offer once.
 
-use folkring_book::{OfferTerms, RequestId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use folkring_book::{MemberId, OfferId, OfferTerms, RequestId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Offers that differ only in the column `offer_id` have one hash and are in one batch. Each gets its own id.
-pub(crate) fn assign_request_ids(batch: Vec<OfferTerms>) -> impl Iterator<Item = (RequestId, OfferTerms)> {
-    let mut occurrence_counts = FxHashMap::with_capacity_and_hasher(batch.len(), FxBuildHasher);
-    batch.into_iter().map(move |terms| {
-        let hash = hash_terms(&terms);
-        let count = occurrence_counts.entry((terms.member_id, hash)).or_insert(0_u64);
+/// A member and the hash of an offer's terms.
+pub(crate) type TermsKey = (MemberId, u128);
+
+pub(crate) fn compute_terms_key(terms: &OfferTerms) -> TermsKey {
+    (terms.member_id, hash_terms(terms))
+}
+
+/// The request ids of offers that differ only in the column `offer_id`. Such offers are in one batch.
+///
+/// Their ids are numbered, and every import uses them in ascending order. An earlier import may have used an id for an
+/// offer that is now paired with another row, so such an id is skipped.
+#[derive(Default)]
+struct IdSequence {
+    used_count: usize,
+    skipped_count: usize,
+    paired_offer_ids: FxHashSet<OfferId>,
+}
+
+/// Assigns the request ids of one batch.
+#[derive(Default)]
+pub(crate) struct RequestIds(FxHashMap<TermsKey, IdSequence>);
+
+impl RequestIds {
+    /// Records that a row with the terms `key` describes an existing offer.
+    pub fn add_paired_offer(&mut self, key: TermsKey, offer_id: OfferId) {
+        self.0.entry(key).or_default().paired_offer_ids.insert(offer_id);
+    }
+
+    pub fn has_paired_offer(&self, key: TermsKey) -> bool {
+        self.0.get(&key).is_some_and(|sequence| !sequence.paired_offer_ids.is_empty())
+    }
+
+    pub fn allocate_id(&mut self, key @ (_, hash): TermsKey) -> RequestId {
+        let count = &mut self.0.entry(key).or_default().used_count;
         *count += 1;
         let suffix = if *count == 1 { String::new() } else { format!("-{count}") };
-        (format!("csv-{hash:020x}{suffix}").as_str().into(), terms)
-    })
+        format!("csv-{hash:020x}{suffix}").as_str().into()
+    }
+
+    /// Returns the next id if a post's id belongs to a paired offer. `offer_id` is `None` after `ID_CONFLICT`, which names
+    /// no offer. Each paired offer accounts for at most one id.
+    pub fn replace_id(&mut self, key: TermsKey, offer_id: Option<OfferId>) -> Option<RequestId> {
+        let IdSequence { skipped_count, paired_offer_ids, .. } = self.0.get_mut(&key)?;
+        if *skipped_count == paired_offer_ids.len()
+            || offer_id.is_some_and(|id| !paired_offer_ids.contains(&id))
+        {
+            return None;
+        }
+        *skipped_count += 1;
+        Some(self.allocate_id(key))
+    }
 }
 
 /// Does not depend on the order of the rows. A change to this function would make earlier imports repeat.
@@ -50,7 +91,8 @@ mod tests {
                 .collect();
             let terms =
                 OfferTerms { client_reference: "a".into(), quantity: 5, wants, ..OfferTerms::default() };
-            let ids: Vec<_> = assign_request_ids(vec![terms; 2]).map(|(id, _)| id.to_string()).collect();
+            let mut request_ids = RequestIds::default();
+            let ids = [(); 2].map(|()| request_ids.allocate_id(compute_terms_key(&terms)).to_string());
             assert_eq!(ids, ["csv-52e1862147f0cbc88c58", "csv-52e1862147f0cbc88c58-2"]);
         }
     }

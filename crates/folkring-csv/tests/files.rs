@@ -49,6 +49,23 @@ fn spreadsheet_variants_give_the_clean_result() {
 }
 
 #[test]
+fn quoted_references_are_read_alike_with_any_line_ending_or_refused() {
+    let rows = String::from_iter((0..4_000).map(|index| format!("\"box {index}\",1,1,10,2,1,1\n")));
+    let expected = read_offers(format!("{HEADER}\n{rows}"));
+    // The title moves each byte of a row to the end of the prefix that determines the line ending.
+    for title_length in 0..30 {
+        let text = format!("{}\n{HEADER}\n{rows}", "x".repeat(title_length)).replace('\n', "\r\r\n");
+        assert!(read_offers(text) == expected, "title_length {title_length}");
+    }
+    for text in [
+        format!("{HEADER}\n{rows}").replace('\n', "\n\r"),
+        format!("{HEADER}\ra,1,1,1,2,1,1\rb,1,1,1,2,1,1\r\n\"c\",1,1,1,2,1,1\rd,1,1,1,2,1,1"),
+    ] {
+        assert!(read_offers(text).is_err_and(|message| message.contains("line endings")));
+    }
+}
+
+#[test]
 fn stated_format_gives_an_ambiguous_file_the_clean_result() {
     let expected = read_offers(format!("{HEADER},expires_at\né€,1,2,3000,4,5,6,2030-02-01\n"));
     let header = format!("{HEADER},expires_at\r\n").replace(',', ";");
@@ -87,6 +104,7 @@ fn errors_name_the_row_the_column_and_the_cause() {
         ("b,8,8,9,1,1,1", "row 6, column member_id: 8 conflicts with 7 in row 3"),
         ("B.,7,8,9,1,1,1", "row 6, column offer_ref: \"B.\" differs from \"b\" in row 3 only in letter case"),
         ("e\u{301},1,2,3000,1,1,1", "row 6, column offer_ref: \"e\\u{301}\" differs from \"é\" in row 2"),
+        ("4.00638E+12,1,2,3,4,5,6", "row 6, column offer_ref: \"4.00638E+12\" may have lost digits"),
         ("\"c,1,2,3,4,5,6\nd,1,2,3,4,5,6", "row 6: a quotation mark is never closed"),
     ] {
         for terminator in ["\n", "\r\n"] {
@@ -137,6 +155,7 @@ fn export_contains_no_formula_and_round_trips() {
         " padded ",
         "\"quoted\",\r\n",
         "007",
+        "1.2E+11",
         "same",
         "same",
     ]);

@@ -123,3 +123,121 @@ fn closed_offer_is_not_posted_again_whoever_posted_it() {
         assert!(list_open_offers(&api).is_empty());
     }
 }
+
+/// Imports rows of member 1 with the reference `box`. Each is an `offer_id` and a `quantity`.
+fn import_boxes(cluster: &LocalCluster, rows: &[(u64, u64)], options: &str) -> Result<Value, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
+    let format_row = |(offer_id, quantity): &(u64, u64)| format!("box,1,1,{quantity},2,1,1,{offer_id}\n");
+    std::fs::write(&file, format!("{header}\n{}", String::from_iter(rows.iter().map(format_row)))).unwrap();
+    run_command(cluster.directory(), format!("import {} {options}", file.path().display()).trim_end())
+}
+
+fn post_box(api: &Api, quantity: u64) -> Value {
+    api.post_offer(json!({ "member_id": 1, "client_reference": "box", "quantity": quantity }))
+}
+
+fn list_open_quantities(api: &Api) -> Vec<u64> {
+    list_open_offers(api).iter().map(|offer| parse_u64(&offer["quantity"])).collect()
+}
+
+#[test]
+fn export_of_cancelled_offers_with_one_reference_and_equal_remainders_posts_nothing() {
+    let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, path) = (Api::for_gateway(&cluster, 0), directory.path().join("offers.csv"));
+    let offers = [70, 100].map(|quantity| post_box(&api, quantity));
+    api.change_offer(&offers[1], "fill", json!({ "quantity": 30 })).expect_success();
+    run_command(cluster.directory(), &format!("export {}", path.display())).unwrap();
+    for offer in &offers {
+        api.change_offer(offer, "cancel", json!({})).expect_success();
+        let report = run_command(cluster.directory(), &format!("import {}", path.display())).unwrap();
+        assert_eq!((&report["offer_count"], &report["added_count"]), (&json!(2), &json!(0)));
+    }
+    assert!(list_open_offers(&api).is_empty());
+}
+
+#[test]
+fn identical_rows_get_one_offer_each_whoever_posted_the_earlier_ones() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let mut rows = vec![(parse_u64(&post_box(&api, 100)["offer_id"]), 100)];
+    for offer_id in 1..4 {
+        rows.insert(rows.len() / 2, (offer_id, 100));
+        for expected_count in [1, 0] {
+            assert_eq!(import_boxes(&cluster, &rows, "").unwrap()["added_count"], expected_count);
+            assert_eq!(list_open_quantities(&api), vec![100; rows.len()]);
+        }
+    }
+    // The edit takes the first request id of the terms with quantity 7.
+    import_boxes(&cluster, &[(parse_u64(&list_open_offers(&api)[0]["offer_id"]), 7)], "--update").unwrap();
+    let rows = [(1, 7), (2, 7), (3, 100), (4, 100), (5, 100)];
+    assert_eq!(import_boxes(&cluster, &rows, "").unwrap()["added_count"], 1);
+    assert_eq!(list_open_quantities(&api), [7, 100, 100, 100, 7]);
+}
+
+#[test]
+fn row_edits_no_other_offer_than_the_one_that_its_offer_id_names() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offers = [100, 5, 6].map(|quantity| post_box(&api, quantity));
+    let [cancelled_id, first_id, _] = offers.each_ref().map(|offer| parse_u64(&offer["offer_id"]));
+    api.change_offer(&offers[0], "cancel", json!({})).expect_success();
+    // The corrected terms equal those of an offer that the file omits.
+    import_boxes(&cluster, &[(first_id, 6)], "--update").unwrap();
+    assert_eq!(list_open_quantities(&api), [6, 6]);
+    api.change_offer(&offers[2], "cancel", json!({})).expect_success();
+
+    import_boxes(&cluster, &[(cancelled_id, 100)], "--update").unwrap();
+    assert!(import_boxes(&cluster, &[(1, 100)], "--update").unwrap_err().contains("ambiguous"));
+    assert_eq!(list_open_quantities(&api), [6]);
+    import_boxes(&cluster, &[(cancelled_id, 120)], "--update").unwrap();
+    assert!(import_boxes(&cluster, &[(cancelled_id, 130)], "--update").unwrap_err().contains("ambiguous"));
+    assert_eq!(list_open_quantities(&api), [6, 120]);
+}
+
+/// Exports the open offers, and returns the file's text without quotation marks.
+fn export_text(cluster: &LocalCluster) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("offers.csv");
+    run_command(cluster.directory(), &format!("export {}", path.display())).unwrap();
+    std::fs::read_to_string(&path).unwrap().replace('"', "")
+}
+
+fn update_from_text(cluster: &LocalCluster, text: &str) -> Result<Value, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    run_command(cluster.directory(), &format!("import {} --update", file.path().display()))
+}
+
+#[test]
+fn reference_that_a_spreadsheet_has_changed_is_an_error_for_an_open_and_a_closed_offer() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    for (reference, saved_reference, needs_offer_id) in
+        [("00417", "417", false), ("4006381333931", "4.00638E+12", false), ("box", "Box", true)]
+    {
+        let offer = api.post_offer(json!({ "member_id": 1, "client_reference": reference }));
+        if needs_offer_id {
+            api.post_offer(json!({ "member_id": 2, "client_reference": reference }));
+        }
+        let text =
+            export_text(&cluster).replace(&format!("{reference},1,"), &format!("{saved_reference},1,"));
+        for _ in 0..2 {
+            assert!(update_from_text(&cluster, &text).unwrap_err().contains("column offer_ref"), "{text}");
+            api.change_offer(&offer, "cancel", json!({})).expect_success();
+        }
+    }
+}
+
+#[test]
+fn corrected_remainder_is_not_posted_after_its_offer_has_closed_with_other_terms() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_box(&api, 100);
+    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
+    let text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
+    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 1);
+    api.change_offer(&offer, "edit", json!({ "lot_size": 2 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
+}
