@@ -1,7 +1,9 @@
 //! `folkring watch`. Under `--json` it prints one object per line and transaction.
 
 use anyhow::Result;
+use folkring_api::ChangeEvent;
 use folkring_api::columns::decode_changes;
+use folkring_book::{Offer, OfferChange, Revision};
 use folkring_client::v1;
 
 use crate::connection::{check_revision, run_with_client};
@@ -24,19 +26,19 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     run_with_client(globals, async |client| {
         check_revision(&client, arguments.after_revision).await?;
-        let mut feed = client.follow_feed(arguments.after_revision).with_goods(arguments.goods);
+        let mut feed =
+            client.follow_feed(arguments.after_revision).with_goods(arguments.goods).with_client_references();
         let mut transaction_count = 0;
         loop {
-            let changes: Vec<v1::OfferChange> =
-                decode_changes(&feed.next_frame().await?.columns)?.iter().map(Into::into).collect();
-            for offers in changes.chunk_by(|left, right| left.version == right.version) {
+            let changes = decode_changes(&feed.next_frame().await?.columns)?;
+            for offers in changes.chunk_by(|left, right| get_revision(left) == get_revision(right)) {
                 let text = if globals.json {
-                    serde_json::to_string(&v1::ChangeEvent {
-                        revision: offers[0].version,
-                        offers: offers.to_vec(),
+                    serde_json::to_string(&ChangeEvent {
+                        revision: get_revision(&offers[0]),
+                        offers: offers.iter().collect(),
                     })?
                 } else {
-                    offers.iter().map(format_change).collect::<Vec<_>>().join("\n")
+                    offers.iter().map(|change| format_change(&change.into())).collect::<Vec<_>>().join("\n")
                 };
                 transaction_count += 1;
                 if !print_line(&text)? || arguments.count == Some(transaction_count) {
@@ -45,6 +47,11 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             }
         }
     })
+}
+
+fn get_revision(change: &OfferChange) -> Revision {
+    let (OfferChange::Whole(Offer { version, .. }) | OfferChange::Progress { version, .. }) = change;
+    *version
 }
 
 fn format_change(change: &v1::OfferChange) -> String {

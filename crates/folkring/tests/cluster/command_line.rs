@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use folkring_deployment::local::Fault;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::api::{Api, wait_until};
 use crate::support::{assert_command_fails, build_command, list_files, run_command, start_cluster};
@@ -98,4 +98,16 @@ fn solve_reports_a_complete_search_only_after_its_final_sweep() {
     let finished = run_solve("solve --until-idle");
     assert_eq!(finished["is_complete"], true);
     assert!(finished["truncated_search_count"] == 0 && finished["open_offer_count"] == 0, "{finished}");
+}
+
+#[test]
+fn watch_prints_the_events_of_the_change_feed() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({ "client_reference": "box" }));
+    api.change_offer(&offer, "fill", json!({ "quantity": 1 })).expect_success();
+    for (after_revision, expected) in api.follow_changes(0).take(2).enumerate() {
+        let command = format!("watch --after-revision {after_revision} --count 1");
+        assert_eq!(run_command(cluster.directory(), &command).unwrap(), expected);
+    }
 }
