@@ -19,6 +19,7 @@ const BATCH_DURATION: Duration = Duration::from_millis(20);
 
 /// Has a replica of its own. It searches and applies the feed only during [`Self::find_loops`].
 pub struct LoopFinder {
+    client: Client,
     state: Arc<Mutex<FinderState>>,
     pool: Arc<rayon::ThreadPool>,
     /// Holds at most one entry for each loop that was returned.
@@ -49,6 +50,7 @@ impl LoopFinder {
             is_idle: false,
         };
         Ok(Self {
+            client: client.clone(),
             state: Arc::new(state.into()),
             pool: create_thread_pool(thread_count)?.into(),
             outcomes: sender,
@@ -56,17 +58,24 @@ impl LoopFinder {
     }
 
     /// Waits for loops and returns up to `max_count`. No later loop has one of their offers until
-    /// [`Self::release_loop`]. The result is empty only if `stop` applies. Safe to cancel.
+    /// [`Self::release_loop`]. The result is empty only if `stop` applies to a book with every write that was acknowledged
+    /// before the call. Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
+        let mut has_read_revision = false;
         while state.loops.is_empty() {
             let pool = self.pool.clone();
             let search = move || pool.install(|| state.search_batch(max_count.get()).map(|()| state));
             let result = tokio::task::spawn_blocking(search).await;
             state = result.map_err(|error| Error::new(Reason::Unavailable, error))??;
             if state.is_idle && state.loops.is_empty() {
-                if stop == StopCondition::Idle && state.live.is_current() {
-                    break;
+                if stop == StopCondition::Idle {
+                    if !std::mem::replace(&mut has_read_revision, true) {
+                        state.live.start_revision = Revision(self.client.get_revision().await?);
+                    }
+                    if state.live.is_current() {
+                        break;
+                    }
                 }
                 state.wait_for_change().await;
             }

@@ -41,7 +41,7 @@ pub(crate) struct LiveSolver {
     /// False until the first snapshot.
     pub has_book: bool,
     /// A gateway's feed may lag, and a loop among the offers acknowledged up to this revision must be found.
-    start_revision: Revision,
+    pub start_revision: Revision,
     /// Cleared loops that the replica has yet to show.
     cleared: BTreeMap<Revision, Vec<OfferId>>,
     rejected: VecDeque<(Instant, OfferId)>,
@@ -56,7 +56,8 @@ impl LiveSolver {
     pub fn apply_update(&mut self, update: BookUpdate) {
         match update {
             BookUpdate::Snapshot(book) => {
-                (self.solver, self.has_book) = (Solver::new(*book, rand::random()), true)
+                self.solver.replace_book(*book, rand::random());
+                self.has_book = true;
             }
             BookUpdate::Frame { changes, last_revision } => self.solver.apply_frame(&changes, last_revision),
         }
@@ -108,5 +109,50 @@ impl LiveSolver {
         {
             self.solver.release_offer(offer_id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::{Good, MemberId, Offer, Want};
+    use folkring_client::replica::BookReplica;
+
+    use super::*;
+    use crate::RoundResult;
+
+    /// Offers 1 to 3 form a loop, and the others none. The order of `offer_ids` determines their indexes.
+    fn build_snapshot(offer_ids: &[u64]) -> BookUpdate {
+        let mut book = BookReplica::default();
+        for &offer_id in offer_ids {
+            book.insert_offer(&Offer {
+                offer_id: OfferId(offer_id),
+                member_id: MemberId(offer_id),
+                give_good: Good(offer_id as u32),
+                quantity: 5,
+                wants: [Want { good: Good(offer_id as u32 % 3 + 1), limit_give: 1, limit_receive: 1 }].into(),
+                ..Offer::default()
+            });
+        }
+        BookUpdate::Snapshot(book.into())
+    }
+
+    fn count_loops(live: &mut LiveSolver) -> usize {
+        let mut loop_count = 0;
+        while let RoundResult::Loops(loops) = live.solver.search_loops(|_| false) {
+            loop_count += loops.len();
+        }
+        loop_count
+    }
+
+    #[test]
+    fn offers_stay_reserved_across_a_new_snapshot_until_their_release() {
+        let mut live = LiveSolver::new(Revision(0));
+        live.apply_update(build_snapshot(&[1, 2, 3]));
+        assert_eq!(count_loops(&mut live), 1);
+        live.apply_update(build_snapshot(&[4, 5, 6, 3, 2, 1]));
+        assert_eq!(count_loops(&mut live), 0);
+        live.record_outcome([1, 2, 3].map(OfferId).into(), LoopOutcome::Cleared(Revision(0)));
+        live.release_offers();
+        assert_eq!(count_loops(&mut live), 1);
     }
 }

@@ -47,6 +47,17 @@ impl Solver {
         }
     }
 
+    /// Starts again with a newer snapshot. The offers that are still open keep their reservations.
+    pub fn replace_book(&mut self, book: BookReplica, start_position: u32) {
+        let mut reservations = Reservations::default();
+        reservations.extend_to(book.index_limit());
+        (self.book.iter())
+            .filter(|&(index, _)| self.reservations.contains(index))
+            .filter_map(|(_, offer)| book.find_index(offer.offer_id))
+            .for_each(|index| reservations.insert(index));
+        *self = Self { reservations, ..Self::new(book, start_position) };
+    }
+
     pub fn book(&self) -> &BookReplica {
         &self.book
     }
