@@ -119,6 +119,11 @@ pub struct Feed {
     silence_monitor: SilenceMonitor,
     /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
     waited_us: u64,
+    /// Whether the caller has received a frame.
+    has_frame: bool,
+    /// Whether the next frame is the first of a stream that replaces another. A gateway sends that frame at once, also if it
+    /// does not receive the log, so it does not end an outage.
+    is_resuming: bool,
     assignment: FeedAssignment,
     subscription: Option<Subscription>,
     competitor: Option<Subscription>,
@@ -135,6 +140,8 @@ impl Client {
             include_client_references: false,
             goods: Vec::new(),
             waited_us: 0,
+            has_frame: false,
+            is_resuming: false,
             assignment: FeedAssignment::default(),
             subscription: None,
             competitor: None,
@@ -174,7 +181,12 @@ impl Feed {
         loop {
             self.update_subscription();
             match self.receive_frame().await {
-                Ok(frame) => return Ok(frame),
+                Ok(frame) => {
+                    if !std::mem::take(&mut self.is_resuming) || frame.last_revision > frame.after_revision {
+                        self.has_frame = true;
+                        return Ok(frame);
+                    }
+                }
                 Err(error) => {
                     let gateway = self.subscription.take().expect("a subscription has failed").gateway;
                     (self.competitor, self.waited_us) = (None, 0);
@@ -194,6 +206,7 @@ impl Feed {
             _ => self.pool.select_gateway(),
         };
         self.subscription = Some(Subscription::open(&self.pool, gateway, self.build_request()));
+        self.is_resuming = self.has_frame;
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {

@@ -1,6 +1,7 @@
 //! Black-box tests of the client API against clusters of real processes.
 
 mod access;
+mod books;
 mod console;
 mod feed;
 mod gateways;

@@ -1,0 +1,57 @@
+//! The clients' replicas of the book must not pass an outdated state off as current.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use folkring_client::{Client, ClientOptions, LiveBook};
+use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
+use folkring_solver::{LoopFinder, StopCondition};
+use serde_json::json;
+
+use crate::support::*;
+
+async fn wait_for_book(book: &LiveBook, is_available: bool) {
+    let wait = async {
+        while book.read().is_ok() != is_available {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let result = tokio::time::timeout(TIMEOUT, wait).await;
+    assert!(result.is_ok(), "the book did not reach is_available = {is_available}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn book_fails_throughout_an_outage_although_a_gateway_accepts_its_feed() {
+    let executable = env!("CARGO_BIN_EXE_folkring").into();
+    let options =
+        LocalClusterOptions { executable, shard_count: 1, fault_injection: true, ..Default::default() };
+    let cluster = LocalCluster::start_temporary(&options).unwrap();
+    let api = Api::for_gateway(&cluster, 0);
+    let mut options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    options.retry.request_timeout_us = 5_000_000;
+    let client = Client::connect(options).await.unwrap();
+    let book = LiveBook::open(&client).await.unwrap();
+
+    cluster.inject_fault(&[1, 2], Fault::Kill).unwrap();
+    wait_for_book(&book, false).await;
+    for _ in 0..300 {
+        assert!(book.read().is_err(), "the book answered during the outage");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster.recover_machines(&[1, 2]).unwrap();
+    wait_for_book(&book, true).await;
+}
+
+#[tokio::test]
+async fn reused_finder_is_idle_only_after_the_writes_that_precede_the_call() {
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    let finder = LoopFinder::open(&Client::connect(options).await.unwrap(), NonZeroUsize::MIN).await.unwrap();
+    for _ in 0..5 {
+        assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
+        // These calls block the runtime's only thread, so the finder receives nothing meanwhile.
+        api.post_ring(3, json!({}));
+        assert_eq!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().len(), 1);
+    }
+}
