@@ -120,6 +120,23 @@ fn answers_410_after_revision_retention() {
 }
 
 #[test]
+fn page_token_of_all_fills_outlasts_revision_retention() {
+    let cluster = start_cluster(&["revision_retention_ms=200"]);
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({ "quantity": 1_000_000 }));
+    let fill_offer = || api.change_offer(&offer, "fill", json!({ "quantity": 1 })).expect_success();
+    let revision = [fill_offer(), fill_offer()][1]["revision"].clone();
+    let first_page = api.get("/v1/fills?page_size=1").expect_success();
+    wait_until(|| {
+        fill_offer();
+        api.get(&format!("/v1/snapshot?revision={}", parse_u64(&revision))).status == 410
+    });
+    let path = format!("/v1/fills?page_token={}", first_page["next_page_token"].as_str().unwrap());
+    let fills = collect_items(&[api.get(&path).expect_success()], "fills");
+    assert_eq!(Vec::from_iter(fills.iter().map(|fill| &fill["revision"])), [&revision]);
+}
+
+#[test]
 fn reads_many_ids_in_request_order() {
     let api = Api::for_admin();
     let offers = api.post_ring(3, json!({}));
