@@ -1,4 +1,8 @@
-"""Exceptions. A write returns its outcome, and raises only from `WriteResult.raise_for_outcome`."""
+"""Exceptions. A write returns its outcome, which `WriteResult.raise_for_outcome` turns into one of these.
+
+The write itself raises only before it sends anything: `ValueError` for a value of the wrong type, and
+`RuntimeError` in the child of a connected process.
+"""
 
 
 class FolkringError(Exception):
