@@ -1,5 +1,5 @@
-//! Tells a proxy which offers are due to expire. The certifier decides by the log time, so a wrong clock
-//! here only wastes requests.
+//! Tells a proxy which offers are due to expire. The certifier decides by the log time, and a notice of an offer that
+//! is not due would hold up the others, so this module never reads the wall clock.
 //!
 //! Millions of offers can be due at one instant. They are already unfillable, so their status may change slowly:
 //!
@@ -40,6 +40,9 @@ type Expiry = (UnixMillis, OfferId);
 #[derive(Debug, Default)]
 pub struct ExpiryNotifier {
     next_check_at: Instant,
+    /// The index of the last applied entry, and when it was first seen. An idle log has few entries, so the log time is
+    /// extrapolated from then on.
+    last_entry: (u64, Instant),
     /// The earliest due offer, and the time at which this replica takes over if it is still open.
     watched: Option<(Expiry, Instant)>,
     sends_until: Instant,
@@ -93,12 +96,16 @@ fn find_tick_start(context: &Context, tick_count: u32) -> Instant {
 impl ExpiryNotifier {
     pub fn poll(&mut self, context: &mut Context, state: &ShardState) {
         self.rewound_scan.poll(context, state);
+        if self.last_entry.0 != state.position().index {
+            self.last_entry = (state.position().index, context.now);
+        }
         if state.offers.list_expiries(Default::default()).next().is_none()
             || !context.is_due(self.next_check_at)
         {
             return;
         }
-        let due_time = context.wall_clock.max(state.metadata.log_time);
+        let due_time =
+            state.metadata.log_time + context.now.duration_since(self.last_entry.1).as_millis() as u64;
         let has_backlog = self.update_sender(context, state.offers.list_due_expiries(due_time).next())
             && self.send_notice(context, state, due_time);
         let interval = context.settings.shard_tick() / if has_backlog { BACKLOG_NOTICE_COUNT } else { 1 };

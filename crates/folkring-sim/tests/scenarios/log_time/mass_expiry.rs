@@ -91,3 +91,17 @@ fn notices_nearly_stop_while_no_offer_closes_and_resume_without_the_first_replic
     fixture.run_for(SECOND);
     assert_eq!(count_expiring_offers(&fixture), 0);
 }
+
+#[test]
+fn wrong_clock_of_the_reporting_replica_neither_slows_a_mass_expiry_nor_reports_later_offers() {
+    for offset_ms in [600_000, -600_000] {
+        let (mut fixture, notice_counts) = start_mass_expiry(1, 10_000, MessageFate::Deliver);
+        let machine_id = fixture.get_machine(fixture.get_replicas()[0]);
+        fixture.cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+        let request_indexes = fixture.submit_expiring_offers(POST_BATCH_SIZE as u64, 300 * SECOND, 0);
+        request_indexes.into_iter().for_each(|index| drop(fixture.wait_for_result(index)));
+        fixture.run_for(SECOND);
+        let reported_count: usize = notice_counts.take().values().sum();
+        assert_eq!((count_expiring_offers(&fixture), reported_count), (POST_BATCH_SIZE, 10_000));
+    }
+}
