@@ -1,6 +1,6 @@
 //! The leader's table of health reports, and the cluster status that any sequencer derives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkring_book::Refusal;
@@ -8,16 +8,22 @@ use folkring_book::Refusal;
 use super::LOST_LOG_CONDITION;
 use super::consensus::Consensus;
 use super::leader::Leader;
+use crate::map::REPLICA_COUNT;
 use crate::status::{ClusterStatus, NodeHealth};
-use crate::{Context, Instant, Message, NodeId, Pacer};
+use crate::{Context, Instant, Message, NodeId, Pacer, ShardId};
 
-/// Each report with the time at which it expires.
 #[derive(Default)]
-pub(super) struct HealthTable(BTreeMap<NodeId, (NodeHealth, Instant)>);
+pub(super) struct HealthTable {
+    /// Each with the time at which it expires.
+    reports: BTreeMap<NodeId, (NodeHealth, Instant)>,
+    /// The time by which every running node has reported to this leader.
+    complete_at: Option<Instant>,
+}
 
 impl HealthTable {
     pub fn record_reports(&mut self, context: &Context, nodes: Vec<NodeHealth>) {
-        self.0.extend(
+        self.complete_at.get_or_insert(context.now + context.settings.health_timeout());
+        self.reports.extend(
             nodes
                 .into_iter()
                 .map(|health| (health.node_id, (health, context.now + context.settings.health_timeout()))),
@@ -26,19 +32,28 @@ impl HealthTable {
 
     /// Each report with its remaining lifetime.
     pub fn export_reports(&self, context: &Context) -> Vec<(&NodeHealth, Duration)> {
-        self.0.values().map(|(health, expires_at)| (health, expires_at.duration_since(context.now))).collect()
+        self.reports
+            .values()
+            .map(|(health, expires_at)| (health, expires_at.duration_since(context.now)))
+            .collect()
     }
 
     pub fn import_reports(&mut self, context: &Context, reports: Vec<(NodeHealth, Duration)>) {
         for (health, lifetime) in reports {
-            self.0.entry(health.node_id).or_insert((health, context.now + lifetime));
+            self.reports.entry(health.node_id).or_insert((health, context.now + lifetime));
         }
     }
 
     /// The node's report, unless it is older than `health_timeout`.
     pub fn get_report(&self, context: &Context, node_id: NodeId) -> Option<&NodeHealth> {
-        let (health, expires_at) = self.0.get(&node_id)?;
+        let (health, expires_at) = self.reports.get(&node_id)?;
         (context.now < *expires_at).then_some(health)
+    }
+
+    /// Whether the node reports a problem, or has no report although it has had the time for one.
+    fn is_impaired(&self, context: &Context, node_id: NodeId) -> bool {
+        let is_complete = self.complete_at.is_some_and(|complete_at| context.now >= complete_at);
+        self.get_report(context, node_id).map_or(is_complete, |health| !health.is_healthy)
     }
 }
 
@@ -90,19 +105,30 @@ pub(super) fn build_cluster_status(
     let reports =
         context.map().nodes.keys().filter_map(|&node_id| leader.health.get_report(context, node_id));
     status.nodes = reports.cloned().collect();
-    status.is_refusing_writes =
-        consensus.log().is_disk_full(context) || leader.durability.refusals().iter().any(Option::is_some);
     status.problems.extend(consensus.describe_impaired_voters());
     status.problems.extend(consensus.describe_clock_disagreements(context));
-    for (shard_id, refusal) in leader.durability.refusals().iter().enumerate() {
-        status.problems.extend(refusal.as_ref().map(|refusal| match refusal {
-            Refusal::DiskFull => format!("shard {shard_id} has a full disk and accepts only cancels"),
-            _ => format!(
-                "shard {shard_id} is fenced: it refuses writes until two of its replicas have caught up"
-            ),
-        }));
-    }
+    let shard_problems = describe_refusing_shards(context, leader);
+    status.is_refusing_writes = consensus.log().is_disk_full(context) || !shard_problems.is_empty();
+    status.problems.extend(shard_problems);
     status
+}
+
+/// A shard is fenced only after a write has waited for it, so the replicas' health decides for an idle one.
+fn describe_refusing_shards(context: &Context, leader: &Leader) -> Vec<String> {
+    let map = context.map();
+    let describe_shard = |&shard_id: &ShardId| {
+        let replicas = map.get_replicas(shard_id).iter();
+        let impaired_count = replicas.filter(|&&replica| leader.health.is_impaired(context, replica)).count();
+        let condition = match leader.durability.refusals().get(shard_id.index()).copied().flatten() {
+            Some(Refusal::DiskFull) => "has a full disk and accepts only cancels",
+            Some(_) => "is fenced: it refuses writes until two of its replicas have caught up",
+            None if impaired_count > REPLICA_COUNT / 2 => "has fewer than two healthy replicas",
+            None => return None,
+        };
+        Some(format!("shard {shard_id} {condition}"))
+    };
+    // No write touches a shard without slots.
+    BTreeSet::from_iter(&map.slot_owners).into_iter().filter_map(describe_shard).collect()
 }
 
 pub(super) fn describe_missing_leader(consensus: &Consensus) -> String {

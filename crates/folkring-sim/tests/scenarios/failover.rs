@@ -2,6 +2,8 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::status::ClusterStatus;
 use folkring_protocol::{Message, NodeId, map::LogSource, stream::PublisherMessage};
 use folkring_sim::FailoverStage::{AllFeedsResumed, FirstAcknowledgement, LastSlowResult};
 use folkring_sim::{
@@ -9,7 +11,7 @@ use folkring_sim::{
     measure_failover,
 };
 
-use crate::fixture::run_scenario;
+use crate::fixture::{Fixture, run_scenario};
 use crate::slow_nodes::get_counter;
 
 fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Microseconds) {
@@ -111,5 +113,31 @@ fn new_leader_continues_the_clock_of_the_ticks() {
             offset
         });
         assert!(offsets.iter().all(|&offset| offset < 100 * MILLISECOND), "offsets are {offsets:?} us");
+    });
+}
+
+fn read_status(fixture: &mut Fixture) -> Box<ClusterStatus> {
+    match fixture.execute_read(ReadRequest::ClusterStatus, None) {
+        Ok(ReadResponse::ClusterStatus(status)) => status,
+        result => panic!("the status request returned {result:?}"),
+    }
+}
+
+#[test]
+fn status_refuses_writes_for_an_idle_shard_without_a_majority_but_not_after_a_failover() {
+    run_scenario(|fixture| {
+        let replicas = fixture.get_replicas();
+        fixture.change_leader();
+        assert!(!read_status(fixture).is_refusing_writes, "a new leader has not received every report yet");
+        for (replica, expected) in [(replicas[0], false), (replicas[1], true)] {
+            fixture.run_for(SECOND);
+            fixture.cluster.crash_node(replica, CrashKind::PowerLoss);
+            fixture.run_for(7 * SECOND);
+            let status = read_status(fixture);
+            assert_eq!(status.is_refusing_writes, expected, "{:?}", status.problems);
+        }
+        fixture.cluster.restart_node(replicas[0]);
+        fixture.run_for(3 * SECOND);
+        assert!(!read_status(fixture).is_refusing_writes);
     });
 }
