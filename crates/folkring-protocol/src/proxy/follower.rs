@@ -49,9 +49,6 @@ fn compute_budget_bytes(context: &Context) -> usize {
     let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
     let map = context.map();
     let neighbours = map.nodes.values().filter(|spec| map.is_local || Some(spec.machine_id) == machine_id);
-    // A spare stops its gateway when its proxy is warm, and a cache cannot regain what it has evicted by then.
-    let has_spares = !map.is_local && !map.layout().write_gateways.is_empty();
-    let neighbours = neighbours.filter(|spec| !(has_spares && spec.role == Role::Gateway));
     let proxy_count = neighbours.clone().filter(|spec| spec.role == Role::Proxy).count();
     let limit_bytes = context.machine_memory_bytes.map_or(u64::MAX, |memory_bytes| {
         let share_bytes =
@@ -186,7 +183,7 @@ impl LogFollower {
         let Some(cache) = &mut self.cache else { return };
         if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
             let max_bytes = compute_budget_bytes(context);
-            if max_bytes < cache.reserved_bytes() {
+            if !cache.can_adopt_budget(max_bytes) {
                 return self.restart_stream(context);
             }
             cache.set_max_bytes(max_bytes);
@@ -252,12 +249,32 @@ mod tests {
     use crate::topology::{add_node, plan_cluster};
 
     #[test]
-    fn proxy_on_a_spare_has_the_budget_of_a_machine_without_a_gateway() {
+    fn proxy_on_a_spare_takes_its_whole_budget_only_after_the_gateway_has_stopped() {
         let mut map = plan_cluster(vec![Default::default(); 100], &Default::default()).unwrap();
-        let spare = map.nodes[&map.list_feed_gateways()[0]].machine_id;
+        let gateway = map.list_feed_gateways()[0];
+        let spare = map.nodes[&gateway].machine_id;
         let proxy = add_node(&mut map, spare, Role::Proxy);
-        let mut context = Context::new(proxy, 1, map.into(), Default::default());
-        context.machine_memory_bytes = Some(3 << 30);
-        assert_eq!(compute_budget_bytes(&context), 2 << 30);
+        map.extension.layout.plan.load.open_offer_count = 60_000_000;
+        let create_context = |map: &crate::ClusterMap| {
+            let mut context = Context::new(proxy, 1, map.clone().into(), Default::default());
+            context.machine_memory_bytes = Some(96 << 20);
+            context.advise_huge_pages = Some(|_| {});
+            context
+        };
+        let mut follower = LogFollower::new(&create_context(&map));
+        for expected_mib in [24, 64] {
+            let mut context = create_context(&map);
+            follower.poll(&mut context, &ReplicaSelector::default());
+            if follower.cache.is_none() {
+                follower.start_cache(&context, Position::default());
+            }
+            let reserved_bytes = follower.cache.as_ref().unwrap().reserved_bytes();
+            assert!(
+                (expected_mib * 3 / 4..=expected_mib).contains(&(reserved_bytes >> 20)),
+                "{reserved_bytes}"
+            );
+            map.nodes.remove(&gateway);
+            map.version += 1;
+        }
     }
 }

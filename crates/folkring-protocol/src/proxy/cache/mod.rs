@@ -99,6 +99,12 @@ impl Cache {
         self.offers.reserved_bytes
     }
 
+    /// False if only a new cache can use `max_bytes`: reserved memory has a fixed size, and evicted offers do not return.
+    pub fn can_adopt_budget(&self, max_bytes: usize) -> bool {
+        let is_limited = self.reserved_bytes() > 0 || self.offers.eviction_count > 0;
+        max_bytes >= self.reserved_bytes() && !(is_limited && max_bytes > self.max_bytes)
+    }
+
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
         self.max_bytes = max_bytes;
         self.offers.set_max_bytes(max_bytes - max_bytes / ID_BUDGET_DIVISOR);
