@@ -11,6 +11,7 @@ mod links;
 mod parents;
 pub(crate) mod placement;
 mod storage_links;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,7 @@ pub use self::jobs::{Fitness, assign_jobs};
 pub use self::links::{assign_links, transfer_links};
 use self::placement::{Placement, group_nodes_by_machine};
 pub use self::storage_links::collect_relayed_slots;
+pub(crate) use self::zones::align_zones;
 use crate::map::{MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT};
 use crate::{ClusterMap, MachineId, NodeId, Role, ShardId};
 

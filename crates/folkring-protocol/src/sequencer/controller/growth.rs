@@ -33,8 +33,7 @@ pub(super) fn add_sequencers(placement: &mut Placement) {
 pub(super) fn add_storage_groups(placement: &mut Placement, assessment: &Assessment) {
     let (map, low_machines) = (&*placement.map, &assessment.low_space_machines);
     let is_full = |replica| assessment.full_replicas.contains(replica);
-    let are_all_full = map.slot_owners.iter().all(|&shard_id| map.get_replicas(shard_id).iter().any(is_full))
-        && map.list_representative_slots().len() == map.shards.len();
+    let are_all_full = map.shards.iter().all(|shard| shard.replicas.iter().any(is_full));
     if !(map.extension.is_growth_pending || are_all_full) {
         return;
     }

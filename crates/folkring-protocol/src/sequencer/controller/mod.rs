@@ -25,7 +25,7 @@ use super::health::HealthTable;
 use crate::map::Load;
 use crate::stream::DurableReport;
 use crate::topology::placement::Placement;
-use crate::topology::{Fitness, assign_jobs, assign_links};
+use crate::topology::{Fitness, align_zones, assign_jobs, assign_links};
 use crate::{ClusterMap, Context, MachineId, NodeId, Role};
 
 /// When more than a quarter of the machines are silent, the likely cause is shared and temporary.
@@ -106,6 +106,7 @@ impl ControllerRun {
         let Self { map: current, assessment, is_move_due, loads } = self;
         let mut map = (*current).clone();
         migration::migrate_map(&mut map);
+        align_zones(&mut map);
         if let Some(load) = assessment.sustained_load {
             demand::raise_plan(&mut map, load);
         }
@@ -133,6 +134,7 @@ impl ControllerRun {
             slots::relieve_shards(&mut map, &assessment, &slot_loads, min_hot_load);
         }
         if map.nodes != current.nodes
+            || map.machines != current.machines
             || map.joining_nodes != current.joining_nodes
             || map.layout() != current.layout()
         {

@@ -11,7 +11,7 @@ use crate::{ClusterMap, NodeId, ShardId};
 
 /// A shard is hot above this percentage of the mean load.
 const HOT_LOAD_PERCENT: u64 = 150;
-/// A hot or full shard gives up at most one in this many of its slots at a time.
+/// A hot or full shard gives up at most one in this many of its slots at a time, rounded up.
 const SLOTS_PER_MOVED_SLOT: usize = 4;
 
 fn count_replicas_in(map: &ClusterMap, shard_id: ShardId, nodes: &BTreeSet<NodeId>) -> usize {
@@ -97,7 +97,7 @@ pub(super) fn relieve_shards(
         if !is_full && loads[source.index()] <= min_hot_load.max(mean_load * HOT_LOAD_PERCENT / 100) {
             continue;
         }
-        let mut remaining_count = slots.len() / SLOTS_PER_MOVED_SLOT;
+        let mut remaining_count = slots.len().div_ceil(SLOTS_PER_MOVED_SLOT);
         slots.sort_by_key(|slot| Reverse(get_load(slot)));
         for slot in slots {
             let (load, costs) = (get_load(&slot), if is_full { &slot_counts } else { &loads });

@@ -12,6 +12,7 @@ use crate::admin::AdminCommand;
 use crate::map::{LogSource, MachineAddress, Plan};
 use crate::sequencer::tests::group::build_map;
 use crate::stream::DurableReport;
+use crate::topology::plan_cluster;
 use crate::{ClusterMap, MachineId, Role, ShardId};
 
 fn count_roles(map: &ClusterMap) -> BTreeMap<Role, usize> {
@@ -334,7 +335,7 @@ fn invalid_command_names_its_field() {
 
 #[test]
 fn learner_without_a_pending_join_is_removed() {
-    let mut map = crate::topology::plan_cluster(vec![Default::default(); 6], &Default::default()).unwrap();
+    let mut map = plan_cluster(vec![Default::default(); 6], &Default::default()).unwrap();
     let voters = map.list_nodes(Role::Sequencer).collect();
     let learner = crate::topology::add_node(&mut map, crate::MachineId(5), Role::Sequencer);
     let assessment = super::Assessment { voters, ..Default::default() };
@@ -425,4 +426,69 @@ fn no_node_moves_when_every_machine_is_slow() {
     model.delays_ms = (0..100).map(|index| (MachineId(index), 50 - u64::from(index) / 4)).collect();
     model.run_for(30);
     assert_eq!(model.state.map.version, 1);
+}
+
+#[test]
+fn full_shard_gives_up_its_last_slot_and_a_group_is_added_when_the_others_are_full_too() {
+    let mut model = Model::from_plan(30, Plan { storage_group_count: Some(2), ..Plan::default() });
+    let fill_machine = |model: &mut Model, shard_index: usize| {
+        model.full_machines.insert(model.get_machine(model.state.map.shards[shard_index].replicas[0]));
+    };
+    fill_machine(&mut model, 0);
+    model.run_for(2_000);
+    assert_eq!(model.compute_shard_loads(), [0, 0, 2_048, 2_048].map(|slot_count| slot_count * 50));
+    fill_machine(&mut model, 2);
+    model.run_for(2_500);
+    assert_eq!(model.compute_shard_loads()[..4], [0; 4]);
+}
+
+fn build_domain_address(index: usize, failure_domain: &str) -> MachineAddress {
+    MachineAddress {
+        host: format!("host-{index}"),
+        failure_domain: failure_domain.into(),
+        ..Default::default()
+    }
+}
+
+#[track_caller]
+fn assert_no_majority_in_one_domain(model: &mut Model) {
+    model.run_for(300);
+    let map = model.state.map.clone();
+    for role in map.list_shards().map(Role::Shard).chain([Role::Sequencer]) {
+        let get_domain = |node_id| &map.machines[&model.get_machine(node_id)].address.failure_domain;
+        let domains = Vec::from_iter(map.list_nodes(role).map(get_domain));
+        let is_minority =
+            |domain| 2 * domains.iter().filter(|&other| other == domain).count() < domains.len();
+        assert!(domains.iter().all(is_minority), "{role:?} is in {domains:?}");
+    }
+    model.assert_one_replica_per_zone();
+    model.run_for(100);
+    assert_eq!(model.state.map.version, map.version);
+}
+
+#[test]
+fn replicas_and_sequencers_move_to_machines_that_are_added_in_a_third_failure_domain() {
+    for (initial_domains, added_domains) in
+        [("aab", "c"), ("aaa", "bc"), ("aaabb", "c"), (&*"ab".repeat(20), &*"c".repeat(20))]
+    {
+        let domains = initial_domains.chars().chain(added_domains.chars()).enumerate();
+        let mut addresses = domains.map(|(index, domain)| build_domain_address(index, &domain.to_string()));
+        let initial_addresses = addresses.by_ref().take(initial_domains.len()).collect();
+        let mut model = Model::from_map(plan_cluster(initial_addresses, &Default::default()).unwrap());
+        model.run_for(10);
+        let command = AdminCommand::AddMachines { addresses: addresses.collect(), core_counts: Vec::new() };
+        model.run_command(command).unwrap();
+        assert_no_majority_in_one_domain(&mut model);
+    }
+}
+
+#[test]
+fn fourth_failure_domain_takes_over_the_zone_of_a_removed_one() {
+    let domains = ["a", "a", "b", "b", "c", "c", "d"].into_iter().enumerate();
+    let addresses = domains.map(|(index, domain)| build_domain_address(index, domain)).collect();
+    let mut model = Model::from_map(plan_cluster(addresses, &Default::default()).unwrap());
+    for machine_id in [4, 5].map(MachineId) {
+        model.run_command(AdminCommand::RemoveMachine { machine_id }).unwrap();
+    }
+    assert_no_majority_in_one_domain(&mut model);
 }
