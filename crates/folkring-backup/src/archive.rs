@@ -1,4 +1,9 @@
 //! The checksummed objects of one cluster's backups.
+//!
+//! While a file system is unmounted, writes beneath its mount point still succeed. So a write counts only if the
+//! location has the same `archive.json` before and after it as when it was opened.
+
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -13,16 +18,26 @@ const FORMAT_VERSION: u32 = 3;
 /// An archive keeps its version, so that release 0.1.0 can still restore the snapshots from before an upgrade.
 const MIN_FORMAT_VERSION: u32 = 2;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Identity {
     format_version: u32,
     cluster_id: String,
+    /// The object's modification time, which tells two archives of one cluster apart.
+    #[serde(skip)]
+    written_at: Option<SystemTime>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{IDENTITY_NAME} in {location} is missing or was replaced; is its file system mounted?")]
+pub(crate) struct ArchiveAbsent {
+    location: String,
 }
 
 #[derive(Clone)]
 pub struct Archive {
     store: Store,
     location: String,
+    identity: Identity,
 }
 
 /// Returns a checksum followed by the compressed encoding of `value`.
@@ -37,60 +52,89 @@ fn decode_object<T: DeserializeOwned>(object: &[u8]) -> Result<T> {
     Ok(postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(compressed)?)?)
 }
 
+fn open_store(location: &str, should_create: bool) -> Result<Store> {
+    Store::open(location, should_create).with_context(|| format!("cannot open {location}"))
+}
+
+async fn read_identity(store: &Store, location: &str) -> Result<Option<Identity>> {
+    let describe_read = || format!("cannot read {IDENTITY_NAME} in {location}");
+    let (contents, written_at) = match store.read_object_with_time(IDENTITY_NAME).await {
+        Err(error) if error.is_not_found() => return Ok(None),
+        result => result.with_context(describe_read)?,
+    };
+    let identity: Identity = serde_json::from_slice(&contents).with_context(describe_read)?;
+    let version = identity.format_version;
+    ensure!(
+        (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
+        "{location} has format_version {version}; this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+    );
+    Ok(Some(Identity { written_at: Some(written_at), ..identity }))
+}
+
 impl Archive {
     /// Opens an archive that a backup has written. `location` is a directory or `s3://BUCKET/PREFIX`.
     pub async fn open_existing(location: &str) -> Result<Self> {
-        let archive = Self::new(location, false)?;
-        archive.read_identity().await?.with_context(|| format!("{location} contains no backup"))?;
-        Ok(archive)
+        let store = open_store(location, false)?;
+        let identity = read_identity(&store, location)
+            .await?
+            .with_context(|| format!("{location} contains no backup"))?;
+        Ok(Self { store, location: location.to_owned(), identity })
     }
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
     pub async fn open_for_cluster(location: &str, cluster_id: &str) -> Result<Self> {
-        let archive = Self::new(location, true)?;
-        let Some(identity) = archive.read_identity().await? else {
-            let identity = Identity { format_version: FORMAT_VERSION, cluster_id: cluster_id.to_owned() };
-            archive.write_bytes(IDENTITY_NAME, serde_json::to_vec(&identity)?.into()).await?;
-            return Ok(archive);
-        };
+        let store = open_store(location, true)?;
+        let identity =
+            Identity { format_version: FORMAT_VERSION, cluster_id: cluster_id.to_owned(), written_at: None };
+        let contents = Bytes::from(serde_json::to_vec(&identity)?);
+        // A concurrent backup would notice an overwrite, but not all storage can create an object conditionally.
+        if read_identity(&store, location).await?.is_none()
+            && store.create_object(IDENTITY_NAME, contents.clone()).await.is_err()
+        {
+            let result = store.write_object(IDENTITY_NAME, contents).await;
+            result.with_context(|| format!("cannot write {IDENTITY_NAME} in {location}"))?;
+        }
+        Self { store, location: location.to_owned(), identity }.reopen_location().await
+    }
+
+    /// Returns the archive of the same cluster that is now at the location. It never creates one.
+    pub(crate) async fn reopen_location(&self) -> Result<Self> {
+        let (location, cluster_id) = (&self.location, &self.identity.cluster_id);
+        let identity = read_identity(&self.store, location).await?;
+        let identity = identity.ok_or_else(|| ArchiveAbsent { location: location.clone() })?;
         ensure!(
-            identity.cluster_id == cluster_id,
+            identity.cluster_id == *cluster_id,
             "{location} holds backups of cluster {}, not of cluster {cluster_id}; use another location",
             identity.cluster_id
         );
-        Ok(archive)
+        Ok(Self { identity, ..self.clone() })
     }
 
-    fn new(location: &str, should_create: bool) -> Result<Self> {
-        let store = Store::open(location, should_create);
-        Ok(Self {
-            store: store.with_context(|| format!("cannot open {location}"))?,
-            location: location.to_owned(),
-        })
+    /// Fails with [`ArchiveAbsent`] unless the location still has the archive that was opened.
+    pub(crate) async fn check_presence(&self) -> Result<()> {
+        let identity = read_identity(&self.store, &self.location).await?;
+        ensure!(identity.as_ref() == Some(&self.identity), ArchiveAbsent { location: self.location.clone() });
+        Ok(())
     }
 
-    async fn read_identity(&self) -> Result<Option<Identity>> {
-        let identity: Identity = match self.read_json(IDENTITY_NAME).await {
-            Err(error) if error.downcast_ref().is_some_and(StoreError::is_not_found) => return Ok(None),
-            result => result?,
-        };
-        let (location, version) = (&self.location, identity.format_version);
-        ensure!(
-            (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
-            "{location} has format_version {version}; this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
-        );
-        Ok(Some(identity))
+    async fn run_write<T>(
+        &self,
+        name: &str,
+        write: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T> {
+        self.check_presence().await?;
+        let result = write.await;
+        self.check_presence().await?;
+        result.with_context(|| format!("cannot write {name} in {}", self.location))
     }
 
     pub(crate) async fn write_bytes(&self, name: &str, contents: Bytes) -> Result<()> {
-        let result = self.store.write_object(name, contents).await;
-        result.with_context(|| format!("cannot write {name} in {}", self.location))
+        self.run_write(name, self.store.write_object(name, contents)).await
     }
 
     /// Returns `false`, and changes nothing, if the object exists.
     pub(crate) async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
-        let result = self.store.create_object(name, contents).await;
-        result.with_context(|| format!("cannot write {name} in {}", self.location))
+        self.run_write(name, self.store.create_object(name, contents)).await
     }
 
     pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
@@ -141,5 +185,25 @@ mod tests {
         assert!(Archive::open_for_cluster(location, "first").await.is_ok());
         assert!(Archive::open_for_cluster(location, "second").await.is_err());
         assert!(Archive::open_for_cluster(location, "first").await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn writes_nothing_while_its_directory_is_missing_empty_or_another_archive() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, unmounted] = ["archive", "unmounted"].map(|name| directory.path().join(name));
+        let archive = Archive::open_for_cluster(path.to_str().unwrap(), "cluster").await.unwrap();
+        let assert_write_fails = async || {
+            let error = archive.write_bytes("log/object", "contents".into()).await.unwrap_err();
+            assert!(error.is::<ArchiveAbsent>() && !path.join("log").exists(), "{error:#}");
+        };
+        std::fs::rename(&path, &unmounted).unwrap();
+        assert_write_fails().await;
+        std::fs::create_dir(&path).unwrap();
+        assert_write_fails().await;
+        std::fs::copy(unmounted.join(IDENTITY_NAME), path.join(IDENTITY_NAME)).unwrap();
+        std::fs::File::open(path.join(IDENTITY_NAME)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert_write_fails().await;
+        std::fs::remove_dir_all(&path).and_then(|()| std::fs::rename(&unmounted, &path)).unwrap();
+        archive.write_bytes("log/object", "contents".into()).await.unwrap();
     }
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
 
+use crate::archive::ArchiveAbsent;
 use crate::catalog::LOG_PREFIX;
 use crate::log::LogBuffer;
 use crate::source::is_expired;
@@ -25,6 +26,7 @@ pub enum FollowEvent {
 fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(folkring_client::Error::is_transient)
         || error.downcast_ref().is_some_and(StoreError::is_transient)
+        || error.is::<ArchiveAbsent>()
 }
 
 /// Writes the new log once per `interval`. Dropping the future at any point leaves a valid archive.
@@ -50,6 +52,8 @@ async fn resume_archiving(
     interval: Duration,
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Infallible> {
+    // If this process began before the file system was mounted, the location now has another archive, with another end.
+    let archive = &archive.reopen_location().await?;
     if let Some(range) = Catalog::read(archive).await?.list_ranges(Coverage::Restorable).pop() {
         let Err(error) =
             copy_log(source, archive, *range.end(), &AtomicBool::new(true), interval, report_event).await;
@@ -99,6 +103,7 @@ async fn copy_log(
         }
         // The log alone restores nothing.
         if has_snapshot.load(Relaxed) {
+            archive.check_presence().await?;
             source.report_completion(start_time).await;
         }
         next_round.await;

@@ -17,10 +17,14 @@ const PART_BYTES: u64 = 1 << 20;
 pub trait ObjectStore: Debug + Send + Sync {
     /// The object appears durably and whole, or not at all.
     fn write_object(&self, name: &str, contents: Bytes) -> io::Result<()>;
-    /// Returns exactly the bytes at `offsets`.
+    /// Returns exactly the bytes at `offsets`. The error for a missing object has the kind `NotFound`.
     fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes>;
     /// Returns the total length of the objects whose names begin with `directory` and a slash.
     fn count_bytes(&self, directory: &str) -> io::Result<u64>;
+    /// Returns the name of an object that was written when the location was chosen, if there is one.
+    fn get_marker_name(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// Writes an object that is not empty, and reads it back.

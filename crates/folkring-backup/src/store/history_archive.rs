@@ -1,7 +1,7 @@
 //! The store to which shards move their history, behind the blocking interface that their disk jobs use.
 //!
-//! A node must start and clear without its archive, so the location is opened at the first request, and again after each
-//! failure to open it.
+//! A node must start and clear without its archive, so the location is opened only by a request. A directory is opened for
+//! each one, because the library would create it again if it were missing.
 
 use std::io;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
-use super::Store;
+use super::{Store, StoreError};
 
 /// A request may take this long, plus the time for its bytes at the minimum rate. A small read thus fails before the
 /// client's request times out.
@@ -36,30 +36,45 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 #[derive(Debug)]
 pub struct HistoryArchive {
     location: String,
-    store: Arc<OnceLock<Store>>,
+    has_probe: bool,
+    bucket: Arc<OnceLock<Store>>,
     last_timeout_at: Mutex<Option<Instant>>,
 }
 
-fn open_store(location: &str) -> Result<Store> {
+fn open_store(location: &str, bucket: &OnceLock<Store>) -> Result<Store> {
     let Some(bucket_and_prefix) = location.strip_prefix("s3://") else {
         return Store::open_directory(location, false);
     };
+    if let Some(store) = bucket.get() {
+        return Ok(store.clone());
+    }
     // The shard repeats a failed request, and reports the failure meanwhile.
     let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
-    Store::open_bucket(AmazonS3Builder::from_env().with_retry(retry), bucket_and_prefix)
+    let store = Store::open_bucket(AmazonS3Builder::from_env().with_retry(retry), bucket_and_prefix)?;
+    Ok(bucket.get_or_init(|| store).clone())
 }
 
 impl HistoryArchive {
     /// `location` is an absolute path or `s3://BUCKET/PREFIX`.
     pub fn create_store(location: &str) -> Arc<dyn ObjectStore> {
-        Arc::new(Self {
-            location: location.to_owned(),
-            store: Arc::default(),
-            last_timeout_at: Mutex::default(),
-        })
+        Arc::new(Self::new(location))
     }
 
-    /// Creates a missing directory, and checks that this process can write to `location` and read from it.
+    /// Like [`Self::create_store`], for a `location` in which [`Self::prepare_location`] has left its marker.
+    pub fn create_prepared_store(location: &str) -> Arc<dyn ObjectStore> {
+        Arc::new(Self { has_probe: true, ..Self::new(location) })
+    }
+
+    fn new(location: &str) -> Self {
+        Self {
+            location: location.to_owned(),
+            has_probe: false,
+            bucket: Arc::default(),
+            last_timeout_at: Mutex::default(),
+        }
+    }
+
+    /// Creates a missing directory, and checks with a marker that this process can write to `location` and read from it.
     pub fn prepare_location(location: &str) -> Result<()> {
         let write_probe =
             |_| Ok(write_verified_object(&*Self::create_store(location), PROBE_NAME, "probe".into())?);
@@ -79,12 +94,9 @@ impl HistoryArchive {
         if get_last_timeout().is_some_and(|time| time.elapsed() < FAILURE_DURATION) {
             return Err(build_timeout_error());
         }
-        let ((sender, receiver), location, store) =
-            (mpsc::channel(), self.location.clone(), self.store.clone());
-        let request = async move {
-            let opened = store.get().cloned().map_or_else(|| open_store(&location), Ok)?;
-            send_request(store.get_or_init(|| opened).clone()).await
-        };
+        let ((sender, receiver), location, bucket) =
+            (mpsc::channel(), self.location.clone(), self.bucket.clone());
+        let request = async move { send_request(open_store(&location, &bucket)?).await };
         let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
         let task = runtime.spawn(async move { drop(sender.send(request.await)) });
         let Ok(result) =
@@ -94,7 +106,11 @@ impl HistoryArchive {
             *get_last_timeout() = Some(Instant::now());
             return Err(build_timeout_error());
         };
-        result.map_err(|error| io::Error::other(format!("{}: {error}", self.location)))
+        result.map_err(|error| {
+            let is_not_found = error.downcast_ref().is_some_and(StoreError::is_not_found);
+            let kind = if is_not_found { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+            io::Error::new(kind, format!("{}: {error}", self.location))
+        })
     }
 }
 
@@ -117,7 +133,11 @@ impl ObjectStore for HistoryArchive {
     fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes> {
         let (path, byte_count) = (name.into(), offsets.end - offsets.start);
         self.run_request(byte_count, async move |store| {
-            Ok(store.large_objects.get_range(&path, offsets).await?)
+            Ok(store.large_objects.get_range(&path, offsets).await.map_err(StoreError)?)
         })
+    }
+
+    fn get_marker_name(&self) -> Option<&str> {
+        self.has_probe.then_some(PROBE_NAME)
     }
 }

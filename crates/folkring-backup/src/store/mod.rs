@@ -7,6 +7,7 @@ mod minio_tests;
 mod tests;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
+use rustix::fs::Mode;
 
 pub use self::history_archive::HistoryArchive;
 
@@ -55,7 +57,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// `location` is a directory or `s3://BUCKET/PREFIX`.
+    /// `location` is a directory or `s3://BUCKET/PREFIX`. A directory sets the process's umask to 077.
     pub fn open(location: &str, should_create: bool) -> Result<Self> {
         match location.strip_prefix("s3://") {
             Some(bucket_and_prefix) => Self::open_bucket(AmazonS3Builder::from_env(), bucket_and_prefix),
@@ -87,6 +89,8 @@ impl Store {
 
     fn open_directory(path: &str, should_create: bool) -> Result<Self> {
         ensure!(!path.contains("://"), "expected a directory or s3://BUCKET/PREFIX");
+        // The objects hold every member's offers and fills, and the library has no option for a file's mode.
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
         if should_create {
             // This creates the directory durably. The library syncs only the directories below it.
             RealFileSystem::open(path)?;
@@ -118,6 +122,13 @@ impl Store {
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes, StoreError> {
         async { self.large_objects.get(&name.into()).await?.bytes().await }.await.map_err(StoreError)
+    }
+
+    /// Returns the contents of a small object, and the time at which it was written.
+    pub async fn read_object_with_time(&self, name: &str) -> Result<(Bytes, SystemTime), StoreError> {
+        let response = self.small_objects.get(&name.into()).await.map_err(StoreError)?;
+        let written_at = response.meta.last_modified.into();
+        Ok((response.bytes().await.map_err(StoreError)?, written_at))
     }
 
     /// Returns the last path segment of each object under `prefix`, in no particular order.

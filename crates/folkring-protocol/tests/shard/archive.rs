@@ -154,6 +154,53 @@ fn unreachable_archive_fails_only_the_reads_that_need_it_and_loses_nothing() {
 }
 
 #[test]
+fn first_upload_beneath_the_mount_point_of_each_host_is_not_relied_on() {
+    let mut cluster = start_cluster(10, false);
+    let mut mount_points = Vec::new();
+    for replica in cluster.list_replicas() {
+        cluster.cut_power(replica);
+        mount_points.push(cluster.archive.insert(Arc::default()).clone());
+        cluster.start_replica(replica);
+    }
+    cluster.commit_slowly(2_000);
+    let counts = ["shard_history_evictions", "shard_archive_uploads", "shard_archive_failing"];
+    assert_eq!(counts.map(|name| cluster.count_events(name)), [0, 6, 6]);
+
+    // A mount covers the objects, but the hosts still share nothing. Each replica replaces its upload once.
+    mount_points.iter().for_each(|store| store.objects.lock().clear());
+    cluster.commit_slowly(1_000);
+    assert_eq!(counts.map(|name| cluster.count_events(name)), [0, 12, 6]);
+
+    // One host still lacks the archive, and does not prevent the others from using it.
+    cluster.archive = Some(Arc::default());
+    for replica in cluster.map.clone().shards.iter().flat_map(|shard| &shard.replicas[1..]) {
+        cluster.cut_power(*replica);
+        cluster.start_replica(*replica);
+    }
+    cluster.commit_slowly(1_000);
+    assert!(cluster.count_events("shard_history_evictions") > 0);
+    assert_eq!(cluster.count_events("shard_archive_failing"), 2);
+    cluster.restart_all();
+    cluster.assert_matches_model(0, cluster.get_revision());
+}
+
+#[test]
+fn archive_that_is_replaced_by_an_empty_directory_is_reported_and_receives_nothing() {
+    let mut cluster = start_cluster(11, true);
+    cluster.commit_slowly(1_500);
+    cluster.run_for(5_000);
+    let objects = std::mem::take(&mut *cluster.get_archive().objects.lock());
+    cluster.wait_until(|cluster| cluster.count_events("shard_archive_failing") == 6);
+    cluster.commit_slowly(1_500);
+    assert_eq!(cluster.get_archive().objects.lock().len(), 0);
+    *cluster.get_archive().objects.lock() = objects;
+    cluster.commit_slowly(1_000);
+    assert_eq!(cluster.count_events("shard_archive_failing"), 0);
+    cluster.restart_all();
+    cluster.assert_matches_model(0, cluster.get_revision());
+}
+
+#[test]
 fn hundreds_of_archived_lookups_finish_without_being_repeated() {
     let mut cluster = start_cluster(8, true);
     cluster.commit_slowly(3_000);

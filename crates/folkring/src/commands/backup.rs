@@ -7,7 +7,6 @@ use folkring_backup::{
     Archive, Catalog, Coverage, FollowEvent, Source, Timeline, follow_log, write_snapshot,
 };
 use folkring_book::SLOT_COUNT;
-use rustix::fs::Mode;
 use serde_json::json;
 
 use crate::connection::run_with_client;
@@ -31,8 +30,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
-    // An archive holds every member's offers and fills, and the storage library has no option for a file's mode.
-    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let location = &arguments.location;
     if arguments.list {
         return crate::block_on(async {

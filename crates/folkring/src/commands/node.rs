@@ -21,10 +21,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let machine = arguments.machine.resolve_machine(globals)?;
-    folkring_node::run_node(
-        machine,
-        NodeId(arguments.node_id),
-        arguments.supervisor_pid,
-        HistoryArchive::create_store,
-    )
+    // `--archive` prepares only the location of a local cluster.
+    let open_archive = match machine.read_map()?.map.is_local {
+        true => HistoryArchive::create_prepared_store,
+        false => HistoryArchive::create_store,
+    };
+    folkring_node::run_node(machine, NodeId(arguments.node_id), arguments.supervisor_pid, open_archive)
 }

@@ -1,10 +1,12 @@
 //! A cluster that moves its history to a directory or to a MinIO server, through the command line and HTTP.
 
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use folkring_deployment::local::LocalCluster;
+use folkring_host::status::ClusterStatus;
 use folkring_protocol::MachineId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -75,6 +77,12 @@ impl ArchivedCluster {
     }
 
     fn add_archive(&self, location: &str) {
+        self.flush_and_stop();
+        self.run_command(&format!("cluster start --archive {location}")).unwrap();
+        self.wait_until_archived(1);
+    }
+
+    fn flush_and_stop(&self) {
         let api = Api::for_gateway(&self.cluster, 0);
         // These posts flush the first writes on every shard, so that those are in the first runs.
         wait_for_status(self.cluster.directory(), |status| {
@@ -83,8 +91,16 @@ impl ArchivedCluster {
             replicas.all(|node| node.counters.get("shard_history_flushes") >= Some(&2))
         });
         self.cluster.stop().unwrap();
-        wait_until(|| self.run_command(&format!("cluster start --archive {location}")).is_ok());
-        self.wait_until_archived(1);
+    }
+
+    /// Waits until every replica has found that it cannot use the archive.
+    fn wait_for_outage(&self) -> ClusterStatus {
+        let status = wait_for_status(self.cluster.directory(), |status| {
+            let mut replicas = status.list_nodes().filter(|node| node.shard_id.is_some());
+            replicas.all(|node| node.healthy && node.counters.get("shard_archive_failing") == Some(&1))
+        });
+        assert!(status.problems.iter().any(|problem| problem.contains("history archive fails")));
+        status
     }
 
     /// Waits until each replica has evicted `min_eviction_count` runs since its start, and has no other.
@@ -103,15 +119,14 @@ impl ArchivedCluster {
         });
     }
 
-    /// A request that needs the archive can fail for a second after an outage, so each is repeated until it succeeds.
+    /// Once the cluster is healthy, the first attempt of each request must succeed.
     fn assert_same_answers(&self) {
+        wait_until_healthy(self.cluster.directory());
         let api = Api::for_gateway(&self.cluster, 0);
         for (path, body, expected) in &self.writes {
-            wait_until(|| api.post(path, body).status == 200);
             assert_eq!(&api.post(path, body).expect_success(), expected);
         }
         for (path, field, expected) in &self.reads {
-            wait_until(|| api.get(path).status == 200);
             assert_eq!(&api.get(path).expect_success()[field], expected);
         }
     }
@@ -119,11 +134,11 @@ impl ArchivedCluster {
     /// Call it before any read of old history, because a replica answers from the blocks that it has cached.
     fn assert_only_old_history_is_unavailable(&self) {
         let api = Api::for_gateway(&self.cluster, 0);
-        let is_refused = |reply: crate::api::Reply| {
-            reply.status == 503 && reply.body.to_string().contains("archive is unavailable")
-        };
-        wait_until(|| is_refused(api.get(&self.reads[1].0)));
-        wait_until(|| is_refused(api.post("/v1/proposals", &self.unretried_proposal.0)));
+        self.wait_for_outage();
+        for reply in [api.get(&self.reads[1].0), api.post("/v1/proposals", &self.unretried_proposal.0)] {
+            let body = reply.body.to_string();
+            assert!(reply.status == 503 && body.contains("archive is unavailable"), "{body}");
+        }
         api.change_offer(&api.post_offer(json!({})), "cancel", json!({})).expect_success();
     }
 
@@ -133,10 +148,8 @@ impl ArchivedCluster {
         self.cluster.stop().unwrap();
         std::fs::remove_dir_all(directory.get_machine(MachineId(1)).data_directory).unwrap();
         self.run_command("cluster start").unwrap();
-        wait_until_healthy(directory);
         self.assert_same_answers();
         let (api, (proposal, expected)) = (Api::for_gateway(&self.cluster, 0), &self.unretried_proposal);
-        wait_until(|| api.post("/v1/proposals", proposal).status == 200);
         assert_eq!(&api.post("/v1/proposals", proposal).expect_success(), expected);
 
         // A replica that restarted from an earlier checkpoint has its runs again, and a backup would contain them.
@@ -157,7 +170,11 @@ impl ArchivedCluster {
 fn history_in_a_directory_gives_the_same_answers() {
     let (cluster, temporary) = (ArchivedCluster::start(Vec::new()), tempfile::tempdir().unwrap());
     let [archive, moved, backup] = ["archive", "moved", "backup"].map(|name| temporary.path().join(name));
+    std::fs::create_dir(&archive).unwrap();
     cluster.add_archive(archive.to_str().unwrap());
+    for path in list_files(&archive) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{}", path.display());
+    }
     let error =
         cluster.run_command(&format!("cluster settings --archive {}-2", archive.display())).unwrap_err();
     assert!(error.contains("is archived in"), "{error}");
@@ -170,6 +187,32 @@ fn history_in_a_directory_gives_the_same_answers() {
     cluster.assert_only_old_history_is_unavailable();
     std::fs::remove_file(&archive).and_then(|()| std::fs::rename(&moved, &archive)).unwrap();
     cluster.assert_rebuild_and_restore_keep_the_answers(archive.to_str().unwrap(), &backup);
+}
+
+#[test]
+fn nothing_is_written_beneath_the_mount_point_of_an_unmounted_archive() {
+    let (cluster, temporary) = (ArchivedCluster::start(Vec::new()), tempfile::tempdir().unwrap());
+    let [archive, unmounted] = ["archive", "unmounted"].map(|name| temporary.path().join(name));
+    let api = Api::for_gateway(&cluster.cluster, 0);
+
+    // The file system is mounted late, before the first upload.
+    cluster.flush_and_stop();
+    cluster.run_command(&format!("cluster settings --archive {}", archive.display())).unwrap();
+    std::fs::rename(&archive, &unmounted).and_then(|()| std::fs::create_dir(&archive)).unwrap();
+    cluster.run_command(&format!("cluster start --archive {}", archive.display())).unwrap();
+    let status = cluster.wait_for_outage();
+    assert!(status.list_nodes().all(|node| !node.counters.contains_key("shard_history_evictions")));
+    std::fs::remove_dir(&archive).and_then(|()| std::fs::rename(&unmounted, &archive)).unwrap();
+    cluster.wait_until_archived(1);
+    wait_until_healthy(cluster.cluster.directory());
+
+    // The directory disappears under running replicas, which have more to upload.
+    std::fs::rename(&archive, &unmounted).unwrap();
+    (0..300).for_each(|_| drop(api.post_offer(json!({}))));
+    cluster.wait_for_outage();
+    assert!(!archive.exists());
+    std::fs::rename(&unmounted, &archive).unwrap();
+    cluster.assert_same_answers();
 }
 
 struct MinioProcess(Child);
@@ -195,6 +238,9 @@ fn history_in_minio_gives_the_same_answers() {
     command.envs([("MINIO_ROOT_USER", "test-key"), ("MINIO_ROOT_PASSWORD", "test-secret")]);
     command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]);
     let minio = MinioProcess(command.current_dir(&temporary).stdout(Stdio::null()).spawn().unwrap());
+    let health_url = format!("http://{address}/minio/health/cluster");
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    wait_until(|| agent.get(&health_url).call().is_ok());
     let cluster = ArchivedCluster::start(vec![
         ("AWS_ENDPOINT", format!("http://{address}")),
         ("AWS_ALLOW_HTTP", "true".into()),

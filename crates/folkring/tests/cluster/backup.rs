@@ -136,6 +136,27 @@ fn refuses_other_roles_and_damaged_archives() {
     assert!(list_files(target.path()).is_empty());
 }
 
+#[test]
+fn follower_writes_no_log_while_its_file_system_is_unmounted() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [mount_point, unmounted] = ["mount", "unmounted"].map(|name| temporary.path().join(name));
+    let (location, api) = (format!("{}/backups", mount_point.display()), Api::for_gateway(&cluster, 0));
+    api.post_offer(json!({}));
+    let mut command = build_command(&format!("backup {location} --follow --interval-ms 100 --directory"));
+    let mut archiver =
+        Archiver(command.arg(cluster.directory().path()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(archiver.0.stderr.take().unwrap()));
+    assert!(lines.next().unwrap().unwrap().contains("Wrote a snapshot"));
+
+    std::fs::rename(&mount_point, &unmounted).and_then(|()| std::fs::create_dir(&mount_point)).unwrap();
+    api.clear_loop(&api.post_ring(3, json!({})), 40);
+    let line = lines.next().unwrap().unwrap();
+    assert!(line.contains("is its file system mounted?"), "{line}");
+    std::fs::remove_dir(&mount_point).and_then(|()| std::fs::rename(&unmounted, &mount_point)).unwrap();
+    api.post_offer(json!({}));
+    assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
+}
+
 /// Archives a snapshot and then four loops, each in other log objects. Returns their receipts.
 fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
     let api = Api::for_gateway(cluster, 0);

@@ -17,6 +17,7 @@ use folkring_storage::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::anchor::AnchoredStore;
 use crate::codec::{decode_value, encode_value};
 use crate::map::SlotSet;
 use crate::shard::history::keys::parse_key;
@@ -56,7 +57,7 @@ pub fn format_segment_name(id: u128) -> String {
     format!("history-1/segments/{id:032x}")
 }
 
-fn format_catalog_name(id: CatalogId) -> String {
+pub fn format_catalog_name(id: CatalogId) -> String {
     format!("history-1/catalogs/{:032x}", id.hash)
 }
 
@@ -120,6 +121,11 @@ impl Archive {
     /// Returns the handle for one read, which shares the caches. No other read can evict the progress of its searches.
     pub fn create_handle(&self) -> Self {
         Self { searches: Arc::default(), ..self.clone() }
+    }
+
+    /// Returns a handle that writes through an [`AnchoredStore`].
+    pub fn create_anchored_handle(&self, anchor_name: Option<String>) -> Self {
+        Self { store: Arc::new(AnchoredStore::new(self.store.clone(), anchor_name)), ..self.clone() }
     }
 
     /// Does no I/O. Call it after a failed read, whose cause may be a corrupt block.

@@ -4,14 +4,19 @@
 //! which: each announces whether it is uploading, and two uploads at once only waste space. The history stays on the
 //! local disks until they reach `local_history_bytes`.
 //!
+//! An upload counts only if it is known to be in the archive: either it was written beside an [`anchor`], or a peer on
+//! another machine has read it. The latter is for a shard's first upload, and no unmounted mount point is shared.
+//!
 //! A replica treats only revisions that it can no longer read at as archived. A backup or copy at any readable revision
 //! can therefore refer to the archive without including a later transaction.
 
+mod anchor;
 pub mod catalog;
 pub mod reads;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +24,8 @@ use folkring_book::{Revision, Slot};
 use folkring_storage::Result;
 use serde::{Deserialize, Serialize};
 
-use self::catalog::Archive;
+use self::anchor::check_anchor;
+use self::catalog::{Archive, format_catalog_name};
 use self::upload::{Upload, UploadError};
 use super::ShardMessage;
 use super::disk_space::count_local_replicas;
@@ -35,7 +41,7 @@ use crate::map::REPLICA_COUNT;
 use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 /// In `shard_tick`s: the interval of announcements, and the time for which one holds. The latter also separates the
-/// turns of two replicas to start an upload, and a failed step from its repetition.
+/// turns of two replicas to start an upload, a failed step from its repetition, and two checks of the anchor.
 const ANNOUNCEMENT_TICK_COUNT: u32 = 10;
 const TURN_TICK_COUNT: u32 = 30;
 /// An upload starts at this fraction of the replica's share of `local_history_bytes`, or at this many memtables. It
@@ -46,6 +52,7 @@ const MAX_UPLOAD_MEMTABLE_COUNT: u64 = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ArchiveMessage {
     /// `revision_sum` adds the archived revisions of the owned slots. A peer with a higher sum replies with `Slots`.
+    /// If the sum is 0, so does a peer with an unconfirmed upload.
     Announcement {
         revision_sum: u128,
         is_uploading: bool,
@@ -62,9 +69,17 @@ pub struct PeerSlots {
     slots: Vec<(Slot, ArchivedSlot)>,
 }
 
+impl PeerSlots {
+    fn new(state: &ShardState, slots: Vec<(Slot, ArchivedSlot)>) -> Self {
+        let (horizons, deleted_ids) = (state.metadata.horizons.clone(), state.metadata.deleted_ids.clone());
+        Self { log_index: state.position().index, horizons, deleted_ids, slots }
+    }
+}
+
 pub enum ArchiveOutcome {
     UploadStep(Box<Upload>, std::result::Result<Option<Vec<(Slot, ArchivedSlot)>>, UploadError>),
     CatalogsRead(std::io::Result<Box<PeerSlots>>),
+    AnchorChecked(std::io::Result<()>),
 }
 
 pub struct Archiver {
@@ -76,10 +91,17 @@ pub struct Archiver {
     pacer: Option<StepPacer>,
     upload: Option<Box<Upload>>,
     has_upload_job: bool,
-    peer_slots: Option<Box<PeerSlots>>,
-    is_reading_catalogs: bool,
-    /// Set from a failure until the next success.
+    /// Set from a failed step of an upload until the next success.
     retry_at: Option<Instant>,
+    /// A complete upload without an anchor. This replica records it after a peer has.
+    unconfirmed_upload: Option<Box<PeerSlots>>,
+    /// At most one of each peer, so that an unreadable upload does not displace the other peer's.
+    peer_slots: VecDeque<(NodeId, Box<PeerSlots>)>,
+    is_reading_catalogs: bool,
+    has_unreadable_peer_upload: bool,
+    /// `None` while a job checks the anchor.
+    next_check_at: Option<Instant>,
+    has_failed_check: bool,
 }
 
 /// This replica's share of its machine's `local_history_bytes`.
@@ -97,6 +119,14 @@ fn find_turn(context: &Context, state: &ShardState, node_id: NodeId) -> u32 {
 
 fn list_archived_slots(state: &ShardState) -> impl Iterator<Item = (&Slot, &ArchivedSlot)> {
     state.ledger.coverage.slots.iter().filter(|(slot, _)| state.slots().owned.contains(**slot))
+}
+
+/// Returns the newest catalog that the replica relies on, or else the location's marker.
+fn find_anchor_name(archive: &Archive, state: &ShardState) -> Option<String> {
+    match state.ledger.coverage.slots.values().max_by_key(|archived| archived.revision) {
+        Some(archived) => Some(format_catalog_name(archived.catalog_id)),
+        None => archive.store.get_marker_name().map(str::to_owned),
+    }
 }
 
 fn compute_revision_sum(state: &ShardState) -> u128 {
@@ -129,14 +159,22 @@ impl Archiver {
             pacer: None,
             upload: None,
             has_upload_job: false,
-            peer_slots: None,
-            is_reading_catalogs: false,
             retry_at: None,
+            unconfirmed_upload: None,
+            peer_slots: VecDeque::new(),
+            is_reading_catalogs: false,
+            has_unreadable_peer_upload: false,
+            next_check_at: Some(Instant::default()),
+            has_failed_check: false,
         }
     }
 
     pub fn is_failing(&self) -> bool {
-        self.retry_at.is_some()
+        self.retry_at.is_some() || self.has_unreadable_peer_upload || self.has_failed_check
+    }
+
+    fn is_uploading(&self) -> bool {
+        self.pacer.is_some() && self.retry_at.is_none()
     }
 
     pub fn abandon_upload(&mut self) {
@@ -154,21 +192,16 @@ impl Archiver {
             ArchiveMessage::Announcement { revision_sum, is_uploading } => {
                 let has_precedence =
                     find_turn(context, state, context.node_id) < find_turn(context, state, from);
-                if is_uploading && (self.pacer.is_none() || self.is_failing() || !has_precedence) {
+                if is_uploading && !(self.is_uploading() && has_precedence) {
                     self.abandon_upload();
                 }
-                if revision_sum < compute_revision_sum(state) {
-                    let slots = list_archived_slots(state)
-                        .map(|(&slot, archived)| (slot, archived.clone()))
-                        .collect();
-                    let (log_index, horizons) = (state.position().index, state.metadata.horizons.clone());
-                    let deleted_ids = state.metadata.deleted_ids.clone();
-                    let message = ArchiveMessage::Slots(Box::new(PeerSlots {
-                        log_index,
-                        horizons,
-                        deleted_ids,
-                        slots,
-                    }));
+                let reply = if revision_sum < compute_revision_sum(state) {
+                    let slots = list_archived_slots(state).map(|(&slot, archived)| (slot, archived.clone()));
+                    Some(Box::new(PeerSlots::new(state, slots.collect())))
+                } else {
+                    self.unconfirmed_upload.as_ref().filter(|_| revision_sum == 0).cloned()
+                };
+                if let Some(message) = reply.map(ArchiveMessage::Slots) {
                     context.send_message(from, Message::Shard(ShardMessage::Archive(message)));
                 }
             }
@@ -177,9 +210,8 @@ impl Archiver {
                     state.slots().held.contains(*slot)
                         && archived.revision > state.ledger.coverage.get_archived_revision(*slot)
                 });
-                if !peer.slots.is_empty() {
-                    self.abandon_upload();
-                    self.peer_slots.get_or_insert(peer);
+                if !peer.slots.is_empty() && self.peer_slots.iter().all(|(sender, _)| *sender != from) {
+                    self.peer_slots.push_back((from, peer));
                 }
             }
         }
@@ -191,12 +223,17 @@ impl Archiver {
             self.next_announcement_at = context.now + context.settings.shard_tick() * ANNOUNCEMENT_TICK_COUNT;
             let local_limit = compute_local_limit(context);
             replica.maintenance.local_history_limit = Some(local_limit);
+            let state = &replica.state;
+            self.unconfirmed_upload.take_if(|upload| {
+                compute_revision_sum(state) > 0
+                    || !upload.slots.iter().any(|(slot, _)| state.slots().owned.contains(*slot))
+            });
+            self.begin_anchor_check(context, replica);
             self.read_peer_catalogs(context, replica);
-            self.begin_upload(context, &replica.state, local_limit);
-            let is_uploading = self.pacer.is_some() && !self.is_failing();
+            self.begin_upload(context, state, local_limit);
             let message = ArchiveMessage::Announcement {
-                revision_sum: compute_revision_sum(&replica.state),
-                is_uploading,
+                revision_sum: compute_revision_sum(state),
+                is_uploading: self.is_uploading(),
             };
             for peer in list_peers(context, replica.state.shard_id) {
                 context.send_message(peer, Message::Shard(ShardMessage::Archive(message.clone())));
@@ -205,15 +242,48 @@ impl Archiver {
         self.advance_upload(context, replica)
     }
 
+    /// Detects an outage while no upload is due, and an unconfirmed upload that a mount has covered.
+    fn begin_anchor_check(&mut self, context: &mut Context, replica: &Replica) {
+        if self.next_check_at.is_none_or(|time| context.now < time) {
+            return;
+        }
+        let anchor_name = match &self.unconfirmed_upload {
+            Some(upload) => {
+                upload.slots.first().map(|(_, archived)| format_catalog_name(archived.catalog_id))
+            }
+            None => find_anchor_name(&self.archive, &replica.state),
+        };
+        let Some(anchor_name) = anchor_name else {
+            self.has_failed_check = false;
+            return;
+        };
+        self.next_check_at = None;
+        let store = self.archive.store.clone();
+        replica.run_job(context, DiskLane::ArchiveWrite, move || {
+            let result = check_anchor(&*store, &anchor_name);
+            JobOutcome::History(HistoryOutcome::Archive(ArchiveOutcome::AnchorChecked(result)))
+        });
+    }
+
     /// A replica relies on a peer's upload only if it can read it, which also detects a location that is not shared.
     fn read_peer_catalogs(&mut self, context: &mut Context, replica: &Replica) {
         let state = &replica.state;
-        let is_ready = |peer: &mut Box<PeerSlots>| {
-            !self.is_reading_catalogs
-                && peer.log_index <= state.position().index
+        if self.is_reading_catalogs {
+            return;
+        }
+        // A peer repeats its upload after each announcement, until this replica has one that reaches as far.
+        self.has_unreadable_peer_upload &= !self.peer_slots.is_empty();
+        let is_ready = |(_, peer): &mut (NodeId, Box<PeerSlots>)| {
+            peer.log_index <= state.position().index
                 && peer.slots.iter().all(|(_, archived)| archived.revision <= state.offers.oldest_revision())
         };
-        let Some(peer) = self.peer_slots.take_if(is_ready) else { return };
+        let Some((_, peer)) = self.peer_slots.pop_front_if(is_ready) else {
+            if !self.peer_slots.is_empty() {
+                // This replica is behind the peer's upload, so its own would add nothing.
+                self.abandon_upload();
+            }
+            return;
+        };
         self.is_reading_catalogs = true;
         let archive = self.archive.clone();
         replica.run_job(context, DiskLane::ArchiveWrite, move || {
@@ -231,6 +301,7 @@ impl Archiver {
             .min(MAX_UPLOAD_MEMTABLE_COUNT * context.settings.shard_memtable_bytes as u64);
         if self.pacer.is_some()
             || self.has_upload_job
+            || self.unconfirmed_upload.is_some()
             || !state.slots().has_owned_slots()
             || state.slots().owned.iter().next().is_none()
             || estimate_unarchived_bytes(state, last_revision) <= threshold
@@ -247,8 +318,7 @@ impl Archiver {
                 context.wall_clock,
                 state.position(),
             ));
-            let upload =
-                Upload::new(self.archive.clone(), state, last_revision, xxhash_rust::xxh3::xxh3_128(&seed));
+            let upload = Upload::new(&self.archive, state, last_revision, xxhash_rust::xxh3::xxh3_128(&seed));
             (self.upload, self.pacer) = (Some(Box::new(upload)), Some(StepPacer::new(state, false)));
         }
     }
@@ -276,9 +346,10 @@ impl Archiver {
         Ok(())
     }
 
-    fn record_failure(&mut self, context: &mut Context, error: &std::io::Error) {
+    /// Call it before the failure makes [`Self::is_failing`] true.
+    fn report_failure(&self, context: &mut Context, error: &std::io::Error) {
         context.count_event("shard_archive_failures");
-        if self.retry_at.replace(context.now + compute_turn_duration(context)).is_none() {
+        if !self.is_failing() {
             tracing::warn!(%error, "the history archive failed; history stays on the local disk until it works again");
         }
     }
@@ -291,15 +362,20 @@ impl Archiver {
         outcome: ArchiveOutcome,
     ) -> Result<()> {
         let PeerSlots { slots, horizons, deleted_ids, .. } = match outcome {
-            ArchiveOutcome::CatalogsRead(result) => {
-                self.is_reading_catalogs = false;
-                match result {
-                    Ok(peer) => *peer,
-                    Err(error) => {
-                        self.record_failure(context, &error);
-                        return Ok(());
-                    }
+            ArchiveOutcome::AnchorChecked(result) => {
+                if let Err(error) = &result {
+                    self.report_failure(context, error);
+                    self.unconfirmed_upload.take_if(|_| error.kind() == ErrorKind::NotFound);
                 }
+                self.has_failed_check = result.is_err();
+                self.next_check_at = Some(context.now + compute_turn_duration(context));
+                return Ok(());
+            }
+            ArchiveOutcome::CatalogsRead(result) => {
+                let peer = result.inspect_err(|error| self.report_failure(context, error)).ok();
+                (self.is_reading_catalogs, self.has_unreadable_peer_upload) = (false, peer.is_none());
+                let Some(peer) = peer else { return Ok(()) };
+                *peer
             }
             ArchiveOutcome::UploadStep(upload, result) => {
                 self.has_upload_job = false;
@@ -307,6 +383,13 @@ impl Archiver {
                     Ok(Some(slots)) => {
                         context.count_event("shard_archive_uploads");
                         context.add_to_counter("shard_archive_uploaded_bytes", upload.count_uploaded_bytes());
+                        if !upload.has_anchor {
+                            self.unconfirmed_upload =
+                                state.map(|state| Box::new(PeerSlots::new(state, slots)));
+                            self.retry_at = None;
+                            self.abandon_upload();
+                            return Ok(());
+                        }
                         PeerSlots { slots, ..PeerSlots::default() }
                     }
                     Err(UploadError::Local(error)) => {
@@ -314,10 +397,14 @@ impl Archiver {
                         return state.map_or(Ok(()), |_| Err(error));
                     }
                     result => {
-                        match result {
-                            Err(UploadError::Archive(error)) => self.record_failure(context, &error),
-                            _ => self.retry_at = None,
+                        if let Err(UploadError::Archive(error)) = &result {
+                            self.report_failure(context, error);
+                            if !upload.has_anchor && error.kind() == ErrorKind::NotFound {
+                                // Its first object may be beneath a mount point, and never be readable again.
+                                self.abandon_upload();
+                            }
                         }
+                        self.retry_at = result.is_err().then(|| context.now + compute_turn_duration(context));
                         self.upload = self.pacer.is_some().then_some(upload);
                         return Ok(());
                     }

@@ -2,7 +2,7 @@
 //!
 //! The upload is a pass over all history that is not yet archived, and writes a segment for each window. It writes the
 //! catalog only after the pass has reproduced the ledger's hashes, so the archive never refers to wrong or incomplete
-//! history. Each object is read back after it is written.
+//! history. Each object is written beside an [anchor](super::anchor), and read back.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,6 +12,7 @@ use folkring_book::{Revision, Slot};
 use folkring_storage::{ObjectFile, RunExtent, RunWriter, StorageError, TimeRanges};
 
 use super::catalog::{Archive, CatalogEntry, CatalogId, Object, format_segment_name};
+use super::find_anchor_name;
 use crate::map::SlotSet;
 use crate::shard::history::ledger::{ArchivedSlot, SlotHashes};
 use crate::shard::history::pass::{HistoryPass, PassStatus};
@@ -35,7 +36,9 @@ struct Segment {
 
 #[derive(Debug)]
 pub struct Upload {
-    archive: Arc<Archive>,
+    archive: Archive,
+    /// Without an anchor from before the upload, its objects may be in another directory than the archive.
+    pub has_anchor: bool,
     pass: HistoryPass,
     is_pass_verified: bool,
     last_revision: Revision,
@@ -51,7 +54,7 @@ pub struct Upload {
 
 impl Upload {
     /// `segment_id` must be random. Later segments get the following ids.
-    pub fn new(archive: Arc<Archive>, state: &ShardState, last_revision: Revision, segment_id: u128) -> Self {
+    pub fn new(archive: &Archive, state: &ShardState, last_revision: Revision, segment_id: u128) -> Self {
         let (slots, coverage) = (&state.slots().owned, &state.ledger.coverage);
         let pass = HistoryPass::new(state, slots.clone(), coverage.find_common_revision(slots).next());
         let (mut previous_catalogs, mut id_times_s) = (BTreeMap::<_, SlotSet>::new(), TimeRanges::default());
@@ -59,8 +62,10 @@ impl Upload {
             previous_catalogs.entry(archived.catalog_id).or_default().insert(slot);
             id_times_s.merge(&archived.id_times_s);
         }
+        let anchor_name = find_anchor_name(archive, state);
         Self {
-            archive,
+            has_anchor: anchor_name.is_some(),
+            archive: archive.create_anchored_handle(anchor_name),
             hashes: pass.hashes.clone(),
             pass,
             is_pass_verified: false,

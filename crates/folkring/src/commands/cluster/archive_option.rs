@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use folkring_backup::HistoryArchive;
+use folkring_host::bundle::ClusterConfig;
 
 #[derive(clap::Args)]
 pub struct ArchiveOption {
@@ -14,6 +15,12 @@ impl ArchiveOption {
     /// Returns the location as the bundle stores it. With `is_local`, the nodes run on this host, so the location is also
     /// created and tested.
     pub fn resolve_location(&self, is_local: bool) -> Result<Option<String>> {
+        self.resolve_location_for(&ClusterConfig::default(), is_local)
+    }
+
+    /// Like [`Self::resolve_location`] for a cluster that has `config`. If that names an archive, nothing is created,
+    /// because the location may be an unmounted mount point.
+    pub fn resolve_location_for(&self, config: &ClusterConfig, is_local: bool) -> Result<Option<String>> {
         let Some(mut location) = self.archive.clone() else { return Ok(None) };
         if is_local && !location.is_empty() && !location.contains("://") {
             location = std::path::absolute(&location)?.display().to_string();
@@ -24,7 +31,7 @@ impl ArchiveOption {
             has_bucket || location.starts_with('/'),
             "--archive {location:?} is neither an absolute path nor s3://BUCKET/PREFIX"
         );
-        if is_local {
+        if is_local && config.archive.is_none() {
             HistoryArchive::prepare_location(&location)?;
         }
         Ok(Some(location))

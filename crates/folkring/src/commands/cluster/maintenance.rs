@@ -107,7 +107,7 @@ fn update_settings(
     let map = directory.read_map()?;
     let _lock = directory.acquire_lock()?;
     let mut config = directory.read_config()?;
-    let archive = archive.resolve_location(map.is_local)?;
+    let archive = archive.resolve_location_for(&config, map.is_local)?;
     let has_changes = !assignments.is_empty() || archive.is_some();
     if has_changes {
         config.assign_archive(archive)?;

@@ -44,11 +44,13 @@ pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
             );
         }
     }
+    let bundle = directory.get_bundle();
+    let config = if bundle.exists() { bundle.read_config()? } else { Default::default() };
     let options = LocalClusterOptions {
         machine_count: arguments.machine_count.unwrap_or(DEFAULT_MACHINE_COUNT),
         shard_count: arguments.shard_count.unwrap_or(DEFAULT_SHARD_COUNT),
         settings: arguments.settings,
-        archive: arguments.archive.resolve_location(true)?,
+        archive: arguments.archive.resolve_location_for(&config, true)?,
         fault_injection: arguments.fault_injection,
         ..LocalClusterOptions::default()
     };
