@@ -23,7 +23,8 @@ use super::{Store, StoreError};
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_S: u64 = 64 << 10;
 const MAX_LISTING_BYTES: u64 = 16 << 20;
-/// After a timeout, requests fail at once for this long. Each queued read would otherwise wait for its own timeout.
+/// From a timeout until any response arrives, requests fail at once for this long, and then wait only this long. A client
+/// would otherwise get its own timeout instead of the reason.
 const FAILURE_DURATION: Duration = Duration::from_secs(1);
 const PROBE_NAME: &str = "history-1/probe";
 
@@ -38,7 +39,7 @@ pub struct HistoryArchive {
     location: String,
     has_probe: bool,
     bucket: Arc<OnceLock<Store>>,
-    last_timeout_at: Mutex<Option<Instant>>,
+    last_timeout_at: Arc<Mutex<Option<Instant>>>,
 }
 
 fn open_store(location: &str, bucket: &OnceLock<Store>) -> Result<Store> {
@@ -70,7 +71,7 @@ impl HistoryArchive {
             location: location.to_owned(),
             has_probe: false,
             bucket: Arc::default(),
-            last_timeout_at: Mutex::default(),
+            last_timeout_at: Arc::default(),
         }
     }
 
@@ -91,21 +92,29 @@ impl HistoryArchive {
         let get_last_timeout = || self.last_timeout_at.lock().expect("no request has panicked");
         let build_timeout_error =
             || io::Error::new(io::ErrorKind::TimedOut, format!("{} does not respond", self.location));
-        if get_last_timeout().is_some_and(|time| time.elapsed() < FAILURE_DURATION) {
-            return Err(build_timeout_error());
-        }
+        let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S);
+        let wait_duration = match *get_last_timeout() {
+            Some(time) if time.elapsed() < FAILURE_DURATION => return Err(build_timeout_error()),
+            Some(_) => FAILURE_DURATION,
+            None => timeout,
+        };
         let ((sender, receiver), location, bucket) =
             (mpsc::channel(), self.location.clone(), self.bucket.clone());
         let request = async move { send_request(open_store(&location, &bucket)?).await };
         let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
-        let task = runtime.spawn(async move { drop(sender.send(request.await)) });
-        let Ok(result) =
-            receiver.recv_timeout(BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S))
-        else {
-            task.abort();
-            *get_last_timeout() = Some(Instant::now());
-            return Err(build_timeout_error());
-        };
+        let last_timeout_at = self.last_timeout_at.clone();
+        runtime.spawn(async move {
+            if let Ok(result) = tokio::time::timeout(timeout + FAILURE_DURATION, request).await {
+                let mut last_timeout_at = last_timeout_at.lock().expect("no request has panicked");
+                *last_timeout_at = None;
+                drop(sender.send(result));
+            }
+        });
+        let result = receiver.recv_timeout(wait_duration).or_else(|_| {
+            let mut last_timeout_at = get_last_timeout();
+            receiver.try_recv().inspect_err(|_| *last_timeout_at = Some(Instant::now()))
+        });
+        let Ok(result) = result else { return Err(build_timeout_error()) };
         result.map_err(|error| {
             let is_not_found = error.downcast_ref().is_some_and(StoreError::is_not_found);
             let kind = if is_not_found { io::ErrorKind::NotFound } else { io::ErrorKind::Other };

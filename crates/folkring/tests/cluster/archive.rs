@@ -119,9 +119,16 @@ impl ArchivedCluster {
         });
     }
 
-    /// Once the cluster is healthy, the first attempt of each request must succeed.
+    fn wait_for_archive(&self) {
+        wait_for_status(self.cluster.directory(), |status| {
+            status.is_healthy()
+                && status.list_nodes().all(|node| node.counters.get("shard_archive_failing") != Some(&1))
+        });
+    }
+
+    /// Once the status reports no outage, the first attempt of each request must succeed.
     fn assert_same_answers(&self) {
-        wait_until_healthy(self.cluster.directory());
+        self.wait_for_archive();
         let api = Api::for_gateway(&self.cluster, 0);
         for (path, body, expected) in &self.writes {
             assert_eq!(&api.post(path, body).expect_success(), expected);
@@ -204,7 +211,7 @@ fn nothing_is_written_beneath_the_mount_point_of_an_unmounted_archive() {
     assert!(status.list_nodes().all(|node| !node.counters.contains_key("shard_history_evictions")));
     std::fs::remove_dir(&archive).and_then(|()| std::fs::rename(&unmounted, &archive)).unwrap();
     cluster.wait_until_archived(1);
-    wait_until_healthy(cluster.cluster.directory());
+    cluster.wait_for_archive();
 
     // The directory disappears under running replicas, which have more to upload.
     std::fs::rename(&archive, &unmounted).unwrap();
