@@ -1,6 +1,6 @@
 //! The committed log, reconstructed from the batches that nodes send to each other.
 //!
-//! Every transaction reaches at least one shard, so this copy is complete even when every client's
+//! Every transaction that survives reaches at least one shard, so this copy is complete even when every client's
 //! subscription has expired. It is the checker's reference feed and the workload's view of the book.
 
 mod cache;
@@ -38,6 +38,8 @@ pub struct CommittedLog {
     pub offers: BTreeMap<OfferId, Vec<Offer>>,
     /// Transactions after a gap.
     pending: BTreeMap<Revision, LoggedTransaction>,
+    /// The changes of the transactions after `last_revision` that a projection has shown.
+    projected_changes: BTreeMap<Revision, Vec<OfferChange>>,
     positions: BTreeMap<u64, Position>,
     /// By log index: the slices that machine logs received before their commit.
     uncommitted: BTreeMap<u64, Vec<CommittedBatch>>,
@@ -45,6 +47,14 @@ pub struct CommittedLog {
     predecessors: BTreeMap<u64, Position>,
     last_revision: Revision,
     generations: Generations,
+}
+
+fn get_committed_batches(message: &Message) -> &[CommittedBatch] {
+    match message {
+        Message::FromPublisher(PublisherMessage::Batches { batches, .. })
+        | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => batches,
+        _ => &[],
+    }
 }
 
 impl CommittedLog {
@@ -75,16 +85,27 @@ impl CommittedLog {
     }
 
     pub(crate) fn observe_message(&mut self, now: Microseconds, message: &Message) {
-        if let Message::FromPublisher(PublisherMessage::Batches { batches, .. })
-        | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } = message
-        {
-            batches.iter().for_each(|batch| self.observe_batch(now, batch));
-        } else if let Message::FromPublisher(PublisherMessage::Tail { batches, .. }) = message {
+        get_committed_batches(message).iter().for_each(|batch| self.observe_batch(now, batch));
+        if let Message::FromPublisher(PublisherMessage::Tail { batches, .. }) = message {
             for batch in batches {
                 self.predecessors.insert(batch.position.hash, batch.previous);
                 self.uncommitted.entry(batch.position.index).or_default().push(batch.clone());
             }
         }
+    }
+
+    /// If the sequencers lose their logs, a projection can be the only evidence of a committed entry.
+    pub(crate) fn observe_projection(&mut self, message: &Message) {
+        for batch in get_committed_batches(message) {
+            self.record_position(batch.position);
+            if batch.position.revision > self.last_revision {
+                for transaction in batch.decode_transactions() {
+                    let list_changes = || transaction.list_offer_changes().collect();
+                    self.projected_changes.entry(transaction.revision).or_insert_with(list_changes);
+                }
+            }
+        }
+        self.projected_changes = self.projected_changes.split_off(&self.last_revision.next());
     }
 
     /// Call it after each poll of `sequencer`.
@@ -105,9 +126,13 @@ impl CommittedLog {
         position.revision
     }
 
+    fn record_position(&mut self, position: Position) {
+        let recorded = self.positions.entry(position.index).or_insert(position);
+        assert_eq!(*recorded, position, "two committed batches have the same index");
+    }
+
     fn observe_batch(&mut self, now: Microseconds, batch: &CommittedBatch) {
-        let position = self.positions.entry(batch.position.index).or_insert(batch.position);
-        assert_eq!(*position, batch.position, "two committed batches have the same index");
+        self.record_position(batch.position);
         self.generations.observe_batch(batch);
         let last_revision = self.get_last_revision();
         if batch.position.revision <= last_revision {

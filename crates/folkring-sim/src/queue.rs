@@ -29,6 +29,21 @@ impl<T> EventQueue<T> {
         self.heap.push(Reverse((time, self.insertion_count, index)));
     }
 
+    /// Moves each event after `deadline` that satisfies `predicate` to that time. They keep their order.
+    pub fn advance_events(&mut self, deadline: Microseconds, predicate: impl Fn(&T) -> bool) {
+        for Reverse((time, insertion_count, index)) in
+            std::mem::take(&mut self.heap).into_sorted_vec().into_iter().rev()
+        {
+            let key = if time > deadline && self.events[index].as_ref().is_some_and(&predicate) {
+                self.insertion_count += 1;
+                (deadline, self.insertion_count, index)
+            } else {
+                (time, insertion_count, index)
+            };
+            self.heap.push(Reverse(key));
+        }
+    }
+
     pub fn get_next_time(&self) -> Microseconds {
         self.heap.peek().map_or(Microseconds::MAX, |Reverse((time, ..))| *time)
     }

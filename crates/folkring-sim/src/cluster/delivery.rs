@@ -8,13 +8,23 @@ use folkring_protocol::{
 };
 use rand::RngExt;
 
-use super::{Cluster, Envelope, Input, PROBE_NODE_ID, generate_long_delay};
-use crate::MILLISECOND;
+use super::{Cluster, Envelope, Event, Input, PROBE_NODE_ID, generate_long_delay};
+use crate::{MILLISECOND, Microseconds, SECOND};
+
+/// Longer than the delay of a reordered message, and than the backlog of a connection.
+const MAX_DELAY_AFTER_FAULTS: Microseconds = 5 * SECOND;
 
 impl Cluster {
     /// Removes the filter and delivers the messages that it held.
     pub fn release_held_messages(&mut self) {
         self.network.take_held_messages().into_iter().for_each(|envelope| self.deliver_message(envelope));
+    }
+
+    /// An arrival time is fixed when the message is sent, so a bandwidth limit would otherwise outlast its own end.
+    pub(super) fn finish_transmissions(&mut self) {
+        let deadline = self.now + MAX_DELAY_AFTER_FAULTS;
+        self.queue.advance_events(deadline, |event| matches!(event.event, Event::Input(Input::Message(..))));
+        self.network.limit_arrival_times(deadline);
     }
 
     /// Delivers a message at once, regardless of network faults.
@@ -38,7 +48,9 @@ impl Cluster {
                 matches!(host.role, Role::Relay(_)) && Projection::from_role(host.role) != Projection::Whole
             })
         };
-        if !relays_projection(envelope.from) && !relays_projection(envelope.to) {
+        if relays_projection(envelope.from) || relays_projection(envelope.to) {
+            self.log.observe_projection(&envelope.message);
+        } else {
             self.log.observe_message(self.now, &envelope.message);
         }
         let expander = self.network.report_expanders.entry(envelope.to).or_default();

@@ -218,6 +218,13 @@ impl Network {
         Some(end_time)
     }
 
+    /// No connection is busy after `deadline`.
+    pub(super) fn limit_arrival_times(&mut self, deadline: Microseconds) {
+        let connection_times =
+            self.connection_times.values_mut().flat_map(|(open, last_use)| [open, last_use]);
+        self.last_arrivals.values_mut().chain(connection_times).for_each(|time| *time = deadline.min(*time));
+    }
+
     /// Returns the directed pairs of nodes that have exchanged a message.
     pub(crate) fn list_connections(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.last_arrivals.keys().map(|&(from, to, _)| (from, to))

@@ -70,6 +70,7 @@ impl Cluster {
     pub fn clear_faults(&mut self) {
         trace!(self, "fault: all cleared");
         self.network.clear_faults();
+        self.finish_transmissions();
         *self.archive.is_unreachable.lock() = false;
         self.release_held_messages();
         self.clock_offsets_ms.clear();

@@ -50,10 +50,14 @@ impl CommittedLog {
     /// Continues in the next generation, if there is one. Every shard must be current.
     pub(crate) fn follow_generation(&mut self, now: Microseconds) {
         let Some((start_revision, map)) = self.generations.start.take() else { return };
-        let revisions = self.positions.values().map(|position| position.revision);
-        let last_revision = revisions.filter(|&revision| revision < start_revision).max().unwrap_or_default();
+        // A generation between the two has reached no shard.
+        let end_index = LogGeneration(self.generations.current.0 + 1).first_index();
+        let revisions = self.positions.range(..end_index).map(|(_, position)| position.revision);
+        let last_revision = revisions.max().unwrap_or_default();
         for revision in (self.last_revision.0 + 1..=last_revision.0).map(Revision) {
-            self.pending.entry(revision).or_insert(LoggedTransaction { revision, ..Default::default() });
+            let changes = self.projected_changes.remove(&revision).unwrap_or_default();
+            let unsent = LoggedTransaction { revision, changes, ..Default::default() };
+            self.pending.entry(revision).or_insert(unsent);
         }
         self.apply_pending(now);
         let generations = &mut self.generations;

@@ -39,7 +39,12 @@ pub(super) fn renumber_event(log: &CommittedLog, event: &mut Event) {
         }
         Event::Feed(FeedEvent::Subscribe { after_revision, .. }) => revisions.push(after_revision),
         Event::Feed(FeedEvent::Transaction(transaction)) => {
-            if log.dropped_revisions().contains(&Revision(transaction.revision)) {
+            let revision = Revision(transaction.revision);
+            assert!(
+                log.find_transaction(revision).is_some(),
+                "a feed has revision {revision}, which the log lacks"
+            );
+            if log.dropped_revisions().contains(&revision) {
                 transaction.offers.clear();
             }
             revisions.push(&mut transaction.revision);

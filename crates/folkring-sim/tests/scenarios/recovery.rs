@@ -1,5 +1,8 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
+mod rebuilds;
+mod simulator;
+
 use folkring_book::{Operation, WriteResult};
 use folkring_protocol::{NodeId, Role};
 use folkring_sim::{CrashKind, MILLISECOND, Microseconds, SECOND, SimulationConfig, Workload};
