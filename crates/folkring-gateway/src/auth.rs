@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, header};
 use folkring_api::Timestamp;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{MemberId, Subject};
-use folkring_host::token::{Claims, Role, Verifier, get_unix_time_ms};
+use folkring_host::token::{Claims, Role, Verifier};
 use folkring_protocol::map::{Authorization, TokenIdentity, compute_fingerprint};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use crate::core_link::CoreView;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::{Fleet, FleetRegistry};
+use crate::token_clock::TokenClock;
 
 const MAX_CACHED_TOKEN_COUNT: usize = 16_384;
 const MAX_TOKEN_BYTES: usize = 2048;
@@ -37,6 +38,7 @@ pub struct Caller {
 
 pub struct Authenticator {
     verifier: Verifier,
+    pub clock: TokenClock,
     view: watch::Receiver<CoreView>,
     fleets: Arc<FleetRegistry>,
     callers: RwLock<FxHashMap<Box<[u8]>, Arc<Caller>>>,
@@ -44,7 +46,7 @@ pub struct Authenticator {
 
 impl Authenticator {
     pub fn new(verifier: Verifier, view: watch::Receiver<CoreView>, fleets: Arc<FleetRegistry>) -> Self {
-        Self { verifier, view, fleets, callers: RwLock::default() }
+        Self { verifier, clock: TokenClock::default(), view, fleets, callers: RwLock::default() }
     }
 
     pub fn authenticate_request(&self, headers: &HeaderMap) -> ApiResult<Arc<Caller>> {
@@ -88,7 +90,7 @@ impl Authenticator {
             revocation_version,
             ..
         } = caller.claims;
-        if get_unix_time_ms() >= expires_at {
+        if self.clock.read_time() >= expires_at {
             return Err(create_token_error(format_args!("token_id {token_id} has expired")));
         }
         let map = &self.view.borrow().map;

@@ -27,6 +27,8 @@ use crate::error::{ApiError, ApiResult};
 pub const STEP_BYTES: usize = 128 << 10;
 /// The same for the records that are converted to the schema's types, counting each leg and each want.
 const STEP_ROW_COUNT: usize = 2048;
+/// The approximate memory of such a row before and after its conversion.
+const ROW_BYTES: usize = 64;
 /// To encrypt and send a byte, and for most bytes to receive it first. The budget corrects an error by the load.
 const CPU_TIME_PER_BYTE: Duration = Duration::from_nanos(5);
 const MAX_THREAD_COUNT: usize = 16;
@@ -204,9 +206,13 @@ impl Service {
         count_rows: fn(&Record) -> usize,
         convert: impl Fn(Record) -> Converted + Send + 'static,
     ) -> ApiResult<Vec<Converted>> {
-        if records.iter().map(count_rows).sum::<usize>() <= STEP_ROW_COUNT {
+        let total_row_count = records.iter().map(count_rows).sum::<usize>();
+        if total_row_count <= STEP_ROW_COUNT {
             return Ok(records.into_iter().map(convert).collect());
         }
+        let mut reservation =
+            crate::response_limit::ResponseReservation::new(Arc::default(), self.response_byte_count.clone());
+        reservation.reserve_bytes(size_of_val(&*records) + total_row_count * ROW_BYTES)?;
         let convert_all = move |pacer: &mut ThreadPacer| {
             let mut row_count = 0;
             let convert_record = |record| {

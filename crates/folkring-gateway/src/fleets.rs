@@ -41,6 +41,7 @@ pub struct Fleet {
     feed_positions: Mutex<Vec<std::sync::Weak<AtomicU64>>>,
     buffered_byte_count: AtomicUsize,
     pub(super) unread_byte_count: AtomicUsize,
+    pub(super) response_byte_count: AtomicUsize,
     stream_permits: Arc<Semaphore>,
 }
 
@@ -54,6 +55,7 @@ impl Default for Fleet {
             feed_positions: Mutex::default(),
             buffered_byte_count: AtomicUsize::new(0),
             unread_byte_count: AtomicUsize::new(0),
+            response_byte_count: AtomicUsize::new(0),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT_PER_SUBJECT)),
         }
     }

@@ -92,7 +92,9 @@ impl Router {
             _ => return Box::pin(self.call_read_method(method, caller, &request)).await,
         };
         let (result, stage_times) = self.service.submit_write(&caller, operation).await?;
-        Ok(add_timing_header(create_unary_response(&result), &stage_times))
+        let reservation = self.service.create_reservation(&caller);
+        let response = reservation.attach_to_response(create_unary_response(&result), result.encoded_len());
+        Ok(add_timing_header(response, &stage_times))
     }
 
     async fn call_read_method(
@@ -105,8 +107,8 @@ impl Router {
         macro_rules! call_unary {
             ($method:ident) => {{
                 let read = service.$method(&caller, Message::decode(request)?);
-                create_read_response(&service, service.authenticator.authorize_result(&caller, read).await?)
-                    .await?
+                let message = service.authenticator.authorize_result(&caller, read).await?;
+                create_read_response(&service, &caller, message).await?
             }};
         }
         // A command may revoke its own caller.
@@ -147,11 +149,18 @@ fn create_unary_response(message: &impl Message) -> Response {
     create_response(stream::iter([Ok(encode_message(message))]))
 }
 
-async fn create_read_response(service: &Service, message: impl Message + 'static) -> ApiResult<Response> {
-    if message.encoded_len() <= STEP_BYTES {
-        return Ok(create_unary_response(&message));
-    }
-    service.run_background_job(None, move |_| create_unary_response(&message)).await
+async fn create_read_response(
+    service: &Service,
+    caller: &Caller,
+    message: impl Message + 'static,
+) -> ApiResult<Response> {
+    let (mut reservation, byte_count) = (service.create_reservation(caller), message.encoded_len());
+    reservation.reserve_bytes(byte_count)?;
+    let response = match byte_count {
+        ..=STEP_BYTES => create_unary_response(&message),
+        _ => service.run_background_job(None, move |_| create_unary_response(&message)).await?,
+    };
+    Ok(reservation.attach_to_response(response, byte_count))
 }
 
 async fn report_health(reporter: HealthReporter, mut view: tokio::sync::watch::Receiver<CoreView>) {

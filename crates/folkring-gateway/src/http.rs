@@ -21,6 +21,7 @@ use crate::feed::{FeedFormat, encode_error_event};
 use crate::fleets::BufferReservation;
 use crate::json::{
     check_required_ids, create_json_response, create_read_response, decode_body, decode_query, read_body,
+    track_body,
 };
 use crate::scrape::ScrapeScope;
 use crate::timing::add_timing_header;
@@ -40,7 +41,7 @@ macro_rules! get_route {
                 apply_path_id(&uri, stringify!($id_field), &mut request.$id_field)?;
             )?
             let response = service.authenticator.authorize_result(&caller, service.$method(&caller, request));
-            create_read_response(&service, None, response.await?).await
+            create_read_response(&service, &caller, None, response.await?).await
         })
     };
 }
@@ -151,12 +152,19 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
         }
         check_required_ids(&operation, &body)?;
         let (result, stage_times) = service.submit_write(&caller, operation).await?;
-        ApiResult::Ok(add_timing_header(create_write_response(result), &stage_times))
+        let response = track_body(service.create_reservation(&caller), create_write_response(result));
+        ApiResult::Ok(add_timing_header(response, &stage_times))
     })
 }
 
 fn create_write_response(result: v1::WriteResult) -> Response {
     create_json_response(get_http_status(result.outcome(), result.reason()), &result)
+}
+
+/// Refuses the complete `response` of a read if the caller has too many unread ones.
+fn limit_response(service: &Service, caller: &Caller, response: Response) -> ApiResult<Response> {
+    caller.fleet.check_unread_responses()?;
+    Ok(track_body(service.create_reservation(caller), response))
 }
 
 /// Returns the rest of a path after `/v1/COLLECTION/`.
@@ -184,7 +192,7 @@ async fn look_up_offers(service: SharedService, request: Request) -> ApiResult<R
     let (caller, _, body) = read_request(request).await?;
     let response =
         service.authenticator.authorize_result(&caller, service.get_offers(&caller, decode_body(&body)?));
-    create_read_response(&service, None, response.await?).await
+    create_read_response(&service, &caller, None, response.await?).await
 }
 
 async fn get_snapshot(
@@ -195,7 +203,7 @@ async fn get_snapshot(
     let caller = caller?;
     let read = service.get_snapshot(&caller, decode_query(&uri)?);
     let page = service.authenticator.authorize_result(&caller, read).await?;
-    create_read_response(&service, Some(Revision(page.revision)), page).await
+    create_read_response(&service, &caller, Some(Revision(page.revision)), page).await
 }
 
 async fn get_proposal(
@@ -209,7 +217,8 @@ async fn get_proposal(
         .decode_utf8()
         .map_err(|_| ApiError::invalid_argument(format!("proposal_id {encoded_id:?} is not UTF-8")))?;
     let request = v1::GetProposalRequest { proposal_id: proposal_id.into_owned(), ..decode_query(&uri)? };
-    service.get_proposal(&caller, request).await.map(create_write_response)
+    let result = service.get_proposal(&caller, request).await?;
+    limit_response(&service, &caller, create_write_response(result))
 }
 
 async fn stream_changes(
@@ -249,14 +258,18 @@ async fn get_gateway_metrics(
     service: SharedService,
     Extension(caller): Authentication,
 ) -> ApiResult<Response> {
-    Ok((METRICS_HEADERS, service.encode_gateway_metrics(&*caller?).await?).into_response())
+    let caller = caller?;
+    let text = service.encode_gateway_metrics(&caller).await?;
+    limit_response(&service, &caller, (METRICS_HEADERS, text).into_response())
 }
 
 async fn get_cluster_metrics(
     service: SharedService,
     Extension(caller): Authentication,
 ) -> ApiResult<Response> {
-    Ok((METRICS_HEADERS, service.encode_cluster_metrics(&*caller?).await?).into_response())
+    let caller = caller?;
+    let text = service.encode_cluster_metrics(&caller).await?;
+    limit_response(&service, &caller, (METRICS_HEADERS, text).into_response())
 }
 
 fn create_discovery_route(scope: ScrapeScope) -> MethodRouter<Arc<Service>> {

@@ -6,22 +6,25 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::Response;
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Reason};
 use folkring_book::Revision;
 use http_body_util::BodyExt;
+use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_path_to_error::{Path, Segment};
 
 use crate::Service;
+use crate::auth::Caller;
 use crate::background::PacedBuffer;
 use crate::error::{ApiError, ApiResult, truncate_text};
 use crate::fleets::BufferReservation;
+use crate::response_limit::ResponseReservation;
 
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 /// Closing a socket with unread input resets the connection, and the client never sees the error. So an unused
@@ -29,6 +32,8 @@ pub const MAX_BODY_BYTES: usize = 1 << 20;
 const MAX_DISCARDED_BYTES: usize = 128 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUOTED_VALUE_BYTES: usize = 80;
+/// An estimate, for a response that is not yet serialized.
+const JSON_BYTES_PER_PROTOBUF_BYTE: usize = 6;
 
 pub fn create_json_response(status: StatusCode, value: &impl Serialize) -> Response {
     let mut encoded = Vec::with_capacity(1024);
@@ -39,19 +44,28 @@ pub fn create_json_response(status: StatusCode, value: &impl Serialize) -> Respo
 /// Like [`create_json_response`], for a `value` that can be large. `revision` is that of a listing which expires with it.
 pub async fn create_read_response(
     service: &Service,
+    caller: &Caller,
     revision: Option<Revision>,
-    value: impl Serialize + Send + 'static,
+    value: impl Message + Serialize + 'static,
 ) -> ApiResult<Response> {
-    let mut buffer = PacedBuffer::new(None);
+    let (mut buffer, mut reservation) = (PacedBuffer::new(None), service.create_reservation(caller));
     if serde_json::to_writer(&mut buffer, &value).is_ok() {
-        return Ok(wrap_json_body(StatusCode::OK, buffer.bytes));
+        reservation.reserve_bytes(buffer.bytes.len())?;
+        return Ok(track_body(reservation, wrap_json_body(StatusCode::OK, buffer.bytes)));
     }
+    reservation.reserve_bytes(value.encoded_len() * JSON_BYTES_PER_PROTOBUF_BYTE)?;
     let encoded = service.run_background_job(revision, move |pacer| {
         let mut buffer = PacedBuffer::new(Some(pacer));
         serde_json::to_writer(&mut buffer, &value).expect("responses hold only valid enum values and times");
         buffer.bytes
     });
-    Ok(wrap_json_body(StatusCode::OK, encoded.await?))
+    Ok(track_body(reservation, wrap_json_body(StatusCode::OK, encoded.await?)))
+}
+
+/// Reserves the size of `response`, which must not be a stream, until it is sent.
+pub fn track_body(reservation: ResponseReservation, response: Response) -> Response {
+    let byte_count = response.body().size_hint().lower() as usize;
+    reservation.attach_to_response(response, byte_count)
 }
 
 fn wrap_json_body(status: StatusCode, encoded: Vec<u8>) -> Response {

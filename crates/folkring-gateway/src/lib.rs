@@ -31,16 +31,19 @@ mod openapi;
 mod page_token;
 mod parse_errors;
 mod reads;
+mod response_limit;
 mod result_queue;
 mod scrape;
 mod snapshot;
 mod statistics;
 mod tick_feedback;
 mod timing;
+mod token_clock;
 mod visibility;
 mod writes;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use anyhow::Context;
 use folkring_host::bundle::ClusterConfig;
@@ -73,6 +76,8 @@ struct Service {
     feed: feed::Feed,
     fleets: Arc<fleets::FleetRegistry>,
     metrics: Arc<metrics::Metrics>,
+    /// The sum of every [`response_limit::ResponseReservation`].
+    response_byte_count: Arc<AtomicUsize>,
     snapshots: snapshot::Snapshots,
     statistics: statistics::StatisticsHandle,
     status_probe: cluster_status::StatusProbe,
@@ -100,6 +105,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
         feed: feed::Feed::default(),
         fleets,
         metrics,
+        response_byte_count: Arc::default(),
         snapshots: snapshot::Snapshots::default(),
         statistics,
         status_probe: cluster_status::StatusProbe::new(config.machine),

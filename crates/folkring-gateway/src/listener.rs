@@ -11,7 +11,7 @@ use axum::extract::Request;
 use axum::http::header;
 use folkring_host::transport::shaping::shape_client_socket;
 use folkring_host::transport::{limit_unsent_bytes, select_congestion_control};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use rustls::ServerConnection;
@@ -24,6 +24,7 @@ use tower::ServiceExt;
 
 use crate::metrics::GaugeGuard;
 use crate::parse_errors::JsonErrorSocket;
+use crate::response_limit::{RESPONSE_TIMEOUT, ResponseTracker};
 use crate::{Service, grpc, http};
 
 /// Further connections are closed at once.
@@ -138,6 +139,7 @@ impl Server {
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) {
         let is_authenticated = AtomicBool::new(false);
+        let responses = Arc::new(ResponseTracker::default());
         let handler = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
             let mut request = request.map(Body::new);
             let caller = self.service.authenticator.authenticate_request(request.headers());
@@ -145,18 +147,27 @@ impl Server {
                 is_authenticated.store(true, Ordering::Relaxed);
             }
             let content_type = request.headers().get(header::CONTENT_TYPE);
-            if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc")) {
+            let response = if content_type
+                .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+            {
                 self.grpc_router.clone().route_call(request, caller).map(Ok::<_, Infallible>).left_future()
             } else {
                 request.extensions_mut().insert(caller);
                 self.http_router.clone().oneshot(request).right_future()
-            }
+            };
+            let responses = responses.clone();
+            response.map_ok(move |response| responses.track_response(response))
         });
         let mut connection =
             pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));
         let result = match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
             Ok(result) => result,
-            Err(_) if is_authenticated.load(Ordering::Relaxed) => connection.await,
+            Err(_) if is_authenticated.load(Ordering::Relaxed) => tokio::select! {
+                result = connection => result,
+                () = responses.wait_for_unread_response(RESPONSE_TIMEOUT) => {
+                    Err(format!("a response was not read within {RESPONSE_TIMEOUT:?}").into())
+                }
+            },
             Err(_) => {
                 connection.as_mut().graceful_shutdown();
                 timeout(HANDSHAKE_TIMEOUT, connection).await.unwrap_or(Ok(()))

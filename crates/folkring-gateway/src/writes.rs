@@ -1,7 +1,7 @@
 //! Authorizes and prepares writes, one at a time or as a stream of batches.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use folkring_protocol::gateway::{PreparedWrite, WriteClass};
 use futures::Stream;
 use prost::Message;
 use tokio::sync::Notify;
+use tokio::time::MissedTickBehavior;
 
 use crate::Service;
 use crate::auth::Caller;
@@ -29,6 +30,8 @@ use crate::timing::encode_stage_times;
 
 /// The number of `WriteResultBatch.tick_feedback`.
 const TICK_FEEDBACK_FIELD_NUMBER: u32 = 2;
+/// An idle stream ends within this time after its token has expired or was revoked.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Has the encoding of a `TaggedResult`.
 #[derive(Message)]
@@ -55,6 +58,7 @@ impl Service {
         caller: &Caller,
         operation: ApiOperation,
     ) -> ApiResult<(v1::WriteResult, StageTimes)> {
+        caller.fleet.check_unread_responses()?;
         let (result, stage_times) =
             match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
                 Ok(write) => self.core.submit_write(caller.fleet.clone(), write).await,
@@ -105,6 +109,8 @@ impl Service {
             let mut intake = Intake::new(self.submitted_weights.clone(), move || notifier.notify_one());
             let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
             let mut tick_feedback = None;
+            let mut token_checks = tokio::time::interval(TOKEN_CHECK_INTERVAL);
+            token_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             loop {
                 tokio::select! {
                     biased;
@@ -132,6 +138,9 @@ impl Service {
                         };
                     }
                     () = permit_released.notified(), if !intake.is_empty() => {}
+                    _ = token_checks.tick(), if input_status.is_none() => {
+                        input_status = self.authenticator.check_validity(&caller).err().map(Err);
+                    }
                 }
                 while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
                     self.submit_group(&caller, permit, sender, &mut writer)?;

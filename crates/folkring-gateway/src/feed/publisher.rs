@@ -47,6 +47,7 @@ pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedRe
             match event {
                 LogEvent::Batch { batch, summary, load_percent } => {
                     service.background.observe_batch(&batch, load_percent);
+                    service.authenticator.clock.observe_log_time(batch.log_time, std::time::Instant::now());
                     publisher.frame_interval.record_load(Instant::now(), load_percent);
                     publisher.push_batch(batch, summary);
                 }

@@ -166,6 +166,16 @@ async fn ends_write_stream_of_revoked_token() {
 }
 
 #[tokio::test]
+async fn ends_idle_write_stream_of_revoked_token() {
+    let trader = Api::for_role(Role::Trader, None);
+    let mut results = trader.create_stub().stream_writes(stream::pending()).await.unwrap().into_inner();
+    let token_id = &trader.get("/v1/identity").expect_success()["token_id"];
+    Api::for_admin().post("/v1/tokens/revoke", json!({ "token_id": token_id })).expect_success();
+    let status = tokio::time::timeout(TIMEOUT, results.message()).await.unwrap().unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Unauthenticated);
+}
+
+#[tokio::test]
 async fn streams_same_offers_in_feed_and_concurrent_snapshots() {
     let cluster = start_cluster(&[]);
     let admin = Api::for_gateway(&cluster, 0);

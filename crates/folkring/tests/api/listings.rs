@@ -106,3 +106,34 @@ fn fill_stream_has_loop_and_owner_fills_once_in_revision_order() {
         restricted.get("/v1/fills/stream").expect_error(403, "PERMISSION_DENIED", "fills of all members");
     }
 }
+
+/// The fields of a post with the most wants, each of the greatest size.
+fn create_large_terms(member_id: u64) -> Value {
+    let limit = (1_u64 << 62).to_string();
+    let create_want =
+        |index: u32| json!({ "good": (1 << 31) + index, "limit_give": limit, "limit_receive": limit });
+    json!({ "member_id": member_id, "wants": Value::from_iter((0..1024).map(create_want)) })
+}
+
+#[test]
+fn refuses_reads_and_writes_of_a_token_whose_responses_stay_unread() {
+    const OFFER_COUNT: usize = 200;
+    /// Each response has 18 MB, which is more than the kernel buffers.
+    const MAX_UNREAD_COUNT: usize = 12;
+    let (cluster, member_id) = (start_cluster(&[]), allocate_id());
+    let admin = Api::for_gateway(&cluster, 0);
+    let api = admin.with_token(&cluster.create_token(Role::Trader, "member", Some(member_id)).unwrap());
+    let post_offer = |_| parse_u64(&api.post_offer(create_large_terms(member_id))["offer_id"]).to_string();
+    let path = format!("/v1/offers?offer_ids={}", Vec::from_iter((0..OFFER_COUNT).map(post_offer)).join(","));
+    let responses = (0..=MAX_UNREAD_COUNT).map(|_| api.build_get(&path).call().unwrap());
+    let unread_responses = Vec::from_iter(responses.take_while(|response| response.status() == 200));
+    assert!((1..=MAX_UNREAD_COUNT).contains(&unread_responses.len()), "{}", unread_responses.len());
+    api.get(&path).expect_error(429, "OVERLOADED", "unread responses");
+    let refusal = api.post("/v1/offers", create_post(json!({ "member_id": member_id })));
+    assert_eq!(refusal.expect_error(429, "OVERLOADED", "unread responses")["outcome"], "REFUSED");
+    admin.post_offer(json!({}));
+    admin.get(&format!("/v1/members/{member_id}/offers")).expect_success();
+
+    drop(unread_responses);
+    wait_until(|| api.build_get(&path).call().unwrap().status() == 200);
+}

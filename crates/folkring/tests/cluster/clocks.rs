@@ -1,23 +1,47 @@
-//! A client whose clock is wrong. The simulator's scenarios cover the clocks of the servers.
+//! A client or a gateway whose clock is wrong. The simulator's scenarios cover the clocks of the other roles.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use folkring_deployment::local::Fault;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
-use crate::api::{Api, create_post};
+use crate::api::{Api, create_post, wait_until};
 use crate::support::*;
 
 const OFFSET_S: i64 = -25 * 60 * 60;
 
-#[test]
-fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway() {
-    let (cluster, library_directory) = (start_cluster(), tempfile::tempdir().unwrap());
-    let library = library_directory.path().join("clock_offset.so");
+/// Returns a library for `LD_PRELOAD` that adds `OFFSET_S` to the wall clock.
+fn build_offset_library(output_directory: &Path) -> PathBuf {
+    let library = output_directory.join("clock_offset.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clock_offset.c");
     let arguments = ["-shared", "-fPIC", &format!("-DOFFSET_S={OFFSET_S}"), source, "-o"];
     assert!(Command::new("cc").args(arguments).arg(&library).status().unwrap().success());
+    library
+}
 
+#[test]
+fn gateway_whose_clock_is_a_day_slow_refuses_an_expired_token() {
+    let (cluster, library_directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    cluster.inject_fault(&[0], Fault::Kill).unwrap();
+    let mut command = build_command("cluster start --directory");
+    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(library_directory.path()));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    wait_for_status(cluster.directory(), |status| status.summary.contains("wrong clocks"));
+
+    let api = Api::for_gateway(&cluster, 0);
+    let token = cluster.directory().create_token(Role::Trader, "trader", None, Duration::ZERO).unwrap().token;
+    wait_until(|| api.with_token(&token).get("/v1/identity").status == 401);
+    api.get("/v1/identity").expect_success();
+}
+
+#[test]
+fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway() {
+    let (cluster, library_directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let library = build_offset_library(library_directory.path());
     let time_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S) * 1_000;
     let request_id = format!("{:08x}-{:04x}-7000-8000-000000000000", time_ms >> 16, time_ms as u16);
     let post = create_post(json!({ "request_id": request_id }));

@@ -1,0 +1,56 @@
+//! The time by which tokens expire.
+//!
+//! A gateway whose clock is slow must not accept expired tokens, so the log time is a lower bound. But after fast clocks
+//! have been corrected, the log time is ahead for a while, and would lock every client out. It stands still during that
+//! period, so it counts only while it advances.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use folkring_book::UnixMillis;
+use folkring_host::token::get_unix_time_ms;
+use parking_lot::Mutex;
+
+/// Entries that are this far apart have the same time only if the sequencers' clocks are behind it.
+const STANDSTILL_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct TokenClock {
+    minimum_time: AtomicU64,
+    /// The last log time, and when it first arrived.
+    last_change: Mutex<Option<(UnixMillis, Instant)>>,
+}
+
+impl TokenClock {
+    pub fn observe_log_time(&self, log_time: UnixMillis, now: Instant) {
+        let mut last_change = self.last_change.lock();
+        last_change.take_if(|(previous_time, _)| *previous_time != log_time);
+        let is_advancing = now < last_change.get_or_insert((log_time, now)).1 + STANDSTILL_DURATION;
+        self.minimum_time.store(if is_advancing { log_time } else { 0 }, Relaxed);
+    }
+
+    pub fn read_time(&self) -> UnixMillis {
+        get_unix_time_ms().max(self.minimum_time.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_time_that_is_ahead_counts_only_while_it_advances() {
+        const FUTURE: UnixMillis = 1 << 50;
+        let (clock, start) = (TokenClock::default(), Instant::now());
+        for (elapsed_ms, log_time, is_expected) in [
+            (0, FUTURE, true),
+            (1, FUTURE, true),
+            (1_000, FUTURE, false),
+            (2_000, FUTURE + 1, true),
+            (3_000, 1, false),
+        ] {
+            clock.observe_log_time(log_time, start + Duration::from_millis(elapsed_ms));
+            assert_eq!(clock.read_time() == log_time, is_expected, "elapsed_ms is {elapsed_ms}");
+        }
+    }
+}
