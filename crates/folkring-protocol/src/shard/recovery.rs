@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use folkring_book::store::OfferStore;
 use folkring_storage::{
-    FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, LogRecord, Result, RunFamily, StorageError,
-    log_runs::LogRuns,
+    FileSystem, HistoryOptions, HistoryStore, Log, LogOptions, LogPosition, LogRecord, Result, RunFamily,
+    StorageError, log_runs::LogRuns,
 };
 
 use super::checkpoint::{CheckpointSummary, read_checkpoint};
@@ -74,6 +74,25 @@ fn decode_batch(record: LogRecord) -> Result<CommittedBatch> {
         .map_err(|_| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))
 }
 
+fn read_batch_after(
+    records: impl Iterator<Item = Result<LogRecord>>,
+    position: Position,
+) -> Result<Option<CommittedBatch>> {
+    for record in records {
+        let batch = decode_batch(record?)?;
+        if batch.previous.index > position.index {
+            return Err(StorageError::new_corrupt(
+                LOG_NAME,
+                0,
+                "a record does not follow the recovered state",
+            ));
+        } else if batch.position.index > position.index {
+            return Ok(Some(batch));
+        }
+    }
+    Ok(None)
+}
+
 /// Continues from a checkpoint's contents, and replays the log after it.
 pub fn open_replica(
     settings: &Settings,
@@ -85,27 +104,21 @@ pub fn open_replica(
 ) -> Result<Replica> {
     let options = LogOptions { maximum_segment_bytes: settings.shard_segment_bytes, ..LogOptions::default() };
     let log = Log::open(&file_system, LOG_NAME, options)?;
-    let mut records = log.read_from(summary.log_position);
-    let mut read_batch_after = |position: Position| -> Result<Option<CommittedBatch>> {
-        for record in records.by_ref() {
-            let batch = decode_batch(record?)?;
-            if batch.previous.index > position.index {
-                return Err(StorageError::new_corrupt(
-                    LOG_NAME,
-                    0,
-                    "a record does not follow the recovered state",
-                ));
-            } else if batch.position.index > position.index {
-                return Ok(Some(batch));
-            }
-        }
-        Ok(None)
-    };
-    // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
-    let mut next_batch = read_batch_after(summary.metadata.position)?;
     let start = summary.metadata.position;
     let last_index =
         log.read_last_record()?.map(decode_batch).transpose()?.map_or(0, |batch| batch.position.index);
+    // A log that has lost its newest segments uses their numbers again. The checkpoint's position is then beyond its end,
+    // or after records that continue the checkpoint.
+    summary.log_position = summary.log_position.min(log.get_end_position());
+    let mut records = log.read_from(summary.log_position);
+    let mut first_batch = read_batch_after(&mut records, start);
+    if last_index > start.index && !matches!(first_batch, Ok(Some(_))) {
+        summary.log_position = LogPosition::default();
+        records = log.read_from(summary.log_position);
+        first_batch = read_batch_after(&mut records, start);
+    }
+    // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
+    let mut next_batch = first_batch?;
     let (mut log_runs, mut saved_hashes) = (LogRuns::default(), None);
     if let Some(RecentHistory { index, runs, hashes }) = RecentHistory::read_file(&file_system, last_index)? {
         log_runs = runs.recover_runs(&*file_system, &mut summary.manifest, start.revision.0)?;
@@ -138,7 +151,7 @@ pub fn open_replica(
                 result => result?,
             }
         }
-        next_batch = read_batch_after(batch.position)?;
+        next_batch = read_batch_after(&mut records, batch.position)?;
     }
     state.is_history_stored = false;
     if let Some((_, hashes)) = saved_hashes {

@@ -30,6 +30,26 @@ impl Cluster {
 }
 
 #[test]
+fn replica_that_lost_its_log_segments_keeps_what_it_syncs_afterwards() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    cluster.commit_transactions(1_000);
+    cluster.run_for(3 * RETENTION_MS);
+    let replica = cluster.get_first_replica();
+    cluster.cut_power(replica);
+    while let Some(name) = cluster.find_file(replica, ".slices-") {
+        cluster.disks[&replica].remove_file(&name).unwrap();
+    }
+    cluster.start_replica(replica);
+    // The new segments have numbers below, at and above that of the checkpoint's position.
+    for _ in 0..30 {
+        cluster.commit_transactions(10);
+        cluster.wait_until_durable();
+        cluster.recover_replica(replica);
+    }
+    cluster.assert_all_current();
+}
+
+#[test]
 fn reports_nothing_durable_before_the_sync() {
     let mut cluster = Cluster::with_history(1, create_settings());
     let revision = cluster.get_revision();
