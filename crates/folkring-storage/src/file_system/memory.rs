@@ -33,6 +33,7 @@ struct Inode {
     visible: Vec<u8>,
     durable: Vec<u8>,
     unsynced_ranges: Vec<Range<usize>>,
+    unreadable_offset: Option<u64>,
 }
 
 impl Inode {
@@ -211,6 +212,12 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Until the next power loss, fails with `EIO` each read of the byte at `offset` of the file `name`.
+    pub fn fail_reads_at(&self, name: &str, offset: u64) -> io::Result<()> {
+        self.disk.lock().find_inode(name)?.lock().unreadable_offset = Some(offset);
+        Ok(())
+    }
+
     /// Corrupts one byte before the trailing zeros of a random file, and returns the file's name.
     pub fn corrupt_random_file(&self) -> Option<String> {
         let (name, offset) = {
@@ -255,7 +262,7 @@ impl MemoryFileSystem {
 }
 
 fn create_inode(contents: Vec<u8>) -> SharedInode {
-    Arc::new(Mutex::new(Inode { visible: contents.clone(), durable: contents, unsynced_ranges: Vec::new() }))
+    Arc::new(Mutex::new(Inode { visible: contents.clone(), durable: contents, ..Inode::default() }))
 }
 
 impl FileSystem for MemoryFileSystem {
@@ -309,6 +316,12 @@ struct MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let inode = self.inode.lock();
+        if inode
+            .unreadable_offset
+            .is_some_and(|other| (offset..offset + buffer.len() as u64).contains(&other))
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let data = inode.visible.get(offset as usize..).and_then(|suffix| suffix.get(..buffer.len()));
         buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
