@@ -1,7 +1,7 @@
 //! Generations of a replica's files.
 //!
 //! A rebuild writes a new generation beside the old one and activates it with one atomic write. Other
-//! generations are removed only when the active one is current, so a damaged copy outlasts the need for it.
+//! generations are removed only when the active one is current, or when the rebuild needs their space.
 
 use std::io;
 use std::sync::Arc;

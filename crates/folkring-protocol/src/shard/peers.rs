@@ -142,8 +142,13 @@ impl Shard {
         {
             rebuild.stage = RebuildStage::Failed;
         }
+        if rebuild.reclaim_space(context, &self.directory, &mut self.replica, &mut self.last_generation) {
+            (self.integrity, self.importer) = Default::default();
+            self.history_jobs.restart_passes();
+            (self.is_log_truncated, self.has_caught_up) = (true, false);
+        }
         match rebuild.stage {
-            RebuildStage::Failed => {
+            RebuildStage::Failed if !rebuild.is_activating_empty_generation() => {
                 rebuild.discard(context, &self.directory);
                 self.has_caught_up = false;
                 self.restart_subscription();

@@ -1,5 +1,6 @@
 //! Replaces a replica's whole state with a copy of its peers', when the log that it needs is gone or its
 //! state is wrong. The copy goes to a new generation, so a crash at any step leaves the old one intact.
+//! Only a disk that runs low gives up the old generation earlier, and the replica is then like one with an empty disk.
 //!
 //! The new generation starts at a peer's position without any slot. It follows the log in memory while it
 //! [imports](super::import) the slots, so the duration of a rebuild is not limited by what its peers or the sequencers
@@ -14,7 +15,7 @@ use super::copy::CopySource;
 use super::directory::Directory;
 use super::import::SlotImporter;
 use super::log_writer::LogWriter;
-use super::recovery::open_replica;
+use super::recovery::{open_generation, open_replica};
 use super::replica::{Generation, JobOutcome, Replica};
 use crate::map::SlotSet;
 use crate::stream::Subscriber;
@@ -32,6 +33,16 @@ pub enum RebuildStage {
     Failed,
 }
 
+/// The early removal of the other generations.
+#[derive(Debug)]
+enum Reclamation {
+    NotNeeded,
+    /// A job activates an empty generation. The rebuild must not end before the replica has switched to it.
+    Activating,
+    Activated(Box<Replica>),
+    Done,
+}
+
 #[derive(Debug)]
 pub struct Rebuild {
     pub generation: Generation,
@@ -39,6 +50,7 @@ pub struct Rebuild {
     pub importer: SlotImporter,
     /// `None` until the generation's files exist.
     pub replica: Option<Box<Replica>>,
+    reclamation: Reclamation,
     /// The first peer held these, and the new generation inherits its `installed_map_version`.
     initial_slots: SlotSet,
     /// The highest log index that a peer has applied.
@@ -74,6 +86,7 @@ impl Rebuild {
             stage: RebuildStage::Copying,
             importer,
             replica: None,
+            reclamation: Reclamation::NotNeeded,
             initial_slots,
             source_index,
             replied_at: context.now,
@@ -95,7 +108,10 @@ impl Rebuild {
 
     pub fn handle_outcome(&mut self, context: &mut Context, outcome: JobOutcome) -> Result<()> {
         match (outcome, &mut self.replica) {
-            (JobOutcome::Created(replica), _) => self.replica.insert(replica?).maintenance.has_no_log = true,
+            (JobOutcome::Created(empty), Some(_)) => self.reclamation = Reclamation::Activated(empty?),
+            (JobOutcome::Created(replica), None) => {
+                self.replica.insert(replica?).maintenance.has_no_log = true
+            }
             (JobOutcome::Maintenance(outcome), Some(replica)) => {
                 replica.maintenance.handle_outcome(context, &mut replica.state, outcome)?;
             }
@@ -182,6 +198,50 @@ impl Rebuild {
             self.stage = RebuildStage::Checkpointing;
         }
         Ok(())
+    }
+
+    pub fn is_activating_empty_generation(&self) -> bool {
+        matches!(self.reclamation, Reclamation::Activating)
+    }
+
+    /// Once the disk is low on space, replaces `active` with an empty generation, and removes all others but the new one.
+    /// Returns `true` from the call that replaces it.
+    pub fn reclaim_space(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        active: &mut Replica,
+        last_generation: &mut Generation,
+    ) -> bool {
+        let is_needed = matches!(self.stage, RebuildStage::Copying | RebuildStage::Checkpointing)
+            && self.replica.as_ref().is_some_and(|replica| replica.maintenance.disk_space.is_low);
+        match std::mem::replace(&mut self.reclamation, Reclamation::Done) {
+            Reclamation::NotNeeded if is_needed => {
+                context.count_event("shard_generations_reclaimed");
+                last_generation.0 += 1;
+                let (settings, epoch) = (context.settings.clone(), context.map().epoch);
+                let (directory, shard_id, empty) =
+                    (directory.clone(), active.state.shard_id, *last_generation);
+                self.generation.run_job(context, DiskLane::Background, move || {
+                    let opened = directory
+                        .activate_generation(empty)
+                        .and_then(|()| open_generation(&settings, epoch, &directory, shard_id, empty));
+                    JobOutcome::Created(opened.map(|(replica, _)| Box::new(replica)))
+                });
+                self.reclamation = Reclamation::Activating;
+            }
+            Reclamation::Activated(empty) => {
+                *active = *empty;
+                let (directory, kept) = (directory.clone(), [active.generation, self.generation]);
+                let job = move || {
+                    JobOutcome::Finished(directory.remove_generations(|other| !kept.contains(&other)))
+                };
+                self.generation.run_job(context, DiskLane::Background, job);
+                return true;
+            }
+            reclamation => self.reclamation = reclamation,
+        }
+        false
     }
 
     /// The removal follows the generation's last job on the background lane.

@@ -32,20 +32,7 @@ pub fn recover_replica(
     shard_id: ShardId,
 ) -> Result<(Replica, Option<String>)> {
     let (settings, epoch) = (context.settings.clone(), context.map().epoch);
-    let open_generation = |generation| {
-        let file_system = directory.open_generation(generation);
-        let (summary, offers) = read_checkpoint(&file_system)?.unwrap_or_else(|| {
-            let metadata =
-                StateMetadata { position: Position::from_epoch(epoch), ..StateMetadata::default() };
-            let oldest_revision = metadata.position.revision;
-            (
-                CheckpointSummary { metadata, oldest_revision, ..CheckpointSummary::default() },
-                OfferStore::default(),
-            )
-        });
-        let quarantine_reason = read_quarantine_reason(&file_system)?;
-        Ok((open_replica(&settings, shard_id, generation, file_system, summary, offers)?, quarantine_reason))
-    };
+    let open_generation = |generation| open_generation(&settings, epoch, directory, shard_id, generation);
     match directory.read_active_generation().and_then(open_generation) {
         Err(error) if error.is_corruption() => {
             tracing::warn!(%error, "the shard's files are corrupt; catching up from an empty state");
@@ -56,6 +43,27 @@ pub fn recover_replica(
         }
         result => result,
     }
+}
+
+/// Also returns the reason for its quarantine. A generation without files is an empty replica.
+pub fn open_generation(
+    settings: &Settings,
+    epoch: u32,
+    directory: &Directory,
+    shard_id: ShardId,
+    generation: Generation,
+) -> Result<(Replica, Option<String>)> {
+    let file_system = directory.open_generation(generation);
+    let (summary, offers) = read_checkpoint(&file_system)?.unwrap_or_else(|| {
+        let metadata = StateMetadata { position: Position::from_epoch(epoch), ..StateMetadata::default() };
+        let oldest_revision = metadata.position.revision;
+        (
+            CheckpointSummary { metadata, oldest_revision, ..CheckpointSummary::default() },
+            OfferStore::default(),
+        )
+    });
+    let quarantine_reason = read_quarantine_reason(&file_system)?;
+    Ok((open_replica(settings, shard_id, generation, file_system, summary, offers)?, quarantine_reason))
 }
 
 pub fn open_history(

@@ -104,6 +104,59 @@ fn replica_with_a_decayed_run_keeps_clearing_while_a_peer_is_down() {
     assert_repaired_by_a_scrub(&mut cluster);
 }
 
+/// Returns a replica whose disk has room for half of its history, beyond the space that counts as low.
+fn build_cluster_with_small_disk() -> (Cluster, NodeId) {
+    let settings = Settings { disk_reserve_bytes: 16 << 10, ..create_scrub_settings() };
+    let mut cluster = Cluster::new(4, create_map(1), settings);
+    cluster.start_log();
+    cluster.commit_transactions(4_000);
+    cluster.run_for(5 * RETENTION_MS);
+    cluster.truncate_log();
+    let replica = cluster.get_first_replica();
+    let (disk, history_bytes) = (&cluster.disks[&replica], cluster.count_events("shard_history_bytes") / 3);
+    assert!(history_bytes > 12 * cluster.settings.disk_reserve_bytes, "{history_bytes}");
+    disk.set_capacity(disk.get_used_bytes() + 4 * cluster.settings.disk_reserve_bytes + history_bytes / 2);
+    (cluster, replica)
+}
+
+#[test]
+fn quarantined_replica_rebuilds_without_space_for_two_copies() {
+    let (mut cluster, replica) = build_cluster_with_small_disk();
+    cluster.disks[&replica].corrupt_byte(cluster.list_runs(replica).last().unwrap(), 50).unwrap();
+    assert_repaired_by_a_scrub(&mut cluster);
+}
+
+#[test]
+fn replica_that_starts_corrupt_or_behind_the_log_rebuilds_without_space_for_two_copies() {
+    for is_corrupt in [true, false] {
+        let (mut cluster, replica) = build_cluster_with_small_disk();
+        cluster.cut_power(replica);
+        if is_corrupt {
+            cluster.disks[&replica].corrupt_byte("g0.checkpoint", 50).unwrap();
+        }
+        cluster.commit_transactions(200);
+        cluster.truncate_log();
+        cluster.start_replica(replica);
+        cluster.wait_until_durable();
+        assert_eq!(cluster.count_events("shard_rebuilds"), 1);
+        cluster.restart_all();
+        cluster.assert_all_current();
+    }
+}
+
+#[test]
+fn replica_on_a_full_disk_keeps_its_damaged_files_while_no_peer_can_be_copied() {
+    let (mut cluster, replica) = build_cluster_with_small_disk();
+    cluster.list_replicas().into_iter().for_each(|replica| cluster.cut_power(replica));
+    let run_names = cluster.list_runs(replica);
+    let disk = cluster.disks[&replica].clone();
+    disk.corrupt_byte("g0.checkpoint", 50).unwrap();
+    disk.set_capacity(disk.get_used_bytes() + 2 * cluster.settings.disk_reserve_bytes);
+    cluster.start_replica(replica);
+    cluster.run_for(20_000);
+    assert_eq!(cluster.list_runs(replica), run_names);
+}
+
 #[test]
 fn scrub_accepts_history_after_a_slot_move_a_restart_and_deletions() {
     let mut cluster = Cluster::with_history(3, create_scrub_settings());
