@@ -28,6 +28,8 @@ const DELETED_IDS_RECORD: u8 = 2;
 const LEDGER_RECORD: u8 = 3;
 /// Present only during a copy of slots.
 const COPIED_REVISIONS_RECORD: u8 = 4;
+/// Present only after a copy of archived slots, from storage format 4 on. It follows the ledger.
+const SLOT_EVICTIONS_RECORD: u8 = 5;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -51,7 +53,7 @@ pub struct CheckpointSummary {
 pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(CheckpointSummary, OfferStore)>> {
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
-    let (mut deleted_ids, mut ledger) = (None, None);
+    let (mut deleted_ids, mut ledger, mut slot_evictions) = (None, None, None);
     let (mut copied_revisions, mut buffer) = Default::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
@@ -78,6 +80,11 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the copied revisions do not decode")
                 })?
             }
+            Some((&SLOT_EVICTIONS_RECORD, data)) => {
+                slot_evictions = Some(postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the slots' evictions do not decode")
+                })?)
+            }
             Some((&SUMMARY_RECORD, data)) => {
                 let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
@@ -88,6 +95,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                 summary.copied_revisions = copied_revisions;
                 summary.needs_history_upgrade = ledger.is_none();
                 summary.ledger = ledger.unwrap_or_default();
+                summary.ledger.coverage.slot_evictions = slot_evictions;
                 return Ok(Some((summary, offers)));
             }
             _ => break,
@@ -181,6 +189,9 @@ impl CheckpointFile {
         assert!(!summary.manifest.has_buffered_runs(), "a checkpoint lists a run that is only in memory");
         self.write_record(&encode_value(&(DELETED_IDS_RECORD, &summary.metadata.deleted_ids)))?;
         self.write_record(&encode_value(&(LEDGER_RECORD, &summary.ledger)))?;
+        if let Some(evictions) = &summary.ledger.coverage.slot_evictions {
+            self.write_record(&encode_value(&(SLOT_EVICTIONS_RECORD, evictions)))?;
+        }
         if !summary.copied_revisions.is_empty() {
             self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.copied_revisions)))?;
         }

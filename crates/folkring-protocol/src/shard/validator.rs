@@ -171,7 +171,7 @@ impl ShardState {
 
     fn build_cache_page(&self, cursor: PageCursor, step_count: usize) -> CachePage {
         let mut id_times_s: IdTimes = self.history.collect_key_times();
-        id_times_s.merge(&self.ledger.coverage.evicted_id_times_s);
+        id_times_s.merge(&self.ledger.coverage.evicted.id_times_s);
         id_times_s.merge(&self.metadata.deleted_ids.to_ranges());
         let mut offers = Vec::new();
         CachePage {
@@ -230,7 +230,7 @@ impl ShardState {
 
     /// Whether any history from `revision` on has left the memtables.
     fn has_flushed_history(&self, revision: Revision) -> bool {
-        revision <= self.ledger.coverage.evicted_revision
+        revision <= self.ledger.coverage.evicted.revision
             || self.history.list_data_runs().rev().any(|run| revision.0 < run.revisions().end)
     }
 
@@ -269,7 +269,7 @@ impl ShardState {
         candidates.results.is_some()
             || candidates
                 .id_time_s
-                .is_some_and(|time_s| self.ledger.coverage.evicted_id_times_s.contains(time_s))
+                .is_some_and(|time_s| self.ledger.coverage.evicted.id_times_s.contains(time_s))
     }
 
     /// If it appends to `probes`, its answer holds only if that probe finds nothing.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use folkring_book::Revision;
+use folkring_book::{RequestKey, Revision};
 use folkring_protocol::batch::Position;
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
@@ -197,6 +197,47 @@ fn archive_that_is_replaced_by_an_empty_directory_is_reported_and_receives_nothi
     cluster.commit_slowly(1_000);
     assert_eq!(cluster.count_events("shard_archive_failing"), 0);
     cluster.restart_all();
+    cluster.assert_matches_model(0, cluster.get_revision());
+}
+
+#[test]
+fn slot_move_makes_only_the_moved_slots_need_the_archive() {
+    let settings =
+        Settings { local_history_bytes: u64::MAX, shard_memtable_bytes: 2 << 10, ..create_settings() };
+    let mut cluster = Cluster::new(12, create_map(2), settings);
+    cluster.archive = Some(Arc::default());
+    cluster.generator.permanent_id_share = 0.1;
+    cluster.start_log();
+    cluster.commit_slowly(2_000);
+    let previous_map = cluster.map.clone();
+    begin_move(&mut cluster, ShardId(1));
+    finish_move(&mut cluster);
+    *cluster.get_archive().is_unreachable.lock() = true;
+    for _ in 0..2 {
+        let (model, revision) = (cluster.get_model(), cluster.get_revision());
+        let has_moved = |slot| previous_map.get_slot_owner(slot) != cluster.map.get_slot_owner(slot);
+        let member_ids = model.fills.iter().take(200).map(|fill| fill.fill.member_id);
+        let members = Vec::from_iter(member_ids.map(|member_id| (member_id, has_moved(member_id.slot()))));
+        let keys = model.results.iter().take(200).map(|(key, _)| *key);
+        let keys = Vec::from_iter(keys.map(|key| (key, has_moved(key.slot))));
+        for (member_id, has_moved) in members {
+            let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id.into()), 1));
+            let reply = cluster.query_replica(cluster.find_replica(member_id.slot(), 0), revision, query);
+            assert_eq!(matches!(reply, ShardReply::ArchiveUnavailable(_)), has_moved, "{reply:?}");
+        }
+        for (key, has_moved) in keys {
+            // The second id is new, and has the time of the first.
+            let new_key = RequestKey { time_s: key.time_s, ..cluster.generator.generate_key(key.slot) };
+            let answers =
+                cluster.validate_checks(cluster.find_replica(key.slot, 0), &[key, new_key].map(Check::Id));
+            match &answers.unwrap()[..] {
+                [Answer::IdFound(_), Answer::IdAbsent] => assert!(!has_moved),
+                answers => assert!(has_moved && answers[0] == Answer::ArchiveUnavailable, "{answers:?}"),
+            }
+        }
+        cluster.restart_all();
+    }
+    *cluster.get_archive().is_unreachable.lock() = false;
     cluster.assert_matches_model(0, cluster.get_revision());
 }
 

@@ -155,7 +155,8 @@ impl CopyServer {
     ) -> CopyReply {
         let slots: SlotSet = slots.iter().filter(|&slot| state.slots().held.contains(slot)).collect();
         let coverage = &state.ledger.coverage;
-        let archived_revision = coverage.find_common_revision(&slots).max(coverage.evicted_revision);
+        let archived_revision =
+            coverage.find_common_revision(&slots).max(coverage.find_evicted_revision(slots.iter()));
         let revisions = first_revision.max(archived_revision.next().0)..state.get_flushed_revision_end();
         let runs = state.history.share_runs(&revisions);
         let list = RunList {

@@ -91,13 +91,38 @@ pub struct ArchivedSlot {
     pub hashes: PeriodHashes,
 }
 
+/// The local files have every entry after `revision`, and every result whose id has none of `id_times_s`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Eviction {
+    pub revision: Revision,
+    pub id_times_s: TimeRanges,
+}
+
+impl Eviction {
+    fn extend_to(&mut self, revision: Revision, id_times_s: &TimeRanges) {
+        self.revision = self.revision.max(revision);
+        self.id_times_s.merge(id_times_s);
+    }
+}
+
+/// Divides [`ArchiveCoverage::evicted`] by its cause, so that a copied slot does not make the others need the archive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SlotEvictions {
+    /// The removed runs, which held all slots.
+    runs: Eviction,
+    /// What the copy of each slot omitted.
+    imports: Arc<BTreeMap<Slot, Eviction>>,
+}
+
 /// Which history is only in the archive.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchiveCoverage {
     pub slots: Arc<BTreeMap<Slot, ArchivedSlot>>,
-    /// The local files have every entry after this revision, and every result whose id has none of these times.
-    pub evicted_revision: Revision,
-    pub evicted_id_times_s: TimeRanges,
+    /// Holds for all slots together.
+    pub evicted: Eviction,
+    /// `None` until a slot is imported; `evicted` then applies to each slot.
+    #[serde(skip)]
+    pub slot_evictions: Option<SlotEvictions>,
 }
 
 impl ArchiveCoverage {
@@ -110,10 +135,28 @@ impl ArchiveCoverage {
         slots.iter().map(|slot| self.get_archived_revision(slot)).min().unwrap_or_default()
     }
 
+    fn list_evictions(&self, slot: Slot) -> impl Iterator<Item = &Eviction> {
+        let divided = self.slot_evictions.as_ref();
+        let import = divided.and_then(|evictions| evictions.imports.get(&slot));
+        [divided.map_or(&self.evicted, |evictions| &evictions.runs)].into_iter().chain(import)
+    }
+
+    /// The revision after which the local files have every entry of `slots`.
+    pub fn find_evicted_revision(&self, slots: impl IntoIterator<Item = Slot>) -> Revision {
+        let evictions = slots.into_iter().flat_map(|slot| self.list_evictions(slot));
+        evictions.map(|eviction| eviction.revision).max().unwrap_or_default()
+    }
+
+    /// Whether the local files may lack a result of `slot` whose id has the time `time_s`.
+    pub fn has_evicted_id_time(&self, slot: Slot, time_s: u64) -> bool {
+        let has_time = |eviction: &Eviction| eviction.id_times_s.contains(time_s);
+        has_time(&self.evicted) && self.list_evictions(slot).any(has_time)
+    }
+
     /// Returns the slot's record if the local files may lack some of its entries from `first_revision` on.
     pub fn find_evicted_slot(&self, slot: Slot, first_revision: u64) -> Option<&ArchivedSlot> {
         let is_covered = |revision: Revision| first_revision.max(1) <= revision.0;
-        is_covered(self.evicted_revision)
+        (is_covered(self.evicted.revision) && is_covered(self.find_evicted_revision([slot])))
             .then(|| self.slots.get(&slot))?
             .filter(|archived| is_covered(archived.revision))
     }
@@ -127,13 +170,18 @@ impl ArchiveCoverage {
 
     /// Records a slot whose archived history was not copied.
     pub fn import_slot(&mut self, slot: Slot, archived: ArchivedSlot) {
-        self.record_eviction(archived.revision, &archived.id_times_s);
+        let create_evictions = || SlotEvictions { runs: self.evicted.clone(), imports: Arc::default() };
+        let imports = Arc::make_mut(&mut self.slot_evictions.get_or_insert_with(create_evictions).imports);
+        imports.entry(slot).or_default().extend_to(archived.revision, &archived.id_times_s);
+        self.evicted.extend_to(archived.revision, &archived.id_times_s);
         self.record_slot(slot, archived);
     }
 
     pub fn record_eviction(&mut self, revision: Revision, id_times_s: &TimeRanges) {
-        self.evicted_revision = self.evicted_revision.max(revision);
-        self.evicted_id_times_s.merge(id_times_s);
+        self.evicted.extend_to(revision, id_times_s);
+        if let Some(evictions) = &mut self.slot_evictions {
+            evictions.runs.extend_to(revision, id_times_s);
+        }
     }
 }
 

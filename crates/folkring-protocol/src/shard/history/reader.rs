@@ -94,7 +94,7 @@ impl HistoryReader {
     /// The catalogs that a read of `slots` from `first_revision` on needs, each with its part of the slots.
     fn list_catalogs(&self, slots: &SlotSet, first_revision: u64) -> BTreeMap<CatalogId, SlotSet> {
         let mut catalogs = BTreeMap::<_, SlotSet>::new();
-        if first_revision.max(1) <= self.coverage.evicted_revision.0 {
+        if first_revision.max(1) <= self.coverage.evicted.revision.0 {
             for slot in slots.iter() {
                 if let Some(archived) = self.coverage.find_evicted_slot(slot, first_revision) {
                     catalogs.entry(archived.catalog_id).or_default().insert(slot);
@@ -112,7 +112,8 @@ impl HistoryReader {
     ) -> ReadResult<HistoryView> {
         let mut runs = Vec::new();
         for (catalog_id, slots) in self.list_catalogs(slots, *revisions.start()) {
-            let revisions = *revisions.start()..=self.coverage.evicted_revision.0.min(*revisions.end());
+            let evicted_revision = self.coverage.find_evicted_revision(slots.iter()).0;
+            let revisions = *revisions.start()..=evicted_revision.min(*revisions.end());
             runs.extend(self.get_archive()?.open_segments(catalog_id, &slots, &revisions)?);
         }
         Ok(self.local.replace_runs(runs.into_iter().chain(self.list_local_runs(revisions))))
@@ -142,7 +143,7 @@ impl HistoryReader {
         let runs = self.local.list_data_runs().map(|run| run.revisions());
         let start = find_window_start(runs, last_revision, WINDOW_RUN_COUNT);
         let Some(archived) = self.coverage.find_evicted_slot(slot, start) else { return Ok(start) };
-        let evicted_revision = self.coverage.evicted_revision.0;
+        let evicted_revision = self.coverage.find_evicted_revision([slot]).0;
         Ok(start.max(match last_revision > evicted_revision {
             true => evicted_revision + 1,
             false => self.get_archive()?.find_window_start(archived.catalog_id, slot, last_revision)?,
@@ -219,7 +220,10 @@ impl HistoryReader {
                 return Ok(Some(entry));
             }
         }
-        match candidates.id_time_s.filter(|&time_s| self.coverage.evicted_id_times_s.contains(time_s)) {
+        match candidates
+            .id_time_s
+            .filter(|&time_s| self.coverage.has_evicted_id_time(parse_key(key).0, time_s))
+        {
             None => Ok(None),
             id_time_s => Ok(self.search_archive([(key, 0..=u64::MAX)], id_time_s)?.pop()),
         }
