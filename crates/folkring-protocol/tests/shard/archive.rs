@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use folkring_book::{RequestKey, Revision};
+use folkring_book::store::StoredOffer;
+use folkring_book::{OfferId, OfferStatus, RequestKey, Revision};
 use folkring_protocol::batch::Position;
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
@@ -238,6 +239,34 @@ fn slot_move_makes_only_the_moved_slots_need_the_archive() {
         cluster.restart_all();
     }
     *cluster.get_archive().is_unreachable.lock() = false;
+    cluster.assert_matches_model(0, cluster.get_revision());
+}
+
+#[test]
+fn id_that_never_was_an_offer_is_refuted_without_reading_later_uploads() {
+    let mut cluster = start_cluster(13, true);
+    cluster.commit_slowly(1_500);
+    let early_names = Vec::from_iter(cluster.get_archive().objects.lock().keys().cloned());
+    cluster.commit_slowly(3_000);
+    let (model, replica) = (cluster.get_model(), cluster.get_first_replica());
+    let slots = model.versions.keys().map(|offer_id| offer_id.slot());
+    let slot = slots.into_iter().find(|&slot| cluster.find_replica(slot, 0) == replica).unwrap();
+    let offer_ids = (0..40).map(|revision| OfferId::new(Revision(revision), slot));
+    let checks = Vec::from_iter(offer_ids.filter(|id| !model.versions.contains_key(id)).map(Check::Offer));
+
+    let objects = cluster.get_archive().objects.lock().clone();
+    (cluster.get_archive().objects.lock())
+        .retain(|name, _| name.contains("catalogs") || early_names.contains(name));
+    assert_eq!(cluster.validate_checks(replica, &checks), Some(vec![Answer::OfferMissing; checks.len()]));
+    *cluster.get_archive().objects.lock() = objects;
+
+    // An offer that closed many uploads after its post is still found.
+    let is_long_lived = |versions: &Vec<StoredOffer>| {
+        let last = versions.last().unwrap();
+        last.state.status != OfferStatus::Open
+            && last.state.version.0 > last.offer_id.post_revision().0 + 1_000
+    };
+    assert!(model.versions.values().any(is_long_lived));
     cluster.assert_matches_model(0, cluster.get_revision());
 }
 

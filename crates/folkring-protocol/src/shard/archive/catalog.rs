@@ -1,4 +1,4 @@
-//! The objects of an archive: segments, which are history runs, and catalogs, which list them.
+//! The objects of an archive: segments, which are history runs, lists of open offers, and catalogs of both.
 //!
 //! Every object is immutable and has a unique name, so replicas need no agreement on what is current, and restored
 //! clusters can share an archive with their source. A catalog lists the whole archived history of some slots. The next
@@ -40,8 +40,41 @@ pub struct CatalogId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Object {
-    Segment { id: u128, footer_offset: u64, file_length: u64 },
+    Segment {
+        id: u128,
+        footer_offset: u64,
+        file_length: u64,
+    },
     Catalog(CatalogId),
+    /// A run that an [`OpenOfferList`](super::open_offers::OpenOfferList) wrote. Uploads of storage format 3 have none.
+    OpenOffers {
+        id: u128,
+        footer_offset: u64,
+        file_length: u64,
+    },
+}
+
+impl Object {
+    fn is_catalog(self) -> bool {
+        matches!(self, Self::Catalog(_))
+    }
+
+    fn is_open_offers(self) -> bool {
+        matches!(self, Self::OpenOffers { .. })
+    }
+
+    /// Returns the name and the extent of any object but a catalog.
+    fn locate_run(self) -> (String, RunExtent) {
+        match self {
+            Self::Segment { id, footer_offset, file_length } => {
+                (format_segment_name(id), RunExtent { footer_offset, file_length })
+            }
+            Self::OpenOffers { id, footer_offset, file_length } => {
+                (format_open_offers_name(id), RunExtent { footer_offset, file_length })
+            }
+            Self::Catalog(_) => unreachable!("list_runs returns no catalog"),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +88,10 @@ pub struct CatalogEntry {
 
 pub fn format_segment_name(id: u128) -> String {
     format!("history-1/segments/{id:032x}")
+}
+
+pub fn format_open_offers_name(id: u128) -> String {
+    format!("history-1/open-offers/{id:032x}")
 }
 
 pub fn format_catalog_name(id: CatalogId) -> String {
@@ -99,7 +136,7 @@ pub struct Archive {
     pub store: Arc<dyn ObjectStore>,
     cached_store: Arc<CachedObjectStore>,
     catalogs: Arc<Cache<CatalogId, Arc<[CatalogEntry]>>>,
-    segments: Arc<Cache<u128, Arc<RunFile>>>,
+    segments: Arc<Cache<Object, Arc<RunFile>>>,
     /// The latest long searches of all handles, by the hash of their arguments. A client's next attempt continues them.
     recent_searches: Arc<Cache<u128, Arc<Mutex<Search>>>>,
     /// Every search of this handle. A read can need several, and asks for the finished ones again in each step.
@@ -169,7 +206,7 @@ impl Archive {
             }
         }
         let (segments, mut entries): (Vec<_>, Vec<_>) =
-            entries.into_values().partition(|entry| matches!(entry.object, Object::Segment { .. }));
+            entries.into_values().partition(|entry| !entry.object.is_catalog());
         if segments.len() < MAX_LISTED_SEGMENT_COUNT {
             entries.extend(segments);
             return self.write_catalog(&entries);
@@ -187,46 +224,48 @@ impl Archive {
     }
 
     /// `is_match` must hold for the entry of a catalog if it holds for one of that catalog's entries.
+    fn list_runs(
+        &self,
+        id: CatalogId,
+        is_match: &impl Fn(&CatalogEntry) -> bool,
+    ) -> io::Result<Vec<CatalogEntry>> {
+        let mut runs = Vec::new();
+        for entry in self.read_catalog(id)?.iter().filter(|entry| is_match(entry)) {
+            match entry.object {
+                Object::Segment { .. } | Object::OpenOffers { .. } => runs.push(entry.clone()),
+                Object::Catalog(id) => runs.extend(self.list_runs(id, is_match)?),
+            }
+        }
+        Ok(runs)
+    }
+
     fn list_segments(
         &self,
         id: CatalogId,
         is_match: &impl Fn(&CatalogEntry) -> bool,
     ) -> io::Result<Vec<CatalogEntry>> {
-        let mut segments = Vec::new();
-        for entry in self.read_catalog(id)?.iter().filter(|entry| is_match(entry)) {
-            match entry.object {
-                Object::Segment { .. } => segments.push(entry.clone()),
-                Object::Catalog(id) => segments.extend(self.list_segments(id, is_match)?),
-            }
-        }
-        Ok(segments)
+        self.list_runs(id, &|entry| !entry.object.is_open_offers() && is_match(entry))
     }
 
     fn open_segment(&self, entry: &CatalogEntry) -> Result<Arc<RunFile>> {
-        let Object::Segment { id, footer_offset, file_length } = entry.object else {
-            unreachable!("list_segments returns no catalog")
-        };
-        if let Some(run) = self.segments.get(&id) {
+        if let Some(run) = self.segments.get(&entry.object) {
             return Ok(run);
         }
-        let name = format_segment_name(id);
+        let (name, extent) = entry.object.locate_run();
         let file = Arc::new(ObjectFile::new(self.cached_store.clone(), &name));
-        let run = RunFile::from_file(file, &name, RunExtent { footer_offset, file_length })?;
-        Ok(self.segments.insert(id, Arc::new(run)))
+        Ok(self.segments.insert(entry.object, Arc::new(RunFile::from_file(file, &name, extent)?)))
     }
 
     /// Reads the footer of every segment, and checks that each of their parts exists with its full length.
     pub fn check_segments(&self, catalog_ids: impl IntoIterator<Item = CatalogId>) -> Result<()> {
         let mut segments = BTreeMap::new();
         for id in catalog_ids {
-            segments
-                .extend(self.list_segments(id, &|_| true)?.into_iter().map(|entry| (entry.object, entry)));
+            segments.extend(self.list_runs(id, &|_| true)?.into_iter().map(|entry| (entry.object, entry)));
         }
         for (object, entry) in segments {
             self.open_segment(&entry)?;
-            if let Object::Segment { id, file_length, .. } = object {
-                ObjectFile::new(self.store.clone(), &format_segment_name(id)).check_length(file_length)?;
-            }
+            let (name, extent) = object.locate_run();
+            ObjectFile::new(self.store.clone(), &name).check_length(extent.file_length)?;
         }
         Ok(())
     }
@@ -246,7 +285,9 @@ impl Archive {
     /// Like [`find_window_end`] for one segment of `slots`.
     pub fn find_window_end(&self, id: CatalogId, slots: &SlotSet, first_revision: u64) -> Result<u64> {
         let find_end = |entries: &[CatalogEntry]| {
-            let entries = entries.iter().filter(|entry| entry.slots.intersects(slots));
+            let entries = entries
+                .iter()
+                .filter(|entry| !entry.object.is_open_offers() && entry.slots.intersects(slots));
             find_window_end(entries.map(|entry| entry.revisions.clone()), first_revision, 1)
         };
         // The first level bounds the catalogs that the second reads.
@@ -260,7 +301,8 @@ impl Archive {
     /// Like [`find_window_start`] for one segment of `slot`.
     pub fn find_window_start(&self, id: CatalogId, slot: Slot, last_revision: u64) -> Result<u64> {
         let find_start = |entries: &[CatalogEntry]| {
-            let entries = entries.iter().filter(|entry| entry.slots.contains(slot));
+            let entries =
+                entries.iter().filter(|entry| !entry.object.is_open_offers() && entry.slots.contains(slot));
             find_window_start(entries.map(|entry| entry.revisions.clone()), last_revision, 1)
         };
         let revisions = find_start(&self.read_catalog(id)?)..=last_revision;
@@ -268,6 +310,34 @@ impl Archive {
             overlaps_revisions(&entry.revisions, &revisions) && entry.slots.contains(slot)
         };
         Ok(find_start(&self.list_segments(id, &is_match)?).max(*revisions.start()))
+    }
+
+    /// Finds the closed offers of `keys`, which ascend. Beyond the upload of an offer's post, it searches only for an
+    /// offer that this upload lists as open.
+    pub fn search_closed_offers(&self, id: CatalogId, keys: &[HistoryKey]) -> ReadResult<Vec<OwnedEntry>> {
+        // A key's `high` is the revision of the post.
+        let has_post = |entry: &CatalogEntry, key: &HistoryKey| {
+            entry.revisions.contains(&key.high) && entry.slots.contains(parse_key(*key).0)
+        };
+        let mut lists = (self.list_runs(id, &|entry| keys.iter().any(|key| has_post(entry, key))))
+            .map_err(folkring_storage::StorageError::from)?;
+        lists.retain(|entry| entry.object.is_open_offers());
+        let find_upload_end = |key: &HistoryKey| {
+            lists.iter().filter(|list| has_post(list, key)).map(|list| list.revisions.end).max()
+        };
+        let first_keys =
+            keys.iter().map(|key| (*key, key.high..=find_upload_end(key).map_or(u64::MAX, |end| end - 1)));
+        let mut entries = self.search_entries(id, &Vec::from_iter(first_keys), None)?;
+
+        let is_missing =
+            |key: &&HistoryKey| entries.binary_search_by_key(*key, |entry| entry.as_entry().key).is_err();
+        let missing_keys =
+            Vec::from_iter(keys.iter().filter(is_missing).map(|key| (*key, key.high..=key.high)));
+        let open_offers = self.search_runs(id, &missing_keys, None, true)?;
+        let open_keys = open_offers.iter().map(|entry| entry.as_entry().key);
+        let later_keys = open_keys.filter_map(|key| Some((key, find_upload_end(&key)?..=u64::MAX)));
+        entries.extend(self.search_entries(id, &Vec::from_iter(later_keys), None)?);
+        Ok(entries)
     }
 
     /// Finds the entries of `keys`, which ascend, and each of which has the revisions that its entry can have. It reads
@@ -278,7 +348,18 @@ impl Archive {
         keys: &[(HistoryKey, RangeInclusive<u64>)],
         id_time_s: Option<u64>,
     ) -> ReadResult<Vec<OwnedEntry>> {
-        let search_id = xxh3_128(&encode_value(&(keys, id_time_s)));
+        self.search_runs(id, keys, id_time_s, false)
+    }
+
+    /// Searches either the segments or, with `is_open_offers`, the lists of open offers.
+    fn search_runs(
+        &self,
+        id: CatalogId,
+        keys: &[(HistoryKey, RangeInclusive<u64>)],
+        id_time_s: Option<u64>,
+        is_open_offers: bool,
+    ) -> ReadResult<Vec<OwnedEntry>> {
+        let search_id = xxh3_128(&encode_value(&(keys, id_time_s, is_open_offers)));
         let shared_search = (self.searches.lock().expect("no job has panicked").entry(search_id))
             .or_insert_with(|| self.recent_searches.get(&search_id).unwrap_or_default())
             .clone();
@@ -290,7 +371,8 @@ impl Archive {
             id_time_s.is_none_or(|time_s| entry.id_times_s.contains(time_s))
                 && keys.iter().any(|key| may_hold(entry, key))
         };
-        let mut segments = self.list_segments(id, &is_match).map_err(folkring_storage::StorageError::from)?;
+        let mut segments = self.list_runs(id, &is_match).map_err(folkring_storage::StorageError::from)?;
+        segments.retain(|segment| segment.object.is_open_offers() == is_open_offers);
         segments.sort_by_key(|segment| segment.revisions.end);
         let mut read_count = 0;
         for segment in &segments {

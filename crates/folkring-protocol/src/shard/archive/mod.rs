@@ -12,6 +12,7 @@
 
 mod anchor;
 pub mod catalog;
+mod open_offers;
 pub mod reads;
 mod upload;
 
@@ -333,7 +334,7 @@ impl Archiver {
             return Ok(());
         };
         let mut upload = self.upload.take().expect("no job has the upload");
-        let can_continue = upload.prepare_step(&replica.state);
+        let can_continue = upload.prepare_step(&replica.state, context.settings.shard_step_count.max(1));
         if !matches!(can_continue, Ok(true)) {
             self.abandon_upload();
             return can_continue.map(drop);

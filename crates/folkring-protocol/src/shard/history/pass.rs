@@ -55,6 +55,12 @@ impl HistoryPass {
         Self { slots, archived_revisions, remaining_revisions, window: None, expected_hashes, hashes }
     }
 
+    /// Before the first step, makes the pass include the history that `state` has gained since its creation.
+    pub fn extend_to_current_revision(&mut self, state: &ShardState) {
+        self.remaining_revisions = *self.remaining_revisions.start()..=state.revision().0;
+        self.expected_hashes = state.ledger.hashes.clone();
+    }
+
     /// Call it before each step. If the previous step ended a window, this begins one of about `run_count` runs.
     pub fn prepare_step(&mut self, state: &ShardState, run_count: usize) -> PassStatus {
         let (first_revision, last_revision) = self.remaining_revisions.clone().into_inner();

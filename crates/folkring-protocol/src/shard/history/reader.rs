@@ -152,25 +152,20 @@ impl HistoryReader {
 
     fn search_archive(
         &self,
-        keys: impl IntoIterator<Item = (HistoryKey, RangeInclusive<u64>)>,
+        key: HistoryKey,
+        revisions: RangeInclusive<u64>,
         id_time_s: Option<u64>,
-    ) -> ReadResult<Vec<OwnedEntry>> {
-        let (mut keys_by_catalog, mut entries) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (key, revisions) in keys {
-            if let Some(archived) = self.coverage.find_evicted_slot(parse_key(key).0, *revisions.start()) {
-                keys_by_catalog.entry(archived.catalog_id).or_default().push((key, revisions));
-            }
-        }
-        for (catalog_id, keys) in keys_by_catalog {
-            entries.extend(self.get_archive()?.search_entries(catalog_id, &keys, id_time_s)?);
-        }
-        Ok(entries)
+    ) -> ReadResult<Option<OwnedEntry>> {
+        let Some(archived) = self.coverage.find_evicted_slot(parse_key(key).0, *revisions.start()) else {
+            return Ok(None);
+        };
+        Ok(self.get_archive()?.search_entries(archived.catalog_id, &[(key, revisions)], id_time_s)?.pop())
     }
 
     /// Reads an entry whose revision, if it exists, is in `revisions`.
     fn read_entry(&self, key: HistoryKey, revisions: RangeInclusive<u64>) -> ReadResult<Option<OwnedEntry>> {
         match self.local.replace_runs(self.list_local_runs(&revisions)).read_entry(key)? {
-            None => Ok(self.search_archive([(key, revisions)], None)?.pop()),
+            None => self.search_archive(key, revisions, None),
             entry => Ok(entry),
         }
     }
@@ -191,9 +186,19 @@ impl HistoryReader {
         let revisions = keys.iter().map(|key| key.high).min().unwrap_or(u64::MAX)..=u64::MAX;
         let entries = self.local.replace_runs(self.list_local_runs(&revisions)).read_entries(&keys)?;
         let mut offers: BTreeMap<_, _> = entries.into_iter().map(decode_entry).collect();
-        keys.retain(|&key| !offers.contains_key(&parse_closed_offer_key(key)));
-        let entries = self.search_archive(keys.into_iter().map(|key| (key, key.high..=u64::MAX)), None)?;
-        offers.extend(entries.into_iter().map(decode_entry));
+        // No post has revision 0, and no upload includes it.
+        keys.retain(|&key| key.high > 0 && !offers.contains_key(&parse_closed_offer_key(key)));
+        let mut keys_by_catalog = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            if let Some(archived) = self.coverage.find_evicted_slot(parse_key(key).0, key.high) {
+                keys_by_catalog.entry(archived.catalog_id).or_default().push(key);
+            }
+        }
+        for (catalog_id, keys) in keys_by_catalog {
+            offers.extend(
+                self.get_archive()?.search_closed_offers(catalog_id, &keys)?.into_iter().map(decode_entry),
+            );
+        }
         Ok(offers)
     }
 
@@ -225,7 +230,7 @@ impl HistoryReader {
             .filter(|&time_s| self.coverage.has_evicted_id_time(parse_key(key).0, time_s))
         {
             None => Ok(None),
-            id_time_s => Ok(self.search_archive([(key, 0..=u64::MAX)], id_time_s)?.pop()),
+            id_time_s => self.search_archive(key, 0..=u64::MAX, id_time_s),
         }
     }
 
