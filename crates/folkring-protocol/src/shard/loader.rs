@@ -169,6 +169,11 @@ impl HistoryLoader {
         self.entries.clear();
     }
 
+    /// Call it when an outage of the archive ends. The check that began a failed load may have gone to another replica.
+    pub fn discard_failed_loads(&mut self) {
+        self.entries.retain(|_, entry| !matches!(entry.value, Some(LoadedValue::ArchiveUnavailable)));
+    }
+
     fn get_entry(&mut self, id: LoadId) -> Option<&mut Entry> {
         self.entries.get_mut(&id.key).filter(|entry| entry.sequence == id.sequence)
     }

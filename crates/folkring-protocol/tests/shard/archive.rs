@@ -271,6 +271,22 @@ fn id_that_never_was_an_offer_is_refuted_without_reading_later_uploads() {
 }
 
 #[test]
+fn failed_load_that_no_check_collected_ends_with_the_outage() {
+    let mut cluster = start_cluster(14, true);
+    cluster.commit_slowly(1_500);
+    *cluster.get_archive().is_unreachable.lock() = true;
+    let key = cluster.get_model().results[0].0;
+    let (replica, checks) = (cluster.find_replica(key.slot, 0), [Check::Id(key)]);
+    assert_eq!(cluster.send_checks(replica, &checks), Some(vec![Answer::Loading]));
+    cluster.wait_until(|cluster| cluster.count_events("shard_archive_failing") == 6);
+    assert_eq!(cluster.count_events("shard_archive_read_failures"), 1);
+    *cluster.get_archive().is_unreachable.lock() = false;
+    cluster.wait_until(|cluster| cluster.count_events("shard_archive_failing") == 0);
+    let answers = cluster.validate_checks(replica, &checks).unwrap();
+    assert!(matches!(answers[..], [Answer::IdFound(_)]), "{answers:?}");
+}
+
+#[test]
 fn hundreds_of_archived_lookups_finish_without_being_repeated() {
     let mut cluster = start_cluster(8, true);
     cluster.commit_slowly(3_000);

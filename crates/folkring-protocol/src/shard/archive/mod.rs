@@ -368,6 +368,9 @@ impl Archiver {
                     self.report_failure(context, error);
                     self.unconfirmed_upload.take_if(|_| error.kind() == ErrorKind::NotFound);
                 }
+                if let Some(state) = state.filter(|_| self.has_failed_check && result.is_ok()) {
+                    state.loader.discard_failed_loads();
+                }
                 self.has_failed_check = result.is_err();
                 self.next_check_at = Some(context.now + compute_turn_duration(context));
                 return Ok(());
