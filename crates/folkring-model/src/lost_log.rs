@@ -2,7 +2,7 @@
 //!
 //! Two shards have three replicas each. The lost part of the log has up to two transactions, of which each replica
 //! has any prefix. Replicas can receive more of it at any time, from a relay. After the recovery, one new write
-//! touches the first shard. The sequencers are one abstract log; `old_disk` models their elections.
+//! touches the first shard. A replica of the first shard can store hints for the second. The sequencers are one abstract log; `old_disk` models their elections.
 
 use stateright::{Model, Property};
 
@@ -21,8 +21,14 @@ pub enum Guard {
     PauseReplicas,
     /// A shard receives the transactions that it shares with a shard that is further.
     CompleteLoops,
-    /// The recovery is refused if such a transaction spent a lost version.
-    CheckDependencies,
+    /// A transaction that touches both shards carries a copy of the unstable transaction whose version it spends.
+    CopyDependencies,
+    /// A read, the feed or a rejection shows only a stable transaction.
+    ShowStableTransactions,
+    /// Hints make a transaction stable only when two replicas have them.
+    HintQuorum,
+    /// A shard receives the transactions that the surveyed replicas have as hints.
+    ApplyHints,
     /// A replica beyond its shard's surveyed end copies a peer.
     RebuildAbandonedReplica,
     /// New revisions are above any that the lost log can have used.
@@ -32,12 +38,15 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::ProvenReport,
         Self::SurveyQuorum,
         Self::PauseReplicas,
         Self::CompleteLoops,
-        Self::CheckDependencies,
+        Self::CopyDependencies,
+        Self::ShowStableTransactions,
+        Self::HintQuorum,
+        Self::ApplyHints,
         Self::RebuildAbandonedReplica,
         Self::SkipRevisions,
         Self::RevalidateHeldResults,
@@ -49,6 +58,8 @@ pub struct Transaction {
     touches: [bool; SHARD_COUNT],
     /// It spends a version that the previous transaction created.
     is_dependent: bool,
+    /// Its entry has a copy of that transaction.
+    has_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +67,8 @@ struct Replica {
     /// The length of its prefix of the lost log.
     index: usize,
     transactions: u8,
+    /// The length of the prefix for which it has the second shard's transactions as hints.
+    hinted_index: usize,
     surveyed_index: Option<usize>,
     is_in_new_generation: bool,
 }
@@ -76,6 +89,7 @@ pub struct State {
     shards: [[Replica; 3]; SHARD_COUNT],
     recovery: Option<Recovery>,
     acknowledged: u8,
+    shown: u8,
 }
 
 /// A pair of numbers is a shard index and a replica index.
@@ -83,7 +97,9 @@ pub struct State {
 pub enum Action {
     Commit(Transaction),
     SyncOldEntry(usize, usize),
+    StoreHints(usize),
     Acknowledge(usize),
+    Show(usize),
     LoseLog,
     Survey(usize, usize),
     Recover,
@@ -123,7 +139,20 @@ impl LostLogModel {
         self.removed_guard != Some(guard)
     }
 
-    /// Returns `None` if the command is refused.
+    /// Whether `shard` has the transaction at `offset` on a majority of its replicas, or as hints.
+    fn is_stable(&self, state: &State, shard: usize, offset: usize) -> bool {
+        let hint_count = state.shards[0].iter().filter(|replica| replica.hinted_index > offset).count();
+        let min_hint_count = if self.has_guard(Guard::HintQuorum) { 2 } else { 1 };
+        state.has_majority(shard, |replica| replica.index > offset)
+            || shard == 1 && hint_count >= min_hint_count
+    }
+
+    /// Whether any shard that the transaction at `offset` touches has it stable. The recovery completes it on the other.
+    fn is_stable_anywhere(&self, state: &State, offset: usize) -> bool {
+        (0..SHARD_COUNT).any(|shard| state.log[offset].touches[shard] && self.is_stable(state, shard, offset))
+    }
+
+    /// Returns `None` while too few replicas have answered.
     fn plan_recovery(&self, state: &State) -> Option<Recovery> {
         let mut end_indexes = [0; SHARD_COUNT];
         for (shard, replicas) in state.shards.iter().enumerate() {
@@ -132,9 +161,13 @@ impl LostLogModel {
             end_indexes[shard] = end_index.filter(|_| has_quorum || !self.has_guard(Guard::SurveyQuorum))?;
         }
         let mut transactions = [0, 1].map(|shard| state.select_transactions(shard, end_indexes[shard]));
-        let surviving = transactions[0] | transactions[1];
-        if surviving == 0b10 && state.log[1].is_dependent && self.has_guard(Guard::CheckDependencies) {
-            return None;
+        let witnesses = state.shards[0].iter().filter(|replica| replica.surveyed_index.is_some());
+        let hinted_index =
+            witnesses.map(|replica| replica.hinted_index).max().filter(|_| self.has_guard(Guard::ApplyHints));
+        let mut surviving =
+            transactions[0] | transactions[1] | state.select_transactions(1, hinted_index.unwrap_or(0));
+        if surviving & 0b10 != 0 && state.log[1].has_copy {
+            surviving |= 0b01;
         }
         if self.has_guard(Guard::CompleteLoops) {
             transactions = [0, 1].map(|shard| surviving & state.select_transactions(shard, state.log.len()));
@@ -170,7 +203,7 @@ impl Model for LostLogModel {
             let shares_shard =
                 |last: &Transaction| (0..SHARD_COUNT).any(|shard| last.touches[shard] && touches[shard]);
             for is_dependent in [false, state.log.last().is_some_and(shares_shard)] {
-                actions.push(Action::Commit(Transaction { touches, is_dependent }));
+                actions.push(Action::Commit(Transaction { touches, is_dependent, has_copy: false }));
             }
         }
         for (shard, index) in (0..SHARD_COUNT).flat_map(|shard| (0..3).map(move |index| (shard, index))) {
@@ -180,6 +213,7 @@ impl Model for LostLogModel {
             );
         }
         actions.extend((0..state.log.len()).map(Action::Acknowledge).chain((0..3).map(Action::SyncNewWrite)));
+        actions.extend((0..state.log.len()).map(Action::Show).chain((0..3).map(Action::StoreHints)));
         actions.extend([Action::LoseLog, Action::Recover, Action::AcknowledgeNewWrite]);
     }
 
@@ -188,7 +222,11 @@ impl Model for LostLogModel {
         match action {
             Action::Commit(transaction) => {
                 require(!last.is_log_lost && last.log.len() < MAX_LOG_LENGTH)?;
-                state.log.push(transaction);
+                let has_copy = transaction.is_dependent
+                    && transaction.touches == [true; SHARD_COUNT]
+                    && !self.is_stable_anywhere(last, 0)
+                    && self.has_guard(Guard::CopyDependencies);
+                state.log.push(Transaction { has_copy, ..transaction });
             }
             Action::SyncOldEntry(shard, index) => {
                 let replica = &mut state.shards[shard][index];
@@ -211,6 +249,17 @@ impl Model for LostLogModel {
                     require(!is_lost(shard) || !self.has_guard(Guard::RevalidateHeldResults))?;
                 }
                 state.acknowledged |= 1 << offset;
+            }
+            Action::StoreHints(index) => {
+                require(!last.is_log_lost)?;
+                state.shards[0][index].hinted_index = last.shards[0][index].index;
+            }
+            Action::Show(offset) => {
+                require(!last.is_log_lost)?;
+                require(
+                    self.is_stable_anywhere(last, offset) || !self.has_guard(Guard::ShowStableTransactions),
+                )?;
+                state.shown |= 1 << offset;
             }
             Action::LoseLog => state.is_log_lost = true,
             Action::Survey(shard, index) => {
@@ -246,6 +295,9 @@ impl Model for LostLogModel {
                 let is_stored = state.has_majority(0, |replica| replica.transactions & NEW_WRITE != 0);
                 state.is_stored_everywhere(state.acknowledged)
                     && (is_stored || state.acknowledged < NEW_WRITE)
+            }),
+            Property::always("a shown write is stored", |_, state: &State| {
+                state.is_stored_everywhere(state.shown)
             }),
             Property::always("a transaction is whole or absent", |_, state: &State| {
                 let mut replicas =
