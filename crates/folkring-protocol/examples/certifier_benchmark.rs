@@ -8,7 +8,9 @@ use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
 use folkring_protocol::batch::{LoggedRequest, RequestDigest, TransactionWriter};
-use folkring_protocol::certification::{CandidateKind, CandidateOffer, CandidateWriter, VerdictWriter};
+use folkring_protocol::certification::{
+    CandidateKind, CandidateOffer, CandidateWriter, Durability, VerdictWriter,
+};
 use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
 use folkring_protocol::{Settings, ShardId};
 
@@ -82,6 +84,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
         fill_horizon: 0,
         slot_owners: &slot_owners,
         shard_refusals: &[None; SHARD_COUNT],
+        durability: &Durability { stable_revision: Revision(u64::MAX), ..Default::default() },
     };
     let allocation_start = Instant::now();
     let mut certifier = Certifier::new(window_entries, START);

@@ -183,6 +183,7 @@ impl Benchmark {
             depth: 0,
             clock: Default::default(),
             map_version: self.context.map().version,
+            stable_revision: self.position.revision,
         }))
     }
 
@@ -235,6 +236,10 @@ impl Benchmark {
                         fill_horizon: 0,
                         slot_owners,
                         shard_refusals,
+                        durability: &Durability {
+                            stable_revision: self.position.revision,
+                            ..Default::default()
+                        },
                     },
                     &mut Output {
                         transactions,
@@ -246,7 +251,11 @@ impl Benchmark {
                 self.count_bytes("candidates", &candidates);
                 self.count_bytes("verdicts", &verdicts);
                 self.append_entry(transactions.take_bytes());
-                let durability = Durability { map_version: map.version, shard_revisions };
+                let durability = Durability {
+                    map_version: map.version,
+                    shard_revisions,
+                    stable_revision: self.position.revision,
+                };
                 Some(Message::Verdicts(VerdictBatch {
                     grant: None,
                     name,

@@ -103,6 +103,7 @@ impl Driver {
                 sent_index: end.index,
                 end,
                 map_version: 1,
+                stable_revision: end.revision,
                 depth: 1,
                 clock: Default::default(),
             };

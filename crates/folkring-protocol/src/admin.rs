@@ -54,6 +54,15 @@ pub enum AdminCommand {
     AcceptSurvivingDisks,
 }
 
+impl AdminCommand {
+    pub fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::RevokeToken { .. } | Self::RevokeSubject { .. } | Self::RevokeIssuedTokens { .. }
+        )
+    }
+}
+
 /// The committed map version that reflects the command, or why the command is invalid. Commands are
 /// idempotent, because the gateway repeats them after a timeout.
 pub type AdminResult = Result<u64, String>;

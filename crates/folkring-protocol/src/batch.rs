@@ -73,6 +73,27 @@ pub enum Control {
     CompareHashes,
     /// Fills, receipts and closed offers older than this time may be deleted, and no cancel refers to such an offer.
     FillHorizon(UnixMillis),
+    /// Copies of the unstable transactions that created the versions which this entry spends. Only a recovery of the
+    /// sequencers' log reads them.
+    Dependencies(Arc<Vec<EntryExcerpt>>),
+}
+
+/// Some transactions of one log entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EntryExcerpt {
+    pub index: u64,
+    /// The last revision of the whole entry.
+    pub revision: Revision,
+    pub log_time: UnixMillis,
+    pub transactions: Bytes,
+}
+
+impl EntryExcerpt {
+    pub fn get_first_revision(&self) -> Revision {
+        TransactionReader::new(&self.transactions)
+            .take_record()
+            .map_or(self.revision, |(record, _)| record.revision)
+    }
 }
 
 impl CommittedBatch {
@@ -87,7 +108,16 @@ impl CommittedBatch {
 
     /// The approximate size in memory, for buffer limits.
     pub fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.transactions.len()
+        let copied_bytes: usize = self.get_dependencies().iter().map(|copy| copy.transactions.len()).sum();
+        size_of::<Self>() + self.transactions.len() + copied_bytes
+    }
+
+    pub fn get_dependencies(&self) -> &[EntryExcerpt] {
+        if let Some(Control::Dependencies(copies)) = &self.control { copies } else { &[] }
+    }
+
+    pub fn remove_dependencies(&mut self) {
+        self.control.take_if(|control| matches!(control, Control::Dependencies(_)));
     }
 }
 

@@ -13,6 +13,7 @@ mod context;
 mod delay;
 pub mod flow;
 pub mod gateway;
+pub mod hints;
 mod keepalive;
 pub mod machine_log;
 pub mod map;

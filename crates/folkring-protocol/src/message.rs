@@ -221,6 +221,7 @@ pub enum Message {
     Synced(crate::stream::ShortReport),
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
+    Hint(crate::hints::HintMessage),
 }
 
 impl Message {
@@ -239,7 +240,7 @@ impl Message {
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
-            Self::Shard(_) | Self::Inspect { .. } | Self::Inspected { .. } => Channel::Bulk,
+            Self::Shard(_) | Self::Hint(_) | Self::Inspect { .. } | Self::Inspected { .. } => Channel::Bulk,
             _ => Channel::Clearing,
         }
     }

@@ -51,7 +51,7 @@ pub enum Response {
     /// Also the failure of any other task.
     Write(WriteResult),
     ResultNotFound,
-    /// Every transaction up to `durable_revision` meets the acknowledgement rule.
+    /// Every transaction up to `commit_revision` is stable, and up to `durable_revision` meets the acknowledgement rule.
     Revision {
         commit_revision: Revision,
         durable_revision: Revision,

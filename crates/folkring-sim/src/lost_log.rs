@@ -19,10 +19,8 @@ impl Simulation {
         trace!(self.cluster, "fault: sequencers {lost:?} lose their logs");
         self.spread_positions(survivor);
 
-        let mut snapshots = Vec::new();
         for &node_id in &lost {
             self.cluster.crash_node(node_id, CrashKind::PowerLoss);
-            snapshots.push(self.cluster.hosts[&node_id].disk.take_snapshot());
             self.cluster.get_damaged_disk(node_id).wipe_disk();
         }
         // The relays' buffers would let the shards catch up.
@@ -43,14 +41,7 @@ impl Simulation {
         }
         self.cluster.clear_faults();
         self.run_for(3 * SECOND);
-        if !self.repeat_disk_acceptance() {
-            // A refusal has changed nothing, so the cluster must continue if the disks are found again.
-            self.cluster.count_event("simulated_refused_recoveries");
-            for (&node_id, snapshot) in lost.iter().zip(&snapshots) {
-                self.cluster.crash_node(node_id, CrashKind::PowerLoss);
-                self.cluster.get_damaged_disk(node_id).restore_snapshot(snapshot);
-            }
-        }
+        self.repeat_disk_acceptance();
         self.cluster.clear_faults();
         self.wait_until_healthy();
     }
@@ -75,20 +66,16 @@ impl Simulation {
         }
     }
 
-    /// Returns false if the command is refused because a surviving loop depends on a lost write.
-    fn repeat_disk_acceptance(&mut self) -> bool {
+    fn repeat_disk_acceptance(&mut self) {
         if self.cluster.random.random() {
             self.interrupt_disk_acceptance();
         }
         let mut result = None;
         for _ in 0..4 {
             if self.cluster.find_leader().is_some() {
-                return true;
+                return;
             }
             result = self.execute_disk_acceptance();
-            if matches!(&result, Some(Err(reason)) if reason.contains("no disk has version")) {
-                return false;
-            }
             self.run_for(3 * SECOND);
         }
         panic!("accepting the disks gave {result:?} and no leader: {}", self.cluster.describe_nodes());

@@ -70,7 +70,10 @@ impl Projection {
                 tag & !REQUEST_FLAGS_MASK | request_flags
             });
         }
-        CommittedBatch { transactions: writer.into_bytes(), control: batch.control.clone(), ..*batch }
+        let mut projected =
+            CommittedBatch { transactions: writer.into_bytes(), control: batch.control.clone(), ..*batch };
+        projected.remove_dependencies();
+        projected
     }
 }
 

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 pub use self::encoding::{CandidateReader, CandidateWriter};
 pub use self::verdicts::{VerdictWriter, decode_verdicts};
+use crate::ShardId;
 use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
 use crate::validation::BatchName;
@@ -85,6 +86,11 @@ pub enum Verdict<'a> {
         min_revision: Revision,
     },
     Refused(Refusal),
+    /// The transaction would depend on a version that only the sequencers may have. Validate again when it is stable.
+    AwaitVersion {
+        offer_id: OfferId,
+        version: Revision,
+    },
 }
 
 /// An encoded `OfferIdentity` and encoded `Wants`.
@@ -141,11 +147,24 @@ impl VerdictBatch {
     }
 }
 
-/// The input to the acknowledgement rule.
+/// The input to the acknowledgement rule, and to the rule that only stable transactions are shown or spent.
+///
+/// A transaction is *stable* if it would survive the loss of all sequencers' logs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Durability {
     /// `shard_revisions` is meaningful only with the slot owners of exactly this map.
     pub map_version: u64,
     /// By shard: a majority of its replicas has synced everything in its slots up to this revision.
     pub shard_revisions: Vec<Revision>,
+    /// Every transaction up to this revision is stable, under any map.
+    pub stable_revision: Revision,
+}
+
+impl Durability {
+    /// Whether the transactions that touch `shard_id` are stable up to `revision`.
+    #[inline]
+    pub fn is_stable(&self, shard_id: ShardId, revision: Revision) -> bool {
+        revision <= self.stable_revision
+            || self.shard_revisions.get(shard_id.index()).is_some_and(|&durable| revision <= durable)
+    }
 }

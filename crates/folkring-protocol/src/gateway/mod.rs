@@ -1,7 +1,7 @@
 //! The gateway's logic: the stale filter, admission, the link to a proxy, and reads.
 //!
 //! The front end authenticates and decodes requests, submits them here, and after each poll drains the
-//! results and the committed batches for the change feed.
+//! results and the stable batches for the change feed.
 
 mod admission;
 mod calls;
@@ -18,6 +18,7 @@ mod result_pacer;
 mod stale_filter;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unstable_log;
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, Rea
 use self::result_pacer::ResultPacer;
 pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
+use self::unstable_log::UnstableLog;
 use crate::codec::decode_values;
 use crate::query::ShardQuery;
 use crate::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
@@ -60,6 +62,7 @@ pub struct Gateway {
     /// The open feed streams, which the front end counts.
     pub feed_count: u64,
     subscriber: Subscriber,
+    unstable_log: UnstableLog,
     /// Until this time, the revocations in the cluster map are recent enough to serve requests.
     revocations_valid_until: Instant,
     filter: StaleFilter,
@@ -86,6 +89,7 @@ impl Gateway {
         Self {
             feed_count: 0,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            unstable_log: UnstableLog::default(),
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
             joins: Joins::default(),
@@ -244,24 +248,32 @@ impl Gateway {
             match event {
                 StreamEvent::Batch(batch) => {
                     self.proxy_link.send_pacer.observe_entry(context, &batch);
-                    self.reads.commit_revision = self.reads.commit_revision.max(batch.position.revision);
-                    if self.filter.entry_count() != compute_filter_size(context) {
-                        self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
-                    }
-                    let summary = self.filter.apply_batch(&batch);
-                    self.outputs.push(GatewayOutput::Batch(batch, summary));
+                    self.unstable_log.append_batch(batch, context.settings.max_uncommitted_bytes);
                 }
-                StreamEvent::Started(position) => {
-                    self.reads.commit_revision = self.reads.commit_revision.max(position.revision);
-                    self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
-                    self.outputs.push(GatewayOutput::FeedStarted(position.revision));
-                }
+                StreamEvent::Started(position) => self.unstable_log.restart_at(position),
                 StreamEvent::Truncated => self.subscriber.restart_at(None, None),
             }
         }
+        self.apply_stable_log(context);
         self.subscriber.poll(context);
         if self.is_ready(context) {
             self.revocations_valid_until = context.now + context.settings.revocation_timeout();
+        }
+    }
+
+    fn apply_stable_log(&mut self, context: &Context) {
+        let stable_revision = self.subscriber.stable_revision();
+        self.reads.commit_revision = self.reads.commit_revision.max(stable_revision);
+        if let Some(position) = self.unstable_log.take_stable_start(stable_revision) {
+            self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
+            self.outputs.push(GatewayOutput::FeedStarted(position.revision));
+        }
+        while let Some(batch) = self.unstable_log.take_stable_batch(stable_revision) {
+            if self.filter.entry_count() != compute_filter_size(context) {
+                self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
+            }
+            let summary = self.filter.apply_batch(&batch);
+            self.outputs.push(GatewayOutput::Batch(batch, summary));
         }
     }
 

@@ -1,5 +1,5 @@
 //! Reads in progress. A read first fixes its revision, through the leader unless the caller names one that
-//! is known to be committed, and then asks any replica that has applied it.
+//! is known to be stable, and then asks any replica that has applied it.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +34,7 @@ pub(super) struct Reads {
     /// that the front end can check the caller's token against it.
     deferred_responses: BTreeMap<u64, Response>,
     polled_map_version: u64,
-    /// The newest revision known to be committed.
+    /// The newest revision known to be committed and stable.
     pub(super) commit_revision: Revision,
     pub(super) outputs: Vec<GatewayOutput>,
 }

@@ -109,6 +109,7 @@ impl Fixture {
             depth: 0,
             clock: self.context.tick_clock.create_sample(self.context.now),
             map_version: 1,
+            stable_revision: Default::default(),
         };
         self.send_message(self.leader, Message::FromPublisher(message));
         let message =

@@ -306,7 +306,8 @@ impl RoleMachine for Proxy {
             Message::Durability(durability)
                 if LogGeneration::from_map_version(durability.map_version) == self.generation =>
             {
-                self.responder.update_durability(context, durability)
+                self.responder.update_durability(context, durability);
+                self.resume_deferred_requests(context);
             }
             Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
             Message::TermStarted { term, revision } => {

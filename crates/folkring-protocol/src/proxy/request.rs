@@ -22,6 +22,15 @@ impl Observation {
     /// Stands for a check that a shard has yet to answer.
     pub(super) const MISSING: Self = Self { answer: Answer::Loading, revision: Revision(0), log_time: 0 };
 
+    /// The revision of the last transaction that the answer shows. An absence survives the loss of any transaction.
+    pub(super) fn get_version(&self) -> Revision {
+        match &self.answer {
+            Answer::Leg { state, .. } | Answer::Offer { state, .. } => state.version,
+            Answer::IdFound(stored) => stored.revision,
+            _ => Revision(0),
+        }
+    }
+
     pub(super) fn is_missing(&self) -> bool {
         matches!(self.answer, Answer::Loading)
     }
@@ -40,6 +49,8 @@ pub(super) struct RequestState {
     pub(super) min_revision: Revision,
     /// A commit revision that the leader confirmed after the request arrived.
     pub(super) read_revision: Option<Revision>,
+    /// The commit revision after the leader has rejected the request, possibly because of any earlier transaction.
+    pub(super) rejected_at: Option<Revision>,
     /// The cache was behind or insufficient for this request, so only shards validate it.
     pub(super) bypasses_cache: bool,
     /// The leader has returned a candidate of this request for another validation.
@@ -68,6 +79,7 @@ impl RequestState {
             may_have_committed: false,
             min_revision: Revision(0),
             read_revision: None,
+            rejected_at: None,
             bypasses_cache: false,
             was_returned: false,
             has_awaited_rival: false,

@@ -1,12 +1,13 @@
 //! The only way out of the proxy. It holds every `COMMITTED` result, first or repeated, until a majority of
-//! each touched shard has synced it.
+//! each touched shard has synced it. It holds a rejection, a dry run's result or a read's revision until every
+//! transaction that it shows is [stable](Durability), and a request until the version that it would spend is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkring_book::{Commit, Effect, Revision, Slot, UnknownCause, WriteResult};
+use folkring_book::{Commit, Effect, OfferId, Refusal, Revision, Slot, WriteResult};
 
-use super::request::Request;
+use super::request::{Observation, Request};
 use crate::certification::Durability;
 use crate::codec::append_value;
 use crate::flow::Grant;
@@ -22,7 +23,10 @@ pub(super) struct Responder {
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
     /// One slot of each shard that owns any in that map.
     representative_slots: Vec<Slot>,
-    held: Vec<(Request, Commit)>,
+    stable_revision: Revision,
+    held: Vec<(Request, Response)>,
+    /// Requests that are validated again when this version of this offer is stable.
+    deferred: Vec<(Request, OfferId, Revision)>,
     /// Since when results have been held without any being released.
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
@@ -37,11 +41,34 @@ pub(super) struct Responder {
 
 impl Responder {
     pub(super) fn is_holding_results(&self) -> bool {
-        !self.held.is_empty()
+        !self.held.is_empty() || !self.deferred.is_empty()
     }
 
     pub(super) fn take_held_requests(&mut self) -> Vec<Request> {
-        self.held.drain(..).map(|(request, _)| request).collect()
+        let deferred = self.deferred.drain(..).map(|(request, ..)| request);
+        self.held.drain(..).map(|(request, _)| request).chain(deferred).collect()
+    }
+
+    pub(super) fn defer_request(
+        &mut self,
+        context: &Context,
+        request: Request,
+        offer_id: OfferId,
+        version: Revision,
+    ) {
+        self.waiting_since.get_or_insert(context.now);
+        self.deferred.push((request, offer_id, version));
+    }
+
+    /// Returns the requests whose awaited version is stable.
+    pub(super) fn take_ready_requests(&mut self) -> Vec<(Request, OfferId, Revision)> {
+        let mut deferred = std::mem::take(&mut self.deferred);
+        let ready = Vec::from_iter(
+            deferred.extract_if(.., |(_, offer_id, version)| self.is_stable(offer_id.slot(), *version)),
+        );
+        self.deferred = deferred;
+        self.waiting_since.take_if(|_| !ready.is_empty());
+        ready
     }
 
     /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
@@ -52,15 +79,18 @@ impl Responder {
 
     pub(super) fn update_durability(&mut self, context: &mut Context, durability: Durability) {
         self.send_at = Some(context.now);
-        if durability.map_version != context.map().version {
-            return;
+        self.stable_revision = self.stable_revision.max(durability.stable_revision);
+        if durability.map_version == context.map().version {
+            if self.durability.as_ref().is_none_or(|(map, _)| map.version != durability.map_version) {
+                self.representative_slots = context.map().list_representative_slots();
+            }
+            self.durability = Some((context.map().clone(), durability.shard_revisions));
         }
-        if self.durability.as_ref().is_none_or(|(map, _)| map.version != durability.map_version) {
-            self.representative_slots = context.map().list_representative_slots();
+        for (request, response) in std::mem::take(&mut self.held) {
+            self.respond(context, request, response);
         }
-        self.durability = Some((context.map().clone(), durability.shard_revisions));
-        for (request, commit) in std::mem::take(&mut self.held) {
-            self.respond(context, request, Response::Write(WriteResult::Committed(commit)));
+        if !self.is_holding_results() {
+            self.waiting_since = None;
         }
     }
 
@@ -90,14 +120,41 @@ impl Responder {
         slots.all(|slot| self.get_durable_revision(slot) >= commit.revision)
     }
 
-    pub(super) fn respond(&mut self, context: &mut Context, request: Request, response: Response) {
-        let response = match response {
-            Response::Write(WriteResult::Committed(commit)) if !self.is_durable(&request.task, &commit) => {
-                self.waiting_since.get_or_insert(context.now);
-                return self.held.push((request, commit));
+    fn is_stable(&self, slot: Slot, revision: Revision) -> bool {
+        revision <= self.stable_revision || revision <= self.get_durable_revision(slot)
+    }
+
+    /// Whether the offers and the id of `request` are stable as far as they can have caused its result.
+    fn has_stable_inputs(&self, context: &Context, request: &Request) -> bool {
+        let (mut versions, mut is_stable) = (request.observations.iter().map(Observation::get_version), true);
+        request.task.visit_checks(&context.settings, |check| {
+            is_stable &=
+                self.is_stable(check.slot(), versions.next().max(request.rejected_at).unwrap_or_default());
+        });
+        is_stable
+    }
+
+    fn can_release(&self, context: &Context, request: &Request, response: &Response) -> bool {
+        match response {
+            Response::Write(WriteResult::Committed(commit)) => self.is_durable(&request.task, commit),
+            Response::Write(WriteResult::Rejected(_) | WriteResult::Valid { .. }) => {
+                self.has_stable_inputs(context, request)
             }
-            response => response,
-        };
+            Response::Revision { commit_revision, .. } => *commit_revision <= self.stable_revision,
+            Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(_)) | Response::ResultNotFound => {
+                true
+            }
+        }
+    }
+
+    pub(super) fn respond(&mut self, context: &mut Context, mut request: Request, response: Response) {
+        if !self.can_release(context, &request, &response) {
+            // The leader may have logged its rejection under the request id.
+            request.may_have_committed |= request.rejected_at.is_some()
+                || matches!(response, Response::Write(WriteResult::Committed(_)));
+            self.waiting_since.get_or_insert(context.now);
+            return self.held.push((request, response));
+        }
         let mut last_stage = Stage::Validation;
         if matches!(response, Response::Write(WriteResult::Committed(_))) {
             (self.waiting_since, last_stage) = (None, Stage::Durability);
@@ -115,7 +172,7 @@ impl Responder {
         }
     }
 
-    /// An empty `Responses` tells a gateway that committed results wait for the shards, as they would at any proxy.
+    /// An empty `Responses` tells a gateway that results wait for the shards, as they would at any proxy.
     pub(super) fn report_held_results(&mut self, context: &mut Context, origin: Origin) {
         let min_wait = context.settings.proxy_timeout() / 3;
         if self.is_holding_results() && self.waiting_since.is_some_and(|since| context.now > since + min_wait)
@@ -150,11 +207,12 @@ impl Responder {
             && self.timeout_pacer.poll_periodic(context, context.settings.stream_heartbeat())
         {
             let now = context.now;
-            let timed_out: Vec<_> =
-                self.held.extract_if(.., |(request, _)| now >= request.deadline).collect();
-            for (request, _) in timed_out {
+            let held = self.held.extract_if(.., |(request, _)| now >= request.deadline);
+            let deferred = self.deferred.extract_if(.., |(request, ..)| now >= request.deadline);
+            for request in Vec::from_iter(held.map(|entry| entry.0).chain(deferred.map(|entry| entry.0))) {
                 context.count_event("proxy_durability_timeouts");
-                self.respond(context, request, Response::Write(WriteResult::Unknown(UnknownCause::Timeout)));
+                let response = request.build_refusal(Refusal::Unavailable);
+                self.respond(context, request, response);
             }
         }
         if self.send_at.is_some_and(|time| !expects_verdicts || context.is_due(time)) {

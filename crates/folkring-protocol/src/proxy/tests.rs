@@ -49,9 +49,10 @@ fn certify_operation(id: &str, operation: Operation) -> (PreparedWrite, Transact
     encoder.append_request(&Settings::default(), &request);
     let (mut log, mut verdicts) = (TransactionWriter::default(), VerdictWriter::default());
     let (slot_owners, shard_refusals) = (&[ShardId(0); SLOT_COUNT], &[None]);
+    let durability = &Durability { stable_revision: Revision(9), ..Default::default() };
     Certifier::new(64, Revision(9)).certify_batch(
         &encoder.candidates.take_bytes(),
-        &Conditions { log_time: 0, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals },
+        &Conditions { log_time: 0, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals, durability },
         &mut Output { transactions: &mut log, verdicts: &mut verdicts, shard_revisions: &mut [Revision(0)] },
     );
     let effect = decode_verdicts(&verdicts.into_bytes()).find_map(|verdict| match verdict {
@@ -200,12 +201,15 @@ fn commit_is_held_until_exactly_the_touched_shards_are_durable() {
             build_request(9, 5, 9),
             Response::Write(WriteResult::Committed(Commit { revision, effect })),
         );
-        responder
-            .update_durability(context, Durability { map_version: 2, shard_revisions: vec![revision; 8] });
+        responder.update_durability(
+            context,
+            Durability { map_version: 2, shard_revisions: vec![revision; 8], ..Default::default() },
+        );
         assert!(responder.is_holding_results(), "durability under another map does not count");
         let mut shard_revisions = vec![revision; 8];
         shard_revisions[lagging_shard] = Revision(9);
-        responder.update_durability(context, Durability { map_version: 1, shard_revisions });
+        responder
+            .update_durability(context, Durability { map_version: 1, shard_revisions, ..Default::default() });
         assert_eq!(responder.is_holding_results(), touched_shards.contains(&lagging_shard));
     }
 }

@@ -28,8 +28,9 @@ impl Proxy {
             self.follower.observe_generation(context, generation);
             for mut request in self.responder.take_held_requests() {
                 context.count_event("proxy_results_of_lost_log_revalidated");
-                request.may_have_committed = true;
-                self.revalidate_request(context, request, self.commit_revision);
+                (request.min_revision, request.rejected_at) = (self.commit_revision, None);
+                let needs_read_revision = request.task.needs_read_revision();
+                self.start_attempt(context, request, needs_read_revision);
             }
         }
         self.responder.update_durability(context, reply.durability);
@@ -50,6 +51,7 @@ impl Proxy {
             self.handle_verdict(context, request, verdict, reply.log_time);
         }
         assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
+        self.resume_deferred_requests(context);
         let (commit_revision, durable_revision) =
             (reply.commit_revision, self.responder.compute_durable_revision());
         context.add_to_counter("proxy_deferred_rivals", batch.rivals.requests.len() as u64);
@@ -75,6 +77,12 @@ impl Proxy {
         }
     }
 
+    pub(super) fn resume_deferred_requests(&mut self, context: &mut Context) {
+        for (request, _, version) in self.responder.take_ready_requests() {
+            self.revalidate_request(context, request, version);
+        }
+    }
+
     fn handle_verdict(
         &mut self,
         context: &mut Context,
@@ -90,7 +98,14 @@ impl Proxy {
                 return self.revalidate_request(context, request, min_revision);
             }
             (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
-            (Verdict::Rejected(rejection), _) => WriteResult::Rejected(rejection),
+            (Verdict::AwaitVersion { offer_id, version }, _) => {
+                context.count_event("proxy_waits_for_stable_versions");
+                return self.responder.defer_request(context, request, offer_id, version);
+            }
+            (Verdict::Rejected(rejection), _) => {
+                request.rejected_at = Some(self.commit_revision);
+                WriteResult::Rejected(rejection)
+            }
             (Verdict::Committed { revision, .. }, Task::Write(_))
                 if request.is_partial_cancel(&context.settings) =>
             {

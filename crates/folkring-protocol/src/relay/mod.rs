@@ -146,6 +146,7 @@ impl RoleMachine for Relay {
         if is_storage_relay {
             self.publisher.tail.clone_from(self.subscriber.tail());
         }
+        self.publisher.stable_revision = self.subscriber.stable_revision();
         self.publisher.poll(context);
         self.subscriber.poll(context);
         self.scatter.poll(context);

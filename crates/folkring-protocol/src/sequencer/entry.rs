@@ -129,7 +129,7 @@ impl AppliedState {
             Some(Control::Map(map)) => self.apply_map(map),
             Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
             Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
-            Some(Control::CompareHashes) | None => {}
+            Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}
         }
     }
 

@@ -38,6 +38,7 @@ use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
+use crate::hints::{Hint, HintMessage};
 use crate::shard::inspection::LogExcerpt;
 use crate::status::RoleStatus;
 use crate::stream::{FetchReply, FetchRequest, ReportExpander, SubscriberMessage};
@@ -53,6 +54,7 @@ enum Completion {
     Retention(RetentionCompletion),
     Planned(Box<Plan>),
     ExcerptRead { attempt_id: u64, excerpt: LogExcerpt },
+    HintsRead { to: NodeId, hints: Vec<Hint> },
 }
 
 /// How the status of a cluster without a leader describes a voter with an empty or corrupt disk.
@@ -240,7 +242,9 @@ impl RoleMachine for Sequencer {
                 }
                 self.publication.handle_notice_request(context, from)
             }
-            Message::CommitNotice(notice) => self.publication.handle_notice(context, &self.consensus, notice),
+            Message::CommitNotice(notice) => {
+                self.publication.handle_notice(context, &mut self.consensus, notice)
+            }
             Message::LeaderState { term, state } => self.handover.received_state = Some((term, state)),
             Message::FindLeader => self.handle_leader_search(context, from),
             Message::FetchLog { .. } if self.consensus.applied().is_awaiting_first_leader() => {}
@@ -249,7 +253,8 @@ impl RoleMachine for Sequencer {
                 if self.leader.is_some() && matches!(request, FetchRequest::AfterIndex { .. }) {
                     self.announce_leader(context, from);
                 }
-                self.consensus.log_mut().start_fetch(context, from, tag, request)
+                let stable_revision = self.consensus.stable_revision();
+                self.consensus.log_mut().start_fetch(context, from, tag, request, stable_revision)
             }
             Message::GetStatus { tag } => {
                 let status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
@@ -265,6 +270,17 @@ impl RoleMachine for Sequencer {
             Message::Inspected { attempt_id, reply } => {
                 if let Some(recovery) = &mut self.log_recovery {
                     recovery.handle_reply(context, from, attempt_id, reply);
+                }
+            }
+            Message::Hint(HintMessage::Held(ranges)) => {
+                let state = self.consensus.applied();
+                let indexes = state
+                    .map
+                    .list_shards()
+                    .map(|shard_id| (shard_id, state.get_resume_indexes(shard_id).majority));
+                context.send_message(from, Message::Hint(HintMessage::Release(indexes.collect())));
+                if let Some(leader) = &mut self.leader {
+                    leader.hints.record_ranges(from, ranges);
                 }
             }
             Message::Durable(_) | Message::Synced(_) => {
@@ -300,6 +316,11 @@ impl RoleMachine for Sequencer {
             Ok(Completion::ExcerptRead { attempt_id, excerpt }) => {
                 if let Some(recovery) = &mut self.log_recovery {
                     recovery.add_excerpt(context.node_id, attempt_id, excerpt);
+                }
+            }
+            Ok(Completion::HintsRead { to, hints }) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.hints.finish_read(context, to, hints);
                 }
             }
             Err(error) => context.stop_node(format!("the sequencer's log failed: {error}")),

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use super::consensus::Consensus;
@@ -25,6 +26,7 @@ pub struct CommitNotice {
     term: u64,
     index: u64,
     clock: crate::ClockSample,
+    stable_revision: Revision,
 }
 
 #[derive(Default)]
@@ -40,6 +42,7 @@ pub(super) struct Publication {
     notice_requests: BTreeMap<NodeId, Instant>,
     /// The commit index of the last notice or append, and when the last notice was sent.
     last_notice: (u64, Instant),
+    notified_stable_revision: Revision,
     /// Until this time another append is expected, which will carry the commit index.
     busy_until: Instant,
 
@@ -102,11 +105,12 @@ impl Publication {
         true
     }
 
-    pub fn handle_notice(&mut self, context: &mut Context, consensus: &Consensus, notice: CommitNotice) {
+    pub fn handle_notice(&mut self, context: &mut Context, consensus: &mut Consensus, notice: CommitNotice) {
         let is_from_leader =
             (notice.epoch, notice.term) == (consensus.applied().position.revision.epoch(), consensus.term());
         if is_from_leader {
             context.tick_clock.record_sample(context.now, notice.clock);
+            consensus.record_stable_revision(notice.stable_revision);
             self.pending_notice = Some(notice);
         }
     }
@@ -128,20 +132,24 @@ impl Publication {
             }
         }
         let is_busy = !context.is_due(self.busy_until);
-        self.publisher.defers_confirmations = is_busy;
+        let stable_revision = consensus.stable_revision();
+        (self.publisher.defers_confirmations, self.publisher.stable_revision) = (is_busy, stable_revision);
         self.publisher.poll(context);
 
         let (state, (notified_index, notified_at)) = (consensus.applied(), self.last_notice);
         let is_quiet = context.now >= notified_at + heartbeat_interval / 2;
-        if (is_busy || state.index() == notified_index) && !(is_heartbeat_due && is_quiet) {
+        let is_unchanged =
+            (state.index(), stable_revision) == (notified_index, self.notified_stable_revision);
+        if (is_busy || is_unchanged) && !(is_heartbeat_due && is_quiet) {
             return;
         }
-        self.last_notice = (state.index(), context.now);
+        (self.last_notice, self.notified_stable_revision) = ((state.index(), context.now), stable_revision);
         let notice = CommitNotice {
             epoch: state.position.revision.epoch(),
             term: state.term,
             index: state.index(),
             clock: context.tick_clock.create_sample(context.now),
+            stable_revision,
         };
         let expiry = context.settings.stream_timeout() * 4;
         self.notice_requests.retain(|_, requested_at| context.now < *requested_at + expiry);
@@ -160,6 +168,7 @@ impl Publication {
         if context.now < self.current_until && consensus.applied().term == consensus.term() {
             self.extend_tail(consensus);
             self.publisher.defers_confirmations = false;
+            self.publisher.stable_revision = consensus.stable_revision();
             self.publisher.poll(context);
         }
         let leader = consensus.get_leader().filter(|&leader| leader != context.node_id);

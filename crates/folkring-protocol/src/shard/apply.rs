@@ -62,7 +62,7 @@ impl ShardState {
                 self.metadata.horizons.fill_time = *horizon;
                 self.ledger.deletion_horizon = self.ledger.deletion_horizon.max(*horizon);
             }
-            Some(Control::CompareHashes) | None => {}
+            Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}
         }
         Ok(transaction_count)
     }

@@ -17,9 +17,11 @@ use folkring_storage::{
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::hints::read_hints;
 use super::replica::{Generation, JobOutcome};
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
 use crate::codec::{decode_value, encode_value};
+use crate::hints::Hint;
 use crate::machine_log::Suffix;
 use crate::map::SlotSet;
 use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeConfig, NodeId};
@@ -114,6 +116,8 @@ pub struct LogExcerpt {
     pub after_index: u64,
     pub last_index: u64,
     pub slices: Vec<CommittedBatch>,
+    /// What a replica stores for other shards. It is independent of the other fields.
+    pub hints: Vec<Hint>,
     #[serde(skip)]
     byte_count: usize,
 }
@@ -122,7 +126,11 @@ impl LogExcerpt {
     /// After a gap, or beyond the size limit, the excerpt starts again.
     pub fn append_batch(&mut self, filter: &ExcerptFilter, batch: &CommittedBatch) {
         if batch.previous.index != self.last_index || self.byte_count > MAX_EXCERPT_BYTES {
-            *self = Self { after_index: batch.previous.index, ..Self::default() };
+            *self = Self {
+                after_index: batch.previous.index,
+                hints: std::mem::take(&mut self.hints),
+                ..Self::default()
+            };
         }
         self.last_index = batch.position.index;
         let Some(slots) = filter.get_slots(batch.position.index) else { return };
@@ -260,8 +268,13 @@ impl Shard {
                 let contents = encode_value(reservation);
                 let (file_system, log) = (self.directory.0.clone(), self.replica.log_writer.log.clone());
                 self.replica.run_job(context, DiskLane::Background, move || {
-                    let excerpt = write_atomic_file(&file_system, GENERATION_NAME, &contents)
-                        .and_then(|()| read_excerpt(&log, &filter));
+                    let excerpt =
+                        write_atomic_file(&file_system, GENERATION_NAME, &contents).and_then(|()| {
+                            Ok(LogExcerpt {
+                                hints: read_hints(&file_system)?,
+                                ..read_excerpt(&log, &filter)?
+                            })
+                        });
                     let reply = excerpt.map(InspectionReply::Excerpt);
                     JobOutcome::Inspected(from, reply.map(|reply| Message::Inspected { attempt_id, reply }))
                 });

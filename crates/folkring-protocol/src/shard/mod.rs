@@ -15,6 +15,7 @@ mod directory;
 mod disk_space;
 mod expiry;
 mod export;
+mod hints;
 mod history;
 mod history_jobs;
 mod history_task;
@@ -47,6 +48,7 @@ use self::copy::server::CopyServer;
 use self::copy::{CopyReply, CopyRequest, CopySource, SourceSearch};
 use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
+use self::hints::HintStore;
 use self::history_jobs::HistoryJobs;
 use self::import::SlotImporter;
 use self::inspection::Inspection;
@@ -96,6 +98,7 @@ pub struct Shard {
     copy_server: CopyServer,
     history_jobs: HistoryJobs,
     inspection: Inspection,
+    hints: HintStore,
     /// The replica has applied the end of the log at least once since it was opened or rebuilt.
     has_caught_up: bool,
     /// The sequencers no longer have the next batch.
@@ -125,6 +128,7 @@ impl Shard {
         let last_generation = directory.find_last_generation()?;
         let mut shard = Self {
             inspection: Inspection::open(&config.file_system, replica.state.position())?,
+            hints: HintStore::open(&config.file_system)?,
             directory,
             replica,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
@@ -297,6 +301,7 @@ impl Shard {
                 self.inspection.finish_read();
                 context.send_message(sequencer, reply?);
             }
+            JobOutcome::HintsChanged(sequencer, files) => self.hints.finish_job(context, sequencer, files?),
             JobOutcome::Finished(result) => result?,
             JobOutcome::CopyRead(reply) => {
                 self.copy_server.finish_read(context, &self.replica.state, reply)?
@@ -335,6 +340,9 @@ impl RoleMachine for Shard {
                 self.handle_inspection(context, from, attempt_id, request)
             }
             Message::Suffix { attempt_id, suffix } => self.inspection.record_suffix(attempt_id, *suffix),
+            Message::Hint(message) => {
+                self.hints.handle_message(context, self.replica.generation, from, message)
+            }
             Message::Shard(message) => self.handle_shard_message(context, from, message),
             message => self.subscriber.handle_message(context, from, message),
         }
@@ -387,6 +395,7 @@ impl RoleMachine for Shard {
         self.copy_server.poll(context, &mut self.replica, is_trusted);
         self.integrity.poll(context, self.replica.state.shard_id);
         self.poll_history_jobs(context);
+        self.hints.poll(context);
         if !self.integrity.is_quarantined() {
             self.replica.run_background_work(context);
         }

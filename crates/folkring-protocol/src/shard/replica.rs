@@ -4,6 +4,7 @@ use folkring_storage::Result;
 
 use super::copy::CopyReply;
 use super::copy::runs::RunWrite;
+use super::hints::HintFiles;
 use super::history_jobs::HistoryOutcome;
 use super::log_writer::LogWriter;
 use super::maintenance::{Maintenance, MaintenanceOutcome};
@@ -28,6 +29,7 @@ pub enum JobOutcome {
     History(HistoryOutcome),
     QueryRead(NodeId, Result<Message>),
     Inspected(NodeId, Result<Message>),
+    HintsChanged(NodeId, Result<Box<HintFiles>>),
     Maintenance(MaintenanceOutcome),
     CopyRead(Result<CopyReply>),
     RunWritten(Box<RunWrite>, Result<()>),

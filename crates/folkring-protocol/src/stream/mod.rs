@@ -58,6 +58,8 @@ pub enum PublisherMessage {
         depth: u8,
         clock: crate::ClockSample,
         map_version: u64,
+        /// The publisher's log is [stable](crate::certification::Durability) up to this revision.
+        stable_revision: Revision,
     },
     /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription.
     TooOld { subscription_id: u64 },
@@ -71,7 +73,7 @@ pub enum PublisherMessage {
 pub enum FetchRequest {
     /// Batches after `index`: whole, or one shard's slices.
     AfterIndex { index: u64, slice: Option<(ShardId, SlotSet)> },
-    /// Whole batches, starting with the one that holds the transaction after this revision.
+    /// Whole stable batches, starting with the one that holds the transaction after this revision.
     AfterRevision(Revision),
 }
 

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkring_book::Revision;
+
 use super::{PublisherMessage, SubscriberMessage, Tail};
 use crate::batch::{CommittedBatch, Control, Position, Projection, SliceIndex};
 use crate::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
@@ -64,6 +66,7 @@ struct Subscription {
     sent_index: Option<u64>,
     /// For a machine log or storage relay: the term and the last index of the uncommitted entries that it was sent.
     sent_tail: Option<(u64, u64)>,
+    sent_stable_revision: Revision,
     acknowledged_index: u64,
     last_heard: Instant,
     needs_heartbeat: bool,
@@ -75,8 +78,9 @@ struct Subscription {
 pub struct Publisher {
     /// Only a sequencer or a storage relay has one.
     pub tail: Tail,
-    /// While this is set, a machine log learns of a commit only together with a new entry.
+    /// While this is set, a subscriber learns of a commit or of `stable_revision` only together with a new entry.
     pub defers_confirmations: bool,
+    pub stable_revision: Revision,
     /// While this is set, subscribers to slices receive nothing.
     pub holds_slices: bool,
     buffer: LogBuffer,
@@ -197,6 +201,7 @@ impl Publisher {
                     sent_index: after_index,
                     sent_tail: matches!(role, Some(Role::MACHINE_LOG | Role::STORAGE_RELAY))
                         .then_some((0, 0)),
+                    sent_stable_revision: self.stable_revision,
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
                     needs_heartbeat: false,
@@ -234,7 +239,21 @@ impl Publisher {
                 return true;
             }
             subscription.send_confirmation(context, subscriber, &self.buffer, &self.tail);
-            let message = subscription.build_message(context, &self.buffer, end, self.depth, &mut cache);
+            // A gateway holds back each batch until it is stable. Subscribers to slices supply no gateway.
+            if subscription.sent_stable_revision < self.stable_revision
+                && subscription.slots.is_none()
+                && !self.defers_confirmations
+            {
+                (subscription.needs_heartbeat, subscription.last_batch_at) = (true, None);
+            }
+            let message = subscription.build_message(
+                context,
+                &self.buffer,
+                end,
+                self.depth,
+                self.stable_revision,
+                &mut cache,
+            );
             let is_too_old = matches!(message, Some(PublisherMessage::TooOld { .. }));
             if let Some(message) = message {
                 context.send_message(subscriber, Message::FromPublisher(message));
@@ -322,6 +341,7 @@ impl Subscription {
         buffer: &LogBuffer,
         end: Position,
         depth: u8,
+        stable_revision: Revision,
         cache: &mut DerivationCache,
     ) -> Option<PublisherMessage> {
         let subscription_id = self.subscription_id;
@@ -372,6 +392,9 @@ impl Subscription {
         if !batches.is_empty() {
             self.last_batch_at = Some(context.now);
         }
+        if is_needed {
+            self.sent_stable_revision = stable_revision;
+        }
         is_needed.then_some(PublisherMessage::Batches {
             subscription_id,
             batches,
@@ -380,6 +403,7 @@ impl Subscription {
             clock: context.tick_clock.create_sample(context.now),
             end,
             map_version: context.map().version,
+            stable_revision,
         })
     }
 }

@@ -8,6 +8,8 @@ mod fetch;
 
 use std::collections::VecDeque;
 
+use folkring_book::Revision;
+
 use self::fetch::Fetch;
 use super::source_monitor::SourceMonitor;
 use super::{LeaderTracker, PublisherMessage, SubscriberMessage, Tail};
@@ -50,6 +52,7 @@ struct Link {
 pub struct Subscriber {
     /// The position after the last queued event.
     position: Option<Position>,
+    stable_revision: Revision,
     /// `None` for whole batches.
     slots: Option<SlotSet>,
     /// Names the retained slices in a fetch. A relay has none: it serves several shards and never fetches.
@@ -86,6 +89,7 @@ impl Subscriber {
         let (shard_id, slots) = slice.unzip();
         Self {
             position,
+            stable_revision: Revision(0),
             slots,
             shard_id,
             gap_policy,
@@ -153,6 +157,11 @@ impl Subscriber {
             self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
         let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
         link_source.or(catch_up_upstream.map(|(source, _)| source))
+    }
+
+    /// The stream since its last `Started` is stable up to this revision, queued events included.
+    pub fn stable_revision(&self) -> Revision {
+        self.stable_revision
     }
 
     pub fn tail(&self) -> &Tail {
@@ -233,7 +242,10 @@ impl Subscriber {
         link_index: usize,
         message: PublisherMessage,
     ) {
-        let PublisherMessage::Batches { batches, sent_index, end, clock, map_version, .. } = message else {
+        let PublisherMessage::Batches {
+            batches, sent_index, end, clock, map_version, stable_revision, ..
+        } = message
+        else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
             self.current_at = None;
@@ -258,7 +270,12 @@ impl Subscriber {
             self.position = Some(start);
             self.events.push_back(StreamEvent::Started(start));
         }
+        let source_position = batches.last().map_or(end, |last| last.position);
         let index = self.accept_batches(context, batches);
+        // Only an equal position proves that the source has the same log.
+        if self.position == Some(source_position) {
+            self.stable_revision = self.stable_revision.max(stable_revision.min(source_position.revision));
+        }
         if index < sent_index {
             context.count_event("stream_gap_detected");
             self.links[link_index] = None;
@@ -427,6 +444,7 @@ mod tests {
                 depth: 0,
                 clock: Default::default(),
                 map_version: 1,
+                stable_revision: Revision(0),
             };
             subscriber.handle_publisher_message(context, NodeId(1), heartbeat);
             assert_eq!(subscriber.is_current(context), is_current, "{end:?}");

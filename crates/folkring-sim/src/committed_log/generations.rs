@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use folkring_book::{OfferId, Revision};
+use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control, LogGeneration};
 use folkring_protocol::{ClusterMap, ShardId};
 
@@ -25,7 +25,6 @@ pub(super) struct Generations {
     /// The last revision of each earlier generation, and the start revision of its successor.
     gaps: Vec<(u64, u64)>,
     dropped_revisions: BTreeSet<Revision>,
-    dropped_offer_ids: BTreeSet<OfferId>,
 }
 
 impl Generations {
@@ -71,7 +70,6 @@ impl CommittedLog {
             };
             if !logged.slots.iter().any(was_stored) && !generations.completed_revisions.contains(&revision) {
                 generations.dropped_revisions.insert(revision);
-                generations.dropped_offer_ids.extend(logged.changes.iter().map(|change| change.offer_id()));
                 *logged = LoggedTransaction { revision, observed_at, ..Default::default() };
             }
         }
@@ -87,11 +85,6 @@ impl CommittedLog {
 
     pub fn dropped_revisions(&self) -> &BTreeSet<Revision> {
         &self.generations.dropped_revisions
-    }
-
-    /// Whether a dropped transaction had changed the offer.
-    pub(crate) fn has_dropped_version(&self, offer_id: OfferId) -> bool {
-        self.generations.dropped_offer_ids.contains(&offer_id)
     }
 
     /// Returns what `revision` would be if no generation had skipped any.

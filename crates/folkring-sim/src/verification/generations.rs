@@ -1,25 +1,11 @@
 //! Prepares the history of a run with several log generations for the checker, which expects one gapless log.
 
-use folkring_book::{Revision, UnknownCause, WriteResult};
+use folkring_book::Revision;
 use folkring_checker::event::{Event, FeedEvent, Operation, Outcome};
 
-use crate::{Simulation, committed_log::CommittedLog};
+use crate::committed_log::CommittedLog;
 
-impl Simulation {
-    /// A rejection is not final if its cause was an unacknowledged write that a recovery has dropped.
-    pub(super) fn withdraw_rejections_with_dropped_causes(&mut self) {
-        let attempts = self.clients.requests.iter_mut().flat_map(|state| &mut state.attempts);
-        for (result, _) in attempts.flat_map(|attempt| &mut attempt.result) {
-            if let WriteResult::Rejected(rejection) = result
-                && rejection.offer_id.is_some_and(|offer_id| self.cluster.log.has_dropped_version(offer_id))
-            {
-                *result = WriteResult::Unknown(UnknownCause::Timeout);
-            }
-        }
-    }
-}
-
-/// Removes the skipped revisions from `event`, and the changes of a dropped transaction.
+/// Removes the skipped revisions from `event`.
 pub(super) fn renumber_event(log: &CommittedLog, event: &mut Event) {
     let mut revisions: Vec<&mut u64> = Vec::new();
     match event {
@@ -44,9 +30,11 @@ pub(super) fn renumber_event(log: &CommittedLog, event: &mut Event) {
                 log.find_transaction(revision).is_some(),
                 "a feed has revision {revision}, which the log lacks"
             );
-            if log.dropped_revisions().contains(&revision) {
-                transaction.offers.clear();
-            }
+            // Subscriber 0 is the log itself, in which such a transaction is empty.
+            assert!(
+                transaction.subscriber_id == 0 || !log.dropped_revisions().contains(&revision),
+                "a feed has shown revision {revision}, which a recovery dropped"
+            );
             revisions.push(&mut transaction.revision);
             revisions.extend(transaction.offers.iter_mut().map(|offer| &mut offer.version));
         }

@@ -67,7 +67,6 @@ impl Simulation {
     }
 
     pub fn verify_history(&mut self) {
-        self.withdraw_rejections_with_dropped_causes();
         let log = &self.cluster.log;
         self.clients.record_attempts(self.cluster.now);
         let mut events = std::mem::take(&mut self.clients.events);

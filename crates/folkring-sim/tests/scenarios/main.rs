@@ -27,5 +27,6 @@ mod retries;
 mod slow_machines;
 mod slow_nodes;
 mod snapshots;
+mod stable_revision;
 mod surviving_disks;
 mod validation;

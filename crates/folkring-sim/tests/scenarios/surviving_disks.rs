@@ -68,7 +68,7 @@ fn stop_follower(fixture: &mut Fixture) -> Vec<NodeId> {
 }
 
 /// Empties the disks of `lost` and the relays' buffers, so that only the shards have the end of the log.
-fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
+pub fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
     let mut nodes = fixture.cluster.map.nodes.clone();
     nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_)));
     fixture.cycle_power(nodes.into_keys());
@@ -77,13 +77,13 @@ fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
     fixture.run_for(2 * SECOND);
 }
 
-fn recover_from_shards(fixture: &mut Fixture) {
+pub fn recover_from_shards(fixture: &mut Fixture) {
     let map_version = fixture.execute_disk_acceptance().unwrap().unwrap();
     assert_eq!(LogGeneration::from_map_version(map_version), LogGeneration(1));
     fixture.wait_until_healthy();
 }
 
-fn block_log(fixture: &mut Fixture, replicas: Vec<NodeId>) {
+pub fn block_log(fixture: &mut Fixture, replicas: Vec<NodeId>) {
     fixture.stall_machine_logs();
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
         carries_log(&envelope.message) && replicas.contains(&envelope.to)
@@ -198,7 +198,7 @@ fn loop_that_one_shard_lacks_is_completed() {
 }
 
 #[test]
-fn loop_that_spent_a_lost_version_is_refused_and_nothing_changes() {
+fn loop_that_spent_a_version_which_its_shard_lacks_is_completed() {
     run_scenario(|fixture| {
         let lost = stop_follower(fixture);
         block_log(fixture, fixture.get_replicas().into());
@@ -210,17 +210,12 @@ fn loop_that_spent_a_lost_version_is_refused_and_nothing_changes() {
         proposal.version_check = VersionCheck::SameTerms;
         fixture.submit_proposal(None);
         fixture.run_for(50 * MILLISECOND);
-        let disks: Vec<_> = lost.iter().map(|id| fixture.cluster.hosts[id].disk.take_snapshot()).collect();
         lose_log(fixture, &lost);
-        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
-        assert!(reason.contains(&format!("of offer {}", fixture.offers[0].offer_id)), "{reason}");
-
-        fixture.cycle_power(lost.clone());
-        lost.iter()
-            .zip(&disks)
-            .for_each(|(&id, disk)| fixture.cluster.get_damaged_disk(id).restore_snapshot(disk));
-        fixture.wait_until_healthy();
-        assert_eq!(LogGeneration::from_map_version(fixture.cluster.map.version), LogGeneration(0));
+        recover_from_shards(fixture);
+        expect_commit(fixture.execute_write(&fill, None));
+        expect_commit(fixture.execute_proposal(None));
+        let offer = fixture.cluster.log.find_offer(fixture.offers[0].offer_id).unwrap();
+        assert_eq!(offer.filled_quantity, 11);
     });
 }
 
@@ -262,6 +257,7 @@ fn dropped_write_is_not_kept_by_the_copy_of_a_moving_slot() {
                         Message::Shard(_) => {
                             destinations.contains(&envelope.to) && Some(envelope.from) != source
                         }
+                        Message::Hint(_) => true,
                         message => carries_log(message) && lagging.contains(&envelope.to),
                     })
                 };
@@ -310,7 +306,11 @@ fn dropped_write_is_neither_acknowledged_nor_kept_by_a_returning_replica() {
         |config| config.settings.request_timeout_ms = 60_000,
         |fixture| {
             let (lost, [first, second, ahead]) = (stop_follower(fixture), fixture.get_replicas());
-            block_log(fixture, vec![first, second]);
+            fixture.stall_machine_logs();
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                carries_log(&envelope.message) && [first, second].contains(&envelope.to)
+                    || matches!(envelope.message, Message::Hint(_))
+            });
             let operation = fixture.build_fill(1);
             let fill = fixture.workload.create_request(operation);
             fixture.clients.retry_policy.attempt_timeout_us = 60 * SECOND;

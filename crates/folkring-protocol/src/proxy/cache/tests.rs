@@ -228,6 +228,7 @@ fn proxy_does_not_follow_a_feed_relay() {
             depth: 0,
             clock: Default::default(),
             map_version: 2,
+            stable_revision: START.revision,
         };
         proxy.handle_message(context, source, Message::FromPublisher(heartbeat));
         assert_eq!(proxy.cache().is_some(), has_cache, "{tier:?}");

@@ -3,6 +3,10 @@
 //! A candidate carries the state of each offer at some revision. If the window holds a later write, that state
 //! replaces it; the operation is then applied by the book's rules. So a cancel or a `SAME_TERMS` leg succeeds
 //! on a hot offer without another validation. Bodies are copied to the log and never decoded.
+//!
+//! A transaction survives the loss of the log if any of its shards has it, and the others must then be able to apply it.
+//! So if one that touches several slots depends on an unstable version, the leader must copy that version's transaction into
+//! the same entry, or the candidate waits. See `journal/stable-revision.md`.
 
 mod outcome;
 mod window;
@@ -14,12 +18,16 @@ use self::window::{Lookup, RecentTerms, Window};
 use crate::ShardId;
 use crate::batch::{Detail, LoggedRequest, TransactionWriter};
 use crate::certification::{
-    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms, Verdict, VerdictWriter,
+    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, Durability, EncodedTerms, Verdict,
+    VerdictWriter,
 };
 use crate::codec::{append_value, decode_value};
 
 /// Candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 96;
+/// A small candidate can inherit large terms, which its transaction and its verdict then repeat. Beyond this size per batch it
+/// is validated again, so that the proxy's limit on a batch also bounds the log entry and the verdicts.
+const MAX_MERGED_TERMS_BYTES: usize = 256 << 10;
 
 /// A window must cover the age of a validation, so it grows with the planned load. Otherwise nearly 1% of the loops are
 /// validated twice at scale 10, and more whenever the proxies lag.
@@ -38,6 +46,7 @@ pub struct Conditions<'a> {
     pub slot_owners: &'a [ShardId],
     /// By shard: why it accepts no new transaction. A full disk still accepts those that close offers.
     pub shard_refusals: &'a [Option<Refusal>],
+    pub durability: &'a Durability,
 }
 
 /// What certification appends to.
@@ -57,6 +66,11 @@ pub struct Certifier {
     pub disputed_times: std::ops::Range<UnixMillis>,
     /// Whether a write waits for that.
     pub is_rewind_required: std::cell::Cell<bool>,
+    /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
+    pub can_copy_dependencies: bool,
+    pub unstable_versions: Vec<Revision>,
+    /// The size of the newer terms that the current batch has inherited from edits.
+    merged_terms_bytes: usize,
     revision: Revision,
     window_entry_count: usize,
     offers: Window<OfferState>,
@@ -82,6 +96,9 @@ impl Certifier {
             time_rewinds: Default::default(),
             disputed_times: 0..0,
             is_rewind_required: false.into(),
+            can_copy_dependencies: false,
+            unstable_versions: Vec::new(),
+            merged_terms_bytes: 0,
             slot_loads: vec![0; SLOT_COUNT],
         }
     }
@@ -123,6 +140,7 @@ impl Certifier {
         let (mut headers, mut offers) =
             (Vec::with_capacity(PREFETCH_CANDIDATE_COUNT), std::mem::take(&mut self.offer_buffer));
         let mut reader = CandidateReader::new(candidates);
+        self.merged_terms_bytes = 0;
         loop {
             offers.clear();
             while headers.len() < PREFETCH_CANDIDATE_COUNT
@@ -186,6 +204,7 @@ impl Certifier {
             Failure::Refuse(refusal) => Verdict::Refused(refusal),
             Failure::Reject { rejection, .. } => Verdict::Rejected(rejection),
             Failure::Revalidate(min_revision) => Verdict::Revalidate { min_revision },
+            Failure::AwaitVersion(offer_id, version) => Verdict::AwaitVersion { offer_id, version },
         })
     }
 
@@ -213,6 +232,7 @@ impl Certifier {
         self.log_transaction(header, offers, &build_detail(header, offers, terms)?, conditions, output)?;
         let patch = build_patch(header, offers, terms);
         output.verdicts.append_verdict(&Verdict::Committed { revision: self.revision, patch });
+        self.merged_terms_bytes += terms_buffer.len();
         self.terms_buffer = terms_buffer;
         Ok(())
     }
@@ -295,7 +315,9 @@ impl Certifier {
             (_, [ResolvedOffer { newer_terms_version: Some(version), .. }]) => *version,
             _ => return Ok(None),
         };
-        let mut terms = self.recent_terms.get_terms(version).ok_or(Failure::Revalidate(version))?;
+        let terms =
+            self.recent_terms.get_terms(version).filter(|_| self.merged_terms_bytes < MAX_MERGED_TERMS_BYTES);
+        let mut terms = terms.ok_or(Failure::Revalidate(version))?;
         if let CandidateKind::Edit { identity, replaces_identity: true, .. } = header.kind {
             terms.identity = identity;
         }
@@ -331,6 +353,26 @@ impl Certifier {
             }
             _ => Ok(()),
         })?;
+        let first_slot = slots.clone().next();
+        let has_several_slots = slots.clone().any(|slot| Some(slot) != first_slot);
+        let rejected_version = match detail {
+            Detail::Rejection(rejection) => {
+                rejection.offer_id.zip(rejection.current.map(|current| current.0))
+            }
+            _ => None,
+        };
+        let dependencies = (changed_offers.clone())
+            .map(|offer| (offer.candidate.offer_id, offer.previous_version))
+            .chain(rejected_version)
+            .filter(|(offer_id, _)| has_several_slots || Some(offer_id.slot()) != first_slot);
+        for (offer_id, version) in dependencies {
+            if !conditions.durability.is_stable(conditions.slot_owners[offer_id.slot().index()], version) {
+                if !self.can_copy_dependencies {
+                    return Err(Failure::AwaitVersion(offer_id, version));
+                }
+                self.unstable_versions.push(version);
+            }
+        }
         self.revision = revision;
         slots.for_each(|slot| {
             output.shard_revisions[get_shard_index(slot)] = revision;

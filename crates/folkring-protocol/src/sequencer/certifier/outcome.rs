@@ -1,6 +1,6 @@
 //! A candidate's offers after their operations, and the log's detail and the proxy's patch that follow from them.
 
-use folkring_book::{OfferState, Refusal, Rejection, RejectionCause, Revision, StateOperation};
+use folkring_book::{OfferId, OfferState, Refusal, Rejection, RejectionCause, Revision, StateOperation};
 
 use crate::batch::{Change, Detail, LoggedTerms};
 use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms, Patch};
@@ -8,6 +8,7 @@ use crate::certification::{CandidateHeader, CandidateKind, CandidateOffer, Encod
 /// Why a candidate's operations are not applied.
 pub(super) enum Failure {
     Revalidate(Revision),
+    AwaitVersion(OfferId, Revision),
     Refuse(Refusal),
     Reject { rejection: Rejection, is_permanent: bool },
 }

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use folkring_book::Revision;
 use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 
@@ -43,7 +44,7 @@ use self::wire::{Body, RaftMessage, Route, Sender};
 use super::entry::{AppliedState, EntryHeader};
 use super::log::{EntryLog, Vote, WrittenRecord};
 use super::membership::{Membership, RaftId};
-use crate::batch::CommittedBatch;
+use crate::batch::{CommittedBatch, LogGeneration};
 use crate::codec::{decode_value, encode_value};
 use crate::{Context, Message, NodeId};
 
@@ -78,6 +79,7 @@ pub(super) struct Consensus {
     may_delay_response: bool,
     delayed_response: Option<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
+    stable_revision: Revision,
 }
 
 impl Consensus {
@@ -112,6 +114,7 @@ impl Consensus {
             may_delay_response: false,
             delayed_response: None,
             committed_batches: Vec::new(),
+            stable_revision: Revision(0),
         };
         consensus.install_membership();
         consensus.expire_lease();
@@ -130,6 +133,18 @@ impl Consensus {
     /// The state at the commit index.
     pub fn applied(&self) -> &AppliedState {
         self.log().applied()
+    }
+
+    /// The committed transactions up to this revision are [stable](crate::certification::Durability).
+    pub fn stable_revision(&self) -> Revision {
+        self.stable_revision.min(self.applied().position.revision)
+    }
+
+    /// `revision` comes from the current leader. It says nothing about the entries of a generation that is being replaced.
+    pub fn record_stable_revision(&mut self, revision: Revision) {
+        if LogGeneration::from_index(self.applied().index()) == LogGeneration::from_term(self.term()) {
+            self.stable_revision = self.stable_revision.max(revision);
+        }
     }
 
     pub fn raft_id(&self) -> RaftId {
@@ -375,6 +390,7 @@ impl Consensus {
                 bounded_clock,
                 wall_clock_lead_ms: context.wall_clock - bounded_clock,
                 tick_clock: context.tick_clock.create_sample(context.now),
+                stable_revision: self.stable_revision(),
             },
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             route: Route::default(),

@@ -36,6 +36,7 @@ impl Consensus {
         let heard_tick = self.timers.tick_count;
         if self.raft.leader_id == sender.raft_id.0 {
             context.tick_clock.record_sample(context.now, sender.tick_clock);
+            self.record_stable_revision(sender.stable_revision);
         }
         let bounded_clock_us = sender.bounded_clock.saturating_mul(1_000);
         let known = self.peers.get_mut(&sender.raft_id.node_id());

@@ -10,7 +10,7 @@ use crate::codec::decode_value;
 use crate::sequencer::entry::LogEntry;
 use crate::sequencer::log::Snapshot;
 use crate::sequencer::membership::{Membership, RaftId};
-use folkring_book::UnixMillis;
+use folkring_book::{Revision, UnixMillis};
 
 /// The message types that peers may send, indexed by their code. Append only.
 const MESSAGE_TYPES: [MessageType; 10] = [
@@ -80,6 +80,7 @@ pub(super) struct Sender {
     pub wall_clock_lead_ms: u64,
     /// Followers adopt the leader's, so that the ticks continue after an election.
     pub tick_clock: crate::ClockSample,
+    pub stable_revision: Revision,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

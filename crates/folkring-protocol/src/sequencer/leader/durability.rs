@@ -1,13 +1,15 @@
-//! What a majority of each shard has synced, and which shards must refuse new writes.
+//! What a majority of each shard has synced, which revisions are stable, and which shards must refuse new writes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use folkring_book::{Refusal, Revision};
 
 use crate::certification::Durability;
+use crate::map::REPLICA_COUNT;
 use crate::sequencer::entry::{AppliedState, ResumeIndexes};
 use crate::stream::DurableReport;
-use crate::{Context, Instant, NodeId, Role, ShardId};
+use crate::{ClusterMap, Context, Instant, NodeId, Role, ShardId};
 
 /// A shard is fenced while it takes longer than `fence_timeout` to sync a committed revision.
 #[derive(Clone, Copy)]
@@ -23,9 +25,17 @@ pub(in crate::sequencer) struct DurabilityTracker {
     durability: Durability,
     /// By shard. Unlike `durability`, these can be beyond the commit revision.
     synced_revisions: Vec<Revision>,
+    /// By shard: another shard has stored hints of all its transactions up to this revision.
+    hinted_revisions: Vec<Revision>,
     fence_timers: Vec<FenceTimer>,
     refusals: Vec<Option<Refusal>>,
     has_storage_relays: bool,
+    /// The map of `durability`.
+    map: Arc<ClusterMap>,
+    /// The first map version with the slot owners of `map`.
+    owners_version: u64,
+    /// When this leader first saw `map`.
+    pub map_adopted_at: Instant,
 }
 
 impl DurabilityTracker {
@@ -53,15 +63,24 @@ impl DurabilityTracker {
             return;
         }
         let (shard_count, revision) = (state.map.shards.len(), state.position.revision);
-        self.durability =
-            Durability { map_version: state.map.version, shard_revisions: vec![Revision(0); shard_count] };
+        (self.durability.map_version, self.map_adopted_at) = (state.map.version, context.now);
+        self.durability.shard_revisions = vec![Revision(0); shard_count];
         self.has_storage_relays = state.map.list_nodes(Role::STORAGE_RELAY).next().is_some();
         self.reports.retain(|replica, _| state.map.nodes.contains_key(replica));
         self.fence_timers.resize(
             shard_count,
             FenceTimer { last_touched: revision, awaited: revision, awaited_since: context.now },
         );
+        let previous_map = std::mem::replace(&mut self.map, state.map.clone());
+        for (owner, _) in
+            state.map.slot_owners.iter().zip(&previous_map.slot_owners).filter(|(new, old)| new != old)
+        {
+            // The new owner becomes responsible for the earlier transactions of the slot.
+            self.fence_timers[owner.index()].last_touched = revision;
+            self.owners_version = state.map.version;
+        }
         self.synced_revisions.resize(shard_count, Revision(0));
+        self.hinted_revisions = vec![Revision(0); shard_count];
         self.refusals.resize(shard_count, None);
         state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
     }
@@ -92,10 +111,44 @@ impl DurabilityTracker {
         }
     }
 
-    pub fn record_commit(&mut self, shard_revisions: &[Revision]) {
-        for (timer, &revision) in self.fence_timers.iter_mut().zip(shard_revisions) {
-            timer.last_touched = timer.last_touched.max(revision);
+    /// `shard_revisions` refers to the slot owners of the map with `map_version`.
+    pub fn record_commit(&mut self, map_version: u64, shard_revisions: &[Revision]) {
+        // After a change of the owners, any shard may store the transactions.
+        let last_revision =
+            shard_revisions.iter().copied().filter(|_| map_version < self.owners_version).max();
+        for (shard_index, timer) in self.fence_timers.iter_mut().enumerate() {
+            let revision = last_revision.or(shard_revisions.get(shard_index).copied());
+            timer.last_touched = timer.last_touched.max(revision.unwrap_or_default());
         }
+    }
+
+    pub fn record_hinted_revision(&mut self, shard_id: ShardId, revision: Revision) {
+        self.hinted_revisions[shard_id.index()] = revision;
+    }
+
+    /// Whether a transaction after `revision` may touch the shard and not be durable there.
+    pub fn has_unsynced_commit(&self, shard_id: ShardId, revision: Revision) -> bool {
+        self.fence_timers[shard_id.index()].last_touched
+            > revision.max(self.durability.shard_revisions[shard_id.index()])
+    }
+
+    /// Every commit up to `state` must have been recorded. `known_revision` is stable, and can come from an earlier leader.
+    pub fn advance_stable_revision(&mut self, state: &AppliedState, known_revision: Revision) -> Revision {
+        let limits = state.map.list_shards().filter_map(|shard_id| {
+            let hinted_revision = self.hinted_revisions[shard_id.index()];
+            self.has_unsynced_commit(shard_id, hinted_revision)
+                .then(|| hinted_revision.max(self.durability.shard_revisions[shard_id.index()]))
+        });
+        self.durability.stable_revision = limits.fold(state.position.revision, Ord::min).max(known_revision);
+        self.durability.stable_revision
+    }
+
+    /// Whether a majority of the replicas of any shard has synced a map with at least `map_version`.
+    pub fn is_map_durable(&self, map_version: u64) -> bool {
+        self.map.shards.iter().any(|shard| {
+            let reports = shard.replicas.iter().filter_map(|replica| self.reports.get(replica));
+            reports.filter(|report| report.map_version >= Some(map_version)).count() > REPLICA_COUNT / 2
+        })
     }
 
     pub fn is_durable(&self, shard_revisions: &[Revision]) -> bool {

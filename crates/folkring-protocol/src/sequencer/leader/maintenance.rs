@@ -11,7 +11,7 @@ use crate::sequencer::consensus::Consensus;
 use crate::sequencer::controller::{self, Controller, Observations};
 use crate::sequencer::entry::EntryHeader;
 use crate::sequencer::health::HealthTable;
-use crate::{ClusterMap, Context, DiskLane, Message, NodeId, Pacer};
+use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeId, Pacer};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 256;
 
@@ -22,14 +22,23 @@ pub(in crate::sequencer) struct Plan {
     map: Option<ClusterMap>,
 }
 
+/// The reply to a command. It waits for a shard to sync the map, which then survives the loss of the sequencers' logs.
+struct PendingReply {
+    recipient: NodeId,
+    message: Message,
+    map_version: u64,
+    /// An operator must be able to change the machines while no shard has a majority, so only a revocation always waits.
+    is_revocation: bool,
+    queued_at: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Maintenance {
     commands: VecDeque<(NodeId, u64, AdminCommand)>,
     /// The entry with the last map or membership. The next one is derived only after it has committed, so each
     /// change is a compare-and-set on its predecessor.
     change_index: u64,
-    /// Sent when `change_index` commits.
-    replies: Vec<(NodeId, Message)>,
+    replies: Vec<PendingReply>,
     controller: Controller,
     is_planning: bool,
     check_pacer: Pacer,
@@ -57,7 +66,7 @@ impl Leader {
         if consensus.applied().index() < self.maintenance.change_index {
             return;
         }
-        self.maintenance.replies.drain(..).for_each(|(to, reply)| context.send_message(to, reply));
+        self.send_due_replies(context);
         let header = if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
         } else if is_check_due && let Some(map) = self.rewind_log_time(context, consensus) {
@@ -71,6 +80,19 @@ impl Leader {
         if let Some(header) = header.filter(|_| consensus.can_propose()) {
             self.maintenance.change_index = self.propose_entry(context, consensus, header);
         }
+    }
+
+    fn send_due_replies(&mut self, context: &mut Context) {
+        let (now, settings) = (context.now, context.settings.clone());
+        let is_map_overdue = now >= self.durability.map_adopted_at + settings.fence_timeout();
+        let is_due = |reply: &mut PendingReply| {
+            is_map_overdue && !reply.is_revocation || self.durability.is_map_durable(reply.map_version)
+        };
+        for reply in self.maintenance.replies.extract_if(.., is_due) {
+            context.send_message(reply.recipient, reply.message);
+        }
+        // The caller has given up or repeated the command by then.
+        self.maintenance.replies.retain(|reply| now < reply.queued_at + settings.request_timeout() * 2);
     }
 
     /// The health reports, the controller and the slot loads.
@@ -105,13 +127,19 @@ impl Leader {
         let mut next = map.clone();
         let commands = self.maintenance.commands.drain(..);
         let results: Vec<_> = commands
-            .map(|(from, tag, command)| (from, tag, controller::execute_command(&mut next, command, now)))
+            .map(|(from, tag, command)| {
+                (from, tag, command.is_revocation(), controller::execute_command(&mut next, command, now))
+            })
             .collect();
         let version = map.version + u64::from(next != *map);
-        for (from, tag, result) in results {
-            self.maintenance
-                .replies
-                .push((from, Message::AdminReply { tag, result: result.map(|()| version) }));
+        for (recipient, tag, is_revocation, result) in results {
+            self.maintenance.replies.push(PendingReply {
+                recipient,
+                message: Message::AdminReply { tag, result: result.map(|()| version) },
+                map_version: version,
+                is_revocation,
+                queued_at: context.now,
+            });
         }
         if version == map.version { EntryHeader::default() } else { build_map_header(next) }
     }

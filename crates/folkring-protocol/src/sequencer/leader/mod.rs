@@ -1,13 +1,17 @@
 //! The work of a leader that has committed an entry of its term, and so knows the whole committed log.
 
+mod dependencies;
 pub(super) mod durability;
+mod hints;
 mod log_time;
 mod maintenance;
 mod verdicts;
 
 use folkring_book::{Refusal, Revision, UnixMillis};
 
+use self::dependencies::DependencyCopier;
 use self::durability::DurabilityTracker;
+use self::hints::HintWriter;
 use self::log_time::Horizons;
 use self::maintenance::Maintenance;
 pub(super) use self::maintenance::Plan;
@@ -16,7 +20,7 @@ use super::certifier::{Certifier, Conditions, Output, compute_window_entry_count
 use super::consensus::Consensus;
 use super::entry::EntryHeader;
 use super::health::HealthTable;
-use crate::batch::{Control, Position, TransactionWriter};
+use crate::batch::{Control, EntryExcerpt, Position, TransactionWriter};
 use crate::certification::{CandidateReader, Verdict, VerdictWriter};
 use crate::flow::{CreditController, Demand, ReplicaLagMeter};
 use crate::map::LogSource;
@@ -26,6 +30,8 @@ use crate::{Context, Instant, Message, NodeId, Role};
 
 /// An entry of this size is proposed without waiting for the other proxies.
 const TARGET_ENTRY_BYTES: usize = 512 << 10;
+/// During a handover nothing is proposed. Writes are then refused before the entry outgrows a message.
+const MAX_ENTRY_BYTES: usize = 4 * TARGET_ENTRY_BYTES;
 /// Further batches are dropped, and their proxies submit them again.
 const MAX_UNCOMMITTED_BATCH_COUNT: usize = 16_384;
 
@@ -33,7 +39,9 @@ pub(super) struct Leader {
     pub term: u64,
     pub health: HealthTable,
     pub durability: DurabilityTracker,
+    pub hints: HintWriter,
     certifier: Certifier,
+    dependencies: DependencyCopier,
     duplicates: DuplicateFilter,
     verdicts: VerdictQueue,
     maintenance: Maintenance,
@@ -64,11 +72,16 @@ impl Leader {
         }
         certifier.start_at(state.position.revision);
         certifier.time_rewinds = state.map.extension.time_rewinds.clone();
+        let mut durability = DurabilityTracker::default();
+        durability.update_map(context, state);
+        durability.advance_stable_revision(state, consensus.stable_revision());
         Self {
             term,
             health: HealthTable::default(),
-            durability: DurabilityTracker::default(),
+            durability,
+            hints: HintWriter::default(),
             certifier,
+            dependencies: DependencyCopier::new(state.position.revision),
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
@@ -149,6 +162,8 @@ impl Leader {
     ) {
         let state = consensus.applied();
         self.advance_log_time(context, consensus);
+        self.certifier.can_copy_dependencies =
+            self.dependencies.can_copy(self.durability.durability().stable_revision);
         let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
             self.durability
                 .refusals()
@@ -165,6 +180,7 @@ impl Leader {
             fill_horizon: self.horizons.fill.time,
             slot_owners: &state.map.slot_owners,
             shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
+            durability: self.durability.durability(),
         };
         let mut verdicts = VerdictWriter::default();
         let mut shard_revisions = vec![Revision(0); state.map.shards.len()];
@@ -190,6 +206,7 @@ impl Leader {
             name,
             verdicts,
             shard_revisions,
+            map_version: state.map.version,
             entry_index: consensus.log().get_last_index() + 1,
             log_time: self.log_time,
             queued_at: context.now,
@@ -204,7 +221,9 @@ impl Leader {
         let log = consensus.log();
         let backlog_bytes =
             log.unapplied_bytes().max(log.queued_bytes()) + self.transactions.as_bytes().len();
-        if backlog_bytes > context.settings.max_uncommitted_bytes {
+        if backlog_bytes > context.settings.max_uncommitted_bytes
+            || self.transactions.as_bytes().len() > MAX_ENTRY_BYTES
+        {
             return Some(Refusal::Overloaded);
         }
         log.is_disk_full(context).then_some(Refusal::DiskFull)
@@ -224,8 +243,13 @@ impl Leader {
         consensus: &mut Consensus,
         header: EntryHeader,
     ) -> u64 {
+        // An entry has one control, which its transactions may need for their dependencies.
+        if header.control.is_some() && !self.certifier.unstable_versions.is_empty() {
+            self.propose_entry(context, consensus, EntryHeader::default());
+        }
         self.advance_log_time(context, consensus);
-        let header = EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
+        let mut header =
+            EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
         let state = consensus.applied();
         assert_eq!(state.term, self.term, "the last committed entry must have this leader's term");
         assert!(
@@ -238,14 +262,33 @@ impl Leader {
             assert_eq!(map.version, state.map.version + 1, "a proposed map must follow the committed map");
         }
         let transactions = self.transactions.take_bytes();
+        let (index, versions) =
+            (consensus.log().get_last_index() + 1, std::mem::take(&mut self.certifier.unstable_versions));
+        let entry = EntryExcerpt {
+            index,
+            revision: header.revision,
+            log_time: header.log_time,
+            transactions: transactions.clone(),
+        };
+        if let Some(copies) =
+            self.dependencies.append_entry(entry, versions, self.durability.durability().stable_revision)
+        {
+            context.count_event("sequencer_entries_with_dependencies");
+            header.control = Some(copies);
+        }
         context.count_event("sequencer_entries");
-        self.verdicts.record_proposal(context, consensus.log().get_last_index() + 1);
+        self.verdicts.record_proposal(context, index);
         consensus.propose_entry(context, header, transactions)
     }
 
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
         self.certifier.grow_window(compute_window_entry_count(context));
-        self.durability.follow_commits(context, consensus.applied());
+        let state = consensus.applied();
+        self.durability.follow_commits(context, state);
+        self.verdicts.record_commits(context, state, &mut self.durability);
+        self.hints.poll(context, consensus.log(), &self.health, &mut self.durability);
+        let stable_revision = self.durability.advance_stable_revision(state, consensus.stable_revision());
+        consensus.record_stable_revision(stable_revision);
         consensus.set_overloaded(self.credits.is_overloaded());
         if consensus.can_propose() {
             let needs_entry = self.verdicts.needs_entry(consensus.log().get_last_index() + 1);
@@ -255,7 +298,7 @@ impl Leader {
             self.run_maintenance(context, consensus);
         }
         if let Some(latency) =
-            self.verdicts.release_verdicts(context, consensus, &mut self.durability, self.credits.grant())
+            self.verdicts.release_verdicts(context, consensus, &self.durability, self.credits.grant())
         {
             let load_percent = self.entry_barrier.get_tick(context).load_percent;
             self.tick_controller.exceeds_plan = self.credits.exceeds_plan(context);

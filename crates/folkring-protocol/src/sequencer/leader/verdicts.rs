@@ -1,7 +1,7 @@
 //! Holds verdicts until their entry commits, and then for a tick, or three with storage relays, until their shards are durable.
 //!
-//! The wait saves a message to the proxy, and another to each gateway. It is short because the batch's rejections and
-//! reads do not depend on those shards. After it, the proxy holds the commits, and the durability follows separately.
+//! The wait saves a message to the proxy, and another to each gateway. It is short because the batch's other requests
+//! may not depend on those shards. After it, the proxy holds the results that do, and the durability follows separately.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use super::durability::DurabilityTracker;
 use crate::certification::VerdictBatch;
 use crate::flow::Grant;
 use crate::sequencer::consensus::Consensus;
+use crate::sequencer::entry::AppliedState;
 use crate::validation::BatchName;
 use crate::{Context, Instant, Message, NodeId, Stage, StageTimes};
 
@@ -37,6 +38,8 @@ pub(super) struct PendingVerdicts {
     pub verdicts: Bytes,
     /// By shard: the batch's last revision that touches it.
     pub shard_revisions: Vec<Revision>,
+    /// Of the map under which the batch was certified.
+    pub map_version: u64,
     pub entry_index: u64,
     pub log_time: UnixMillis,
     /// When the batch entered its current queue.
@@ -86,15 +89,13 @@ impl VerdictQueue {
         }
     }
 
-    /// Returns the time since the proposal of the last entry whose verdicts it has released.
-    pub fn release_verdicts(
+    /// Tells `tracker` which shards the newly committed entries touch.
+    pub fn record_commits(
         &mut self,
-        context: &mut Context,
-        consensus: &Consensus,
+        context: &Context,
+        state: &AppliedState,
         tracker: &mut DurabilityTracker,
-        grant: Option<Grant>,
-    ) -> Option<Duration> {
-        let (state, mut entry_latency) = (consensus.applied(), None);
+    ) {
         while let Some(mut pending) =
             self.uncommitted.pop_front_if(|first| first.entry_index <= state.index())
         {
@@ -106,9 +107,20 @@ impl VerdictQueue {
                 state.position
             );
             pending.finish_stage(context, Stage::Commit);
-            tracker.record_commit(&pending.shard_revisions);
+            tracker.record_commit(pending.map_version, &pending.shard_revisions);
             self.committed.push(PendingVerdicts { queued_at: context.now, ..pending });
         }
+    }
+
+    /// Returns the time since the proposal of the last entry whose verdicts it has released.
+    pub fn release_verdicts(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        tracker: &DurabilityTracker,
+        grant: Option<Grant>,
+    ) -> Option<Duration> {
+        let (state, mut entry_latency) = (consensus.applied(), None);
         self.released.retain(|pending| {
             let is_durable = tracker.is_durable(&pending.shard_revisions);
             if is_durable {

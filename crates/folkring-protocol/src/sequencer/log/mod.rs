@@ -4,6 +4,7 @@
 //! replace it are appended, and readers tell the two apart by their terms.
 
 mod excerpt;
+mod hints;
 mod read;
 mod repair;
 mod replay;

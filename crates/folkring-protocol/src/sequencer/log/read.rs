@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use folkring_book::Revision;
 use folkring_storage::{LogIterator, LogRecord, Result};
 
 use super::{EntryLog, IndexPoint, Record, TermIndex};
@@ -130,7 +131,14 @@ impl EntryLog {
         })
     }
 
-    pub fn start_fetch(&mut self, context: &mut Context, from: NodeId, tag: u64, request: FetchRequest) {
+    pub fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        tag: u64,
+        request: FetchRequest,
+        stable_revision: Revision,
+    ) {
         let point = match request {
             FetchRequest::AfterIndex { index, .. } => self.find_index_point(|state| state.index() <= index),
             FetchRequest::AfterRevision(revision) => {
@@ -154,7 +162,11 @@ impl EntryLog {
         self.pending_fetch_count += 1;
         let max_bytes = self.select_read_bytes(context, from);
         context.run_disk_job(DiskLane::Read, move || {
-            read_reply(reader, &request, max_bytes).map(|reply| Completion::Fetched { to: from, tag, reply })
+            read_reply(reader, &request, max_bytes, stable_revision).map(|reply| Completion::Fetched {
+                to: from,
+                tag,
+                reply,
+            })
         });
     }
 
@@ -182,12 +194,22 @@ impl EntryLog {
     }
 }
 
-fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize) -> Result<FetchReply> {
+fn read_reply(
+    reader: EntryReader,
+    request: &FetchRequest,
+    max_bytes: usize,
+    stable_revision: Revision,
+) -> Result<FetchReply> {
     let is_requested = |batch: &CommittedBatch| match request {
         FetchRequest::AfterIndex { index, .. } => batch.position.index > *index,
-        FetchRequest::AfterRevision(revision) => batch.position.revision > *revision,
+        FetchRequest::AfterRevision(revision) => {
+            batch.position.revision > *revision && batch.position.revision <= stable_revision
+        }
     };
-    let (_, batches) = reader.read_entries(is_requested, max_bytes)?;
+    let (_, mut batches) = reader.read_entries(is_requested, max_bytes)?;
+    if matches!(request, FetchRequest::AfterRevision(_)) {
+        batches.iter_mut().for_each(CommittedBatch::remove_dependencies);
+    }
     Ok(match request {
         FetchRequest::AfterIndex { slice: Some((_, slots)), .. } => slice_batches(&batches, slots),
         _ => FetchReply::Batches(batches),

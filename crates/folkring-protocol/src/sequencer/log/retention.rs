@@ -133,15 +133,16 @@ impl EntryLog {
             .filter(|&(_, resume_index)| resume_index < end_index)
             .collect();
         let first_index = resume_indexes.values().min().map_or(end_index, |&index| index.max(base_index));
-        let (Some(position), Some(reader)) = (point.position, self.create_reader(first_index)) else {
+        let (Some(position), Some(mut reader)) = (point.position, self.create_reader(first_index)) else {
             return;
         };
         let (vote, slices, file_system) = (self.vote, self.slices.clone(), self.file_system.clone());
         self.start_job(context, move || {
-            let Some(slices) = extend_slices(&slices, &resume_indexes, reader, end_index)?.map(Arc::new)
-            else {
+            let slices =
+                Arc::new(extend_slices(&slices, &resume_indexes, &mut reader, end_index, usize::MAX)?);
+            if reader.state.index() < end_index {
                 return Ok(RetentionCompletion::Checkpointed(None));
-            };
+            }
             let checkpoint = Checkpoint { vote, snapshot: Snapshot { state: point.state, slices }, position };
             let contents = encode_value(&checkpoint);
             if contents.len() > MAX_CHECKPOINT_BYTES {
@@ -182,13 +183,15 @@ impl EntryLog {
     }
 }
 
-/// Returns the slices from each shard's resume index to `end_index`, or `None` if an entry is corrupt.
-fn extend_slices(
+/// Returns the slices from each shard's resume index to `end_index`. They end earlier at an entry that is corrupt or not yet
+/// on disk, or after `max_bytes` of new transactions.
+pub(super) fn extend_slices(
     previous: &RetainedSlices,
     resume_indexes: &BTreeMap<ShardId, u64>,
-    mut reader: EntryReader,
+    reader: &mut EntryReader,
     end_index: u64,
-) -> Result<Option<RetainedSlices>> {
+    max_bytes: usize,
+) -> Result<RetainedSlices> {
     let mut retained = previous.clone();
     retained.retain(|shard_id, slices| {
         slices
@@ -199,14 +202,17 @@ fn extend_slices(
         resume_indexes.keys().map(|&shard_id| map.collect_stored_slots(shard_id)).collect()
     };
     let mut slot_sets = list_slot_sets(&reader.state.map);
-    while reader.state.index() < end_index {
-        let Some((_, mut batch)) = reader.read_entry()? else { return Ok(None) };
+    let mut byte_count = 0;
+    while reader.state.index() < end_index && byte_count < max_bytes {
+        let Some((_, mut batch)) = reader.read_entry()? else { break };
         batch.control.take_if(|control| *control == Control::CompareHashes);
+        batch.remove_dependencies();
         for ((&shard_id, &resume_index), slots) in resume_indexes.iter().zip(&slot_sets) {
             if batch.position.index > resume_index {
                 let mut slice = slice_batch(&batch, slots);
                 // Releases the unused capacity of the slice's buffer.
                 slice.transactions = slice.transactions.to_vec().into();
+                byte_count += slice.transactions.len();
                 append_slice(retained.entry(shard_id).or_default(), slice);
             }
         }
@@ -214,5 +220,5 @@ fn extend_slices(
             slot_sets = list_slot_sets(map);
         }
     }
-    Ok(Some(retained))
+    Ok(retained)
 }

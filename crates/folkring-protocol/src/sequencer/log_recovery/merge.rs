@@ -9,8 +9,9 @@
 //!            revision 52 touches A, B   kept, and given to B
 //! ```
 //!
-//! Nothing is undone, because A may have acknowledged a later write that depends on revision 52. If that loop spent
-//! a version which revision 51 created, B cannot apply it either, and the recovery is refused.
+//! Nothing is undone, because A may have acknowledged a later write that depends on revision 52. B can apply that loop,
+//! because if it spent a version that revision 51 created, entry 8 has brought A a copy of that transaction. A can also
+//! have [hints](crate::hints) for B. In both cases revision 51 is kept.
 //!
 //! What each shard lacks becomes its retained slices in the snapshot. Slices beyond the shard's end differ from those
 //! of the lost log, so they get indexes of the new generation.
@@ -25,9 +26,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::survey::{ShardExtent, Survey};
 use crate::batch::{
-    CommittedBatch, Control, LogGeneration, Position, Record, TransactionReader, TransactionWriter,
-    slice_batch,
+    CommittedBatch, Control, EntryExcerpt, LogGeneration, Position, Record, TransactionReader,
+    TransactionWriter, slice_batch,
 };
+use crate::hints::HintRange;
 use crate::sequencer::entry::AppliedState;
 use crate::sequencer::log::{EntryLog, Snapshot};
 use crate::sequencer::membership::Membership;
@@ -59,9 +61,11 @@ pub(super) fn build_snapshot(
     let is_same_log = |position: &Position| {
         LogGeneration::from_index(position.index) == LogGeneration::from_index(first_index)
     };
-    let entries = merge_slices(slices.filter(|slice| is_same_log(&slice.position)))?;
     let ends = ends.chain([log.applied().position]).filter(is_same_log);
     let last = ends.max_by_key(|end| end.index).expect("a shard owns slots");
+    let hints = excerpts.values().flat_map(|excerpt| &excerpt.hints).flat_map(|(_, slices)| slices);
+    let slices = slices.chain(hints.filter(|slice| slice.position.index <= last.index));
+    let entries = merge_slices(slices.filter(|slice| is_same_log(&slice.position)))?;
 
     let renumber = |position: Position| Position {
         index: generation.first_index() + (position.index - first_index),
@@ -113,8 +117,14 @@ fn find_covered_start(
 ) -> Result<Position, String> {
     let (&ShardExtent { start, applied_end, end, map_version, .. }, sequencer) =
         (&survey.shards[&shard_id], log.vote().raft_id.node_id());
-    let retained_range = (log.get_retained_slices(shard_id).first())
+    let hinted_ranges = (excerpts.values().flat_map(|excerpt| &excerpt.hints))
+        .filter_map(HintRange::from_hint)
+        .filter(|range| range.shard_id == shard_id)
+        .map(|range| (range.after_index, range.last.index));
+    let retained_ranges = (log.get_retained_slices(shard_id).first())
         .map(|first| (first.previous.index, log.get_base_index()))
+        .into_iter()
+        .chain(hinted_ranges)
         .filter(|&(_, last_index)| {
             LogGeneration::from_index(last_index) == LogGeneration::from_index(end.index)
         });
@@ -125,7 +135,7 @@ fn find_covered_start(
             .map(|(_, excerpt)| excerpt);
         let ranges = sources.chain([suffix]).map(|excerpt| (excerpt.after_index, excerpt.last_index));
         let mut covered_index = after.index;
-        for (after_index, last_index) in BTreeSet::from_iter(ranges.chain(retained_range)) {
+        for (after_index, last_index) in BTreeSet::from_iter(ranges.chain(retained_ranges.clone())) {
             if after_index <= covered_index {
                 covered_index = covered_index.max(last_index);
             }
@@ -149,24 +159,44 @@ fn find_covered_start(
 }
 
 fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {
-    let mut entries = BTreeMap::<u64, (&CommittedBatch, BTreeMap<Revision, Record>)>::new();
+    let mut entries = BTreeMap::<u64, (CommittedBatch, BTreeMap<Revision, Record>)>::new();
+    let mut copies = Vec::new();
     for slice in slices {
-        let (first, records) = entries.entry(slice.position.index).or_insert((slice, BTreeMap::new()));
+        let (first, records) =
+            entries.entry(slice.position.index).or_insert_with(|| (slice.clone(), BTreeMap::new()));
         if first.position != slice.position {
             let positions = [first.position, slice.position];
             return Err(format!("the nodes have different logs, at {positions:?}; restore a backup"));
         }
-        let mut reader = TransactionReader::new(&slice.transactions);
-        while let Some((record, _)) = reader.take_record() {
-            records.insert(record.revision, record);
-        }
+        first.remove_dependencies();
+        insert_records(records, &slice.transactions);
+        copies.extend(slice.get_dependencies());
+    }
+    for &EntryExcerpt { index, revision, log_time, ref transactions } in copies {
+        // No shard has the entry, so it gets a position of the new generation, and its hash is never compared.
+        let position = Position { index, revision, hash: 0 };
+        let entry = CommittedBatch {
+            previous: position,
+            position,
+            log_time,
+            control: None,
+            transactions: Bytes::new(),
+        };
+        insert_records(&mut entries.entry(index).or_insert((entry, BTreeMap::new())).1, transactions);
     }
     let entries = entries.into_iter().map(|(index, (first, records))| {
         let mut writer = TransactionWriter::default();
         records.values().for_each(|record| writer.append_record(record));
-        (index, CommittedBatch { transactions: writer.into_bytes(), ..first.clone() })
+        (index, CommittedBatch { transactions: writer.into_bytes(), ..first })
     });
     Ok(entries.collect())
+}
+
+fn insert_records<'a>(records: &mut BTreeMap<Revision, Record<'a>>, transactions: &'a [u8]) {
+    let mut reader = TransactionReader::new(transactions);
+    while let Some((record, _)) = reader.take_record() {
+        records.insert(record.revision, record);
+    }
 }
 
 fn build_state(

@@ -8,7 +8,9 @@ use folkring_book::{
 use super::candidates::{build_offer, build_request, encode_cancel, encode_candidate, encode_post};
 use crate::ShardId;
 use crate::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
-use crate::certification::{CandidateKind, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts};
+use crate::certification::{
+    CandidateKind, Durability, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts,
+};
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
 /// The revision at which the term starts, and at which every candidate is validated.
@@ -17,6 +19,7 @@ const START: Revision = Revision(100);
 struct Fixture {
     certifier: Certifier,
     refusal: Option<Refusal>,
+    stable_revision: Revision,
     transactions: TransactionWriter,
     verdicts: Vec<u8>,
 }
@@ -26,6 +29,7 @@ impl Fixture {
         Self {
             certifier: Certifier::new(window_entry_count, START),
             refusal: None,
+            stable_revision: Revision(u64::MAX),
             transactions: TransactionWriter::default(),
             verdicts: Vec::new(),
         }
@@ -38,6 +42,7 @@ impl Fixture {
             fill_horizon: 0,
             slot_owners: &[ShardId(0); SLOT_COUNT],
             shard_refusals: &[self.refusal],
+            durability: &Durability { stable_revision: self.stable_revision, ..Default::default() },
         };
         let mut verdicts = VerdictWriter::default();
         let mut output = Output {
@@ -217,6 +222,34 @@ fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
         fixture.commit_candidate(&encode_edit(id, id, &[0; 8_000], true));
     }
     assert_eq!(fixture.certify_candidate(&encode_cancel(5, 1, START)), build_revalidate(102));
+}
+
+#[test]
+fn inherited_terms_do_not_multiply_the_size_of_a_batch() {
+    let mut fixture = Fixture::new(1 << 19);
+    let small_edits = (2..3_000).flat_map(|id| encode_edit(id, 1, b"", false));
+    fixture.commit_candidate(&encode_edit(1, 1, &[0; 23_000], true));
+    fixture.commit_candidate(&Vec::from_iter(small_edits));
+    assert!(fixture.transactions.as_bytes().len() + fixture.verdicts.len() < 1 << 20);
+    assert_eq!(
+        decode_verdicts(&fixture.verdicts).last(),
+        Some(build_revalidate(fixture.certifier.revision().0))
+    );
+}
+
+#[test]
+fn loop_waits_for_an_unstable_version_that_the_leader_cannot_copy() {
+    let mut fixture = Fixture::new(1_024);
+    fixture.stable_revision = START;
+    fixture.commit_candidate(&encode_loop(1, [1, 2, 3], VersionCheck::SameTerms));
+    let second_loop = encode_loop(2, [1, 2, 3], VersionCheck::SameTerms);
+    assert!(matches!(
+        fixture.certify_candidate(&second_loop),
+        Verdict::AwaitVersion { version: Revision(101), .. }
+    ));
+    fixture.certifier.can_copy_dependencies = true;
+    fixture.commit_candidate(&second_loop);
+    assert_eq!(fixture.certifier.unstable_versions, [Revision(101); 3]);
 }
 
 #[test]

@@ -1,0 +1,145 @@
+//! Writes [hints](crate::hints) for the shards that lag, and tracks how far a majority of the witness has them.
+
+use std::collections::BTreeMap;
+
+use folkring_book::Revision;
+
+use super::durability::DurabilityTracker;
+use crate::hints::{Hint, HintMessage, HintRange};
+use crate::map::REPLICA_COUNT;
+use crate::sequencer::health::HealthTable;
+use crate::sequencer::log::EntryLog;
+use crate::{Context, Instant, Message, NodeId, ShardId};
+
+/// Without new transactions, hints are extended this often per `revision_retention`. They then always reach the part of the
+/// log that the other shards still have.
+const REFRESH_COUNT: u32 = 4;
+
+#[derive(Default)]
+struct WitnessReplica {
+    ranges: Vec<HintRange>,
+    is_reading: bool,
+    awaits_reply: bool,
+    /// When the last write started.
+    written_at: Option<Instant>,
+}
+
+impl WitnessReplica {
+    /// The log index and the revision up to which the shard and the hints on this replica have the shard's slices.
+    fn find_covered_end(&self, log: &EntryLog, shard_id: ShardId) -> (u64, Revision) {
+        let index = log.find_first_missing_slice(shard_id);
+        let range = self.ranges.iter().find(|range| range.contains_index(shard_id, index));
+        range.map_or((index, Revision(0)), |range| (range.last.index, range.last.revision))
+    }
+}
+
+#[derive(Default)]
+pub(in crate::sequencer) struct HintWriter {
+    /// By shard: an earlier commit revision that it has yet to sync, and since when.
+    lag_timers: Vec<(Revision, Instant)>,
+    replicas: BTreeMap<NodeId, WitnessReplica>,
+}
+
+impl HintWriter {
+    pub fn record_ranges(&mut self, from: NodeId, ranges: Vec<HintRange>) {
+        if let Some(replica) = self.replicas.get_mut(&from) {
+            (replica.ranges, replica.awaits_reply) = (ranges, false);
+        }
+    }
+
+    pub fn finish_read(&mut self, context: &mut Context, to: NodeId, hints: Vec<Hint>) {
+        let Some(replica) = self.replicas.get_mut(&to) else { return };
+        (replica.is_reading, replica.awaits_reply) = (false, !hints.is_empty());
+        if replica.awaits_reply {
+            context.count_event("sequencer_hint_writes");
+            context.send_message(to, Message::Hint(HintMessage::Store(hints)));
+        }
+    }
+
+    fn list_lagging_shards(
+        &mut self,
+        context: &Context,
+        log: &EntryLog,
+        tracker: &DurabilityTracker,
+    ) -> Vec<ShardId> {
+        let (state, durable_revisions) = (log.applied(), &tracker.durability().shard_revisions);
+        let timeout =
+            context.settings.stream_timeout().min(context.settings.revision_retention() / REFRESH_COUNT);
+        self.lag_timers.resize(durable_revisions.len(), (Revision(0), context.now));
+        let is_lagging = |shard_id: &ShardId| {
+            let timer = &mut self.lag_timers[shard_id.index()];
+            if durable_revisions[shard_id.index()] >= timer.0 {
+                *timer = (state.position.revision, context.now);
+            }
+            context.now > timer.1 + timeout
+        };
+        state.map.list_shards().filter(is_lagging).collect()
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        log: &EntryLog,
+        health: &HealthTable,
+        tracker: &mut DurabilityTracker,
+    ) {
+        let (map, lagging) = (&log.applied().map, self.list_lagging_shards(context, log, tracker));
+        // A shard that has failed after its last sync does not lag.
+        let is_silent = |&shard_id: &ShardId| {
+            let replicas = map.get_replicas(shard_id).iter();
+            replicas.filter(|&&replica| health.get_report(context, replica).is_some()).count()
+                <= REPLICA_COUNT / 2
+        };
+        let candidates =
+            map.list_shards().filter(|shard_id| !lagging.is_empty() && !lagging.contains(shard_id));
+        let Some(witness) = candidates.min_by_key(is_silent) else { return self.replicas.clear() };
+        let node_ids = *map.get_replicas(witness);
+        self.replicas.retain(|node_id, _| node_ids.contains(node_id));
+        for node_id in node_ids {
+            self.start_due_write(context, log, tracker, node_id, &lagging);
+        }
+        for shard_id in lagging {
+            let mut revisions =
+                node_ids.map(|node_id| self.replicas[&node_id].find_covered_end(log, shard_id).1);
+            revisions.sort_unstable();
+            tracker.record_hinted_revision(shard_id, revisions[REPLICA_COUNT / 2]);
+        }
+    }
+
+    fn start_due_write(
+        &mut self,
+        context: &mut Context,
+        log: &EntryLog,
+        tracker: &DurabilityTracker,
+        node_id: NodeId,
+        lagging: &[ShardId],
+    ) {
+        let (replica, settings) = (self.replicas.entry(node_id).or_default(), &context.settings);
+        let lacks_transactions = |&shard_id: &ShardId| {
+            tracker.has_unsynced_commit(shard_id, replica.find_covered_end(log, shard_id).1)
+        };
+        let interval = if replica.awaits_reply {
+            settings.stream_timeout()
+        } else if lagging.iter().any(lacks_transactions) {
+            settings.stream_heartbeat()
+        } else {
+            settings.revision_retention() / REFRESH_COUNT
+        };
+        if replica.is_reading || replica.written_at.is_some_and(|time| !context.is_due(time + interval)) {
+            return;
+        }
+        // A recovery continues from the furthest shard, so no hint may be beyond the replica that stores it.
+        let end_index = tracker
+            .reports()
+            .get(&node_id)
+            .map_or(0, |report| report.durable_index)
+            .min(log.applied().index());
+        let after_indexes =
+            lagging.iter().map(|&shard_id| (shard_id, replica.find_covered_end(log, shard_id).0));
+        let after_indexes = after_indexes.filter(|&(_, index)| index < end_index).collect();
+        replica.is_reading = log.start_hint_read(context, node_id, after_indexes, end_index);
+        if replica.is_reading {
+            replica.written_at = Some(context.now);
+        }
+    }
+}

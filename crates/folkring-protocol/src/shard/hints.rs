@@ -1,0 +1,157 @@
+//! The files in which a replica keeps the [hints](crate::hints) of other shards. A rebuild of the replica leaves them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
+
+use super::replica::{Generation, JobOutcome};
+use crate::codec::{decode_value, encode_value};
+use crate::hints::{Hint, HintMessage, HintRange, merge_ranges};
+use crate::{Context, DiskLane, Message, NodeId, Pacer, Role};
+
+const NAME_PREFIX: &str = "hints-";
+/// New hints are added to the last file while it is smaller than this, so that a long outage leaves few files.
+const MIN_FILE_BYTES: usize = 64 << 10;
+
+fn format_name(number: u64) -> String {
+    format!("{NAME_PREFIX}{number}")
+}
+
+fn list_file_numbers(file_system: &Arc<dyn FileSystem>) -> Result<Vec<u64>> {
+    let names = file_system.list_files()?;
+    Ok(names.iter().filter_map(|name| name.strip_prefix(NAME_PREFIX)?.parse().ok()).collect())
+}
+
+/// A corrupt file has no hints. The other replicas have copies, and the leader writes them again.
+fn read_file(file_system: &Arc<dyn FileSystem>, number: u64) -> Result<Vec<Hint>> {
+    match read_atomic_file(file_system, &format_name(number)) {
+        Err(error) if error.is_corruption() => Ok(Vec::new()),
+        result => Ok(result?.map(|contents| decode_value(&contents)).unwrap_or_default()),
+    }
+}
+
+pub(super) fn read_hints(file_system: &Arc<dyn FileSystem>) -> Result<Vec<Hint>> {
+    let mut hints = Vec::new();
+    for number in list_file_numbers(file_system)? {
+        hints.extend(read_file(file_system, number)?);
+    }
+    Ok(hints)
+}
+
+/// Its methods do I/O.
+pub struct HintFiles {
+    file_system: Arc<dyn FileSystem>,
+    /// By file number.
+    ranges: BTreeMap<u64, Vec<HintRange>>,
+    is_last_file_small: bool,
+}
+
+impl HintFiles {
+    fn record_file(&mut self, number: u64, hints: &[Hint]) {
+        self.ranges.insert(number, merge_ranges(hints.iter().filter_map(HintRange::from_hint).collect()));
+    }
+
+    fn store_hints(&mut self, new_hints: Vec<Hint>) -> Result<()> {
+        let last_number = self.ranges.last_key_value().map_or(0, |(&number, _)| number);
+        let number = last_number + u64::from(!self.is_last_file_small);
+        let mut hints = read_file(&self.file_system, number)?;
+        hints.extend(new_hints);
+        let contents = encode_value(&hints);
+        match write_atomic_file(&self.file_system, &format_name(number), &contents) {
+            // The other two replicas can form the majority.
+            Err(error) if error.is_disk_full() => return Ok(()),
+            result => result?,
+        }
+        self.is_last_file_small = contents.len() < MIN_FILE_BYTES;
+        self.record_file(number, &hints);
+        Ok(())
+    }
+
+    fn remove_files(&mut self, numbers: Vec<u64>) -> Result<()> {
+        self.is_last_file_small = false;
+        for number in numbers {
+            self.file_system.remove_file(&format_name(number))?;
+            self.ranges.remove(&number);
+        }
+        Ok(())
+    }
+
+    fn build_report(&self) -> Message {
+        Message::Hint(HintMessage::Held(merge_ranges(self.ranges.values().flatten().copied().collect())))
+    }
+}
+
+pub(super) struct HintStore {
+    /// `None` while a disk job has them. Messages are then dropped, and their senders repeat them.
+    files: Option<Box<HintFiles>>,
+    report_pacer: Pacer,
+}
+
+impl HintStore {
+    pub fn open(file_system: &Arc<dyn FileSystem>) -> Result<Self> {
+        let mut files = HintFiles {
+            file_system: file_system.clone(),
+            ranges: BTreeMap::new(),
+            is_last_file_small: false,
+        };
+        for number in list_file_numbers(file_system)? {
+            files.record_file(number, &read_file(file_system, number)?);
+        }
+        Ok(Self { files: Some(Box::new(files)), report_pacer: Pacer::default() })
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        generation: Generation,
+        from: NodeId,
+        message: HintMessage,
+    ) {
+        match message {
+            HintMessage::Store(hints) => {
+                self.start_job(context, generation, from, |files| files.store_hints(hints))
+            }
+            HintMessage::Release(indexes) => {
+                let is_released = |range: &HintRange| indexes.get(&range.shard_id) >= Some(&range.last.index);
+                let files = self.files.iter().flat_map(|files| &files.ranges);
+                let numbers = Vec::from_iter(
+                    files.filter(|(_, ranges)| ranges.iter().all(is_released)).map(|(&number, _)| number),
+                );
+                if !numbers.is_empty() {
+                    self.start_job(context, generation, from, |files| files.remove_files(numbers));
+                }
+            }
+            HintMessage::Held(_) => {}
+        }
+    }
+
+    fn start_job(
+        &mut self,
+        context: &mut Context,
+        generation: Generation,
+        sequencer: NodeId,
+        job: impl FnOnce(&mut HintFiles) -> Result<()> + Send + 'static,
+    ) {
+        let Some(mut files) = self.files.take() else { return };
+        // The feed waits for a hint, so it must not queue behind a compaction.
+        generation.run_job(context, DiskLane::Log, move || {
+            JobOutcome::HintsChanged(sequencer, job(&mut files).map(|()| files))
+        });
+    }
+
+    pub fn finish_job(&mut self, context: &mut Context, sequencer: NodeId, files: Box<HintFiles>) {
+        context.set_gauge("shard_hint_files", files.ranges.len() as u64);
+        context.send_message(sequencer, self.files.insert(files).build_report());
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if let Some(files) = self.files.as_ref().filter(|files| !files.ranges.is_empty())
+            && self.report_pacer.poll_periodic(context, context.settings.health_timeout())
+        {
+            for sequencer in context.map().clone().list_nodes(Role::Sequencer) {
+                context.send_message(sequencer, files.build_report());
+            }
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Nothing is shown or spent that the loss of the sequencers' logs can drop, and a shard without a majority stops neither the
+//! feed nor the recovery.
+
+use folkring_book::{Effect, Offer, Operation, Proposal, Revision, VersionCheck, WriteResult};
+use folkring_protocol::{
+    Message, NodeId, Role,
+    admin::AdminCommand,
+    gateway::{ReadRequest, ReadResponse},
+    map::TokenIdentity,
+};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
+use folkring_storage::FileSystem;
+
+use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
+use crate::surviving_disks::{block_log, lose_log, recover_from_shards};
+
+/// The first ends before the leader writes hints, the second before it fences the shard, and the third after that.
+const STALL_DURATIONS: [Microseconds; 3] = [100 * MILLISECOND, SECOND, 3 * SECOND];
+
+/// Commits a cancel of the first offer that its shard does not receive, and returns its revision.
+fn commit_unsynced_cancel(fixture: &mut Fixture) -> Revision {
+    fixture.run_for(SECOND);
+    block_log(fixture, fixture.get_replicas().into());
+    let (operation, revision) = (fixture.build_cancel(), fixture.cluster.log.get_last_revision());
+    let cancel = fixture.workload.create_request(operation);
+    // With a fixed gateway there is one attempt, so no retry repeats a dropped cancel.
+    let gateway = fixture.gateways[0];
+    fixture.submit_write(&cancel, Some(gateway));
+    fixture.run_for(20 * MILLISECOND);
+    assert_eq!(fixture.cluster.log.get_last_revision(), revision.next());
+    revision.next()
+}
+
+/// The proxies and gateways fail too, so that no request is in flight afterwards.
+fn lose_all_logs_and_recover(fixture: &mut Fixture) {
+    let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+    fixture.cycle_cluster_power();
+    lose_log(fixture, &sequencers);
+    recover_from_shards(fixture);
+}
+
+fn read_first_offer(fixture: &mut Fixture) -> Offer {
+    let read = fixture.build_read(None);
+    let Ok(ReadResponse::Offers { offers, .. }) = fixture.execute_read(read, None) else {
+        panic!("the offers were not read");
+    };
+    offers[0].clone()
+}
+
+fn post_to_second_shard(fixture: &mut Fixture, duration: Microseconds) {
+    for _ in 0..duration / (100 * MILLISECOND) {
+        let operation = Operation::Post(Workload::create_terms(fixture.offers[1].member_id, 1));
+        fixture.commit_operation(operation);
+        fixture.run_for(100 * MILLISECOND);
+    }
+}
+
+#[test]
+fn rejection_is_final_after_the_loss_of_all_logs() {
+    for (duration, has_filter) in
+        STALL_DURATIONS.into_iter().flat_map(|duration| [(duration, true), (duration, false)])
+    {
+        run_configured_scenario(
+            |config| config.settings.stale_filter_entries *= usize::from(has_filter),
+            |fixture| {
+                // Without a UUIDv7 the proxy would wait for the stalled shard before it could decide.
+                fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+                let operation = fixture.proposal.operation.clone();
+                fixture.proposal = fixture.workload.create_request(operation);
+                commit_unsynced_cancel(fixture);
+                let request_index = fixture.submit_proposal(Some(fixture.gateways[1]));
+                fixture.run_for(duration);
+                let is_rejected =
+                    matches!(fixture.clients.get_result(request_index), Some(WriteResult::Rejected(_)));
+                lose_all_logs_and_recover(fixture);
+                let result = fixture.execute_proposal(None);
+                assert!(
+                    !is_rejected || matches!(result, WriteResult::Rejected(_)),
+                    "a rejected loop gave {result:?}"
+                );
+                assert!(is_rejected || duration < SECOND, "the rejection waited for the stalled shard");
+            },
+        );
+    }
+}
+
+#[test]
+fn write_that_a_read_or_the_feed_has_shown_survives_the_loss_of_all_logs() {
+    for duration in STALL_DURATIONS {
+        run_scenario(|fixture| {
+            let revision = commit_unsynced_cancel(fixture);
+            let after_revision = Revision(revision.0 - 1);
+            fixture.run_for(duration - 50 * MILLISECOND);
+            let simulation = &mut **fixture;
+            let read_ids = [ReadRequest::Revision, ReadRequest::Log { after_revision }]
+                .map(|read| simulation.clients.submit_read(&mut simulation.cluster, read, None));
+            fixture.run_for(50 * MILLISECOND);
+            let is_shown = read_ids.map(|read_id| match fixture.clients.get_read_result(read_id) {
+                Some(Ok(ReadResponse::Revision(shown))) => *shown >= revision,
+                Some(Ok(ReadResponse::Log(batches))) => !batches.is_empty(),
+                _ => false,
+            });
+            lose_all_logs_and_recover(fixture);
+            let version = read_first_offer(fixture).version;
+            assert!(
+                is_shown == [false; 2] || version == revision,
+                "version {revision} went back to {version}"
+            );
+            assert!(is_shown == [true; 2] || duration < SECOND, "the reads waited for the stalled shard");
+        });
+    }
+}
+
+/// The other shards have truncated the loop from their logs, and two leaders have written hints.
+#[test]
+fn shard_that_is_behind_the_retention_receives_its_loop_after_the_loss_of_all_logs() {
+    for has_loop in [true, false] {
+        run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
+            fixture.run_for(SECOND);
+            block_log(fixture, fixture.get_replicas().into());
+            let revision = fixture.cluster.log.get_last_revision().next();
+            if has_loop {
+                fixture.submit_proposal(Some(fixture.gateways[0]));
+                fixture.run_for(20 * MILLISECOND);
+            }
+            post_to_second_shard(fixture, 4 * SECOND);
+            fixture.change_leader();
+            post_to_second_shard(fixture, 4 * SECOND);
+            lose_all_logs_and_recover(fixture);
+            assert_eq!(expect_commit(fixture.execute_proposal(None)).revision == revision, has_loop);
+            fixture.assert_loop_cleared_once();
+        });
+    }
+}
+
+#[test]
+fn hints_survive_the_loss_of_one_witness_disk_and_are_deleted_when_the_shard_has_caught_up() {
+    run_scenario(|fixture| {
+        let revision = commit_unsynced_cancel(fixture);
+        fixture.run_for(SECOND);
+        let list_witnesses = |fixture: &Fixture| -> Vec<NodeId> {
+            let replicas = fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
+            replicas
+                .filter(|&replica| fixture.cluster.get_process_counter(replica, "shard_hint_files") > 0)
+                .collect()
+        };
+        let witnesses = list_witnesses(fixture);
+        assert_eq!(witnesses.len(), 3);
+        fixture.cluster.crash_node(witnesses[0], CrashKind::PowerLoss);
+        fixture.cluster.get_damaged_disk(witnesses[0]).wipe_disk();
+        lose_all_logs_and_recover(fixture);
+        assert_eq!(read_first_offer(fixture).version, revision);
+        fixture.run_for(5 * SECOND);
+        for witness in witnesses {
+            let names = fixture.cluster.hosts[&witness].disk.list_files().unwrap();
+            assert!(!names.iter().any(|name| name.starts_with("hints-")), "{names:?}");
+        }
+    });
+}
+
+#[test]
+fn acknowledged_revocation_survives_the_loss_of_all_logs() {
+    for is_stalled in [true, false] {
+        run_scenario(|fixture| {
+            let token = TokenIdentity {
+                token_id: "0",
+                subject: "leaked",
+                issued_at: 0,
+                expires_at: u64::MAX,
+                revocation_version: 0,
+            };
+            // Only the sequencers learn the new map.
+            let sequencers = fixture.list_sequencers();
+            if is_stalled {
+                fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                    matches!(
+                        envelope.message,
+                        Message::FromPublisher(_) | Message::FetchedLog { .. } | Message::Map(_)
+                    ) && !sequencers.contains(&envelope.to)
+                });
+            }
+            let command =
+                AdminCommand::RevokeToken { token_id: token.token_id.into(), expires_at: token.expires_at };
+            let is_acknowledged = fixture.execute_read(ReadRequest::Admin(command), None).is_ok();
+            assert_eq!(is_acknowledged, !is_stalled);
+            if is_acknowledged {
+                lose_all_logs_and_recover(fixture);
+                assert!(fixture.cluster.map.is_token_revoked(token));
+            }
+        });
+    }
+}
+
+#[test]
+fn machines_can_be_changed_while_no_shard_has_a_majority() {
+    run_configured_scenario(
+        |config| config.machine_count = 4,
+        |fixture| {
+            let replicas = Vec::from_iter(fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas));
+            replicas.iter().for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::Kill));
+            let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(replicas[0]) };
+            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+        },
+    );
+}
+
+/// The second shard has two loops. The first shard lacks them, and the fills whose versions they have spent.
+#[test]
+fn chain_of_writes_below_a_surviving_loop_survives_the_loss_of_all_logs() {
+    run_scenario(|fixture| {
+        fixture.run_for(SECOND);
+        let replicas = fixture.get_replicas();
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && replicas.contains(&envelope.to)
+                || matches!(envelope.message, Message::Hint(_))
+        });
+        fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+        let proposal = Proposal {
+            version_check: VersionCheck::SameTerms,
+            ..Workload::create_proposal(&fixture.offers, 10)
+        };
+        let (fill, proposal) = (fixture.build_fill(1), Operation::Propose(proposal));
+        for operation in [&fill, &fill, &proposal, &fill, &proposal] {
+            let (request, gateway) =
+                (fixture.workload.create_request(operation.clone()), fixture.gateways[0]);
+            fixture.submit_write(&request, Some(gateway));
+            fixture.run_for(30 * MILLISECOND);
+        }
+        // This acknowledged write depends on all of them.
+        let Offer { member_id, offer_id, .. } = fixture.offers[1];
+        let Effect::Offer(filled) =
+            fixture.commit_operation(Operation::Fill { member_id, offer_id, quantity: 1 })
+        else {
+            unreachable!()
+        };
+        assert_eq!(filled.filled_quantity, 21);
+        lose_all_logs_and_recover(fixture);
+        assert_eq!(read_first_offer(fixture).filled_quantity, 23);
+    });
+}
+
+#[test]
+fn concurrent_loops_on_one_hot_offer_all_clear_with_few_attempts() {
+    const LOOP_COUNT: u64 = 60;
+    run_scenario(|fixture| {
+        let proposal = Proposal {
+            version_check: VersionCheck::SameTerms,
+            ..Workload::create_proposal(&fixture.offers, 1)
+        };
+        let count_candidates = |fixture: &Fixture| fixture.cluster.collect_counters()["sequencer_candidates"];
+        let initial_count = count_candidates(fixture);
+        let request_indexes = Vec::from_iter((0..LOOP_COUNT).map(|index| {
+            let request = fixture.workload.create_request(Operation::Propose(proposal.clone()));
+            let gateway = fixture.gateways[index as usize % fixture.gateways.len()];
+            fixture.submit_write(&request, Some(gateway))
+        }));
+        request_indexes.into_iter().for_each(|index| drop(expect_commit(fixture.wait_for_result(index))));
+        assert_eq!(read_first_offer(fixture).filled_quantity, LOOP_COUNT);
+        let candidate_count = count_candidates(fixture) - initial_count;
+        assert!(candidate_count < 2 * LOOP_COUNT, "the leader certified {candidate_count} candidates");
+    });
+}

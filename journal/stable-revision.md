@@ -1,0 +1,54 @@
+# Showing and spending only what survives the loss of the log
+
+## How it showed
+
+The recovery tester (a model) found both faults on real processes. The promise check on 60 machines had met the first.
+
+1. `accept-surviving-disks` refused for good although every storage disk was intact. An owner's fill had reached no shard, and a later loop
+   that spent its version had reached another shard.
+2. After the command, a `REJECTED` loop committed and a version went backward. The cancel that had caused the rejection was only in the sequencers' logs.
+
+The manual listed both as exceptions. The simulator counted the refusal as a pass and gave the sequencers their disks back, and both the
+simulator and the promise check removed the affected rejections, reads and feed events before they verified a run.
+
+## Cause
+
+Only `COMMITTED` waited for the shards. Rejections, reads, the feed and administrative replies needed just the Raft commit, and the certifier
+spent any version. So a client or a surviving loop could depend on a transaction that existed only on the sequencers.
+
+## Fix
+
+A transaction is stable once it would survive the loss of the sequencers' logs. The leader computes the stable revision as the lowest durable revision of
+the shards that have unsynced commits. It travels in verdicts, Raft messages, commit notices and the log stream.
+
+- A gateway holds batches back from the feed and the stale filter until they are stable, and a sequencer serves feed catch-up only up to that revision.
+- The proxy holds a read's revision until it is stable. It holds a rejection or a dry run only for the shards that the request names.
+- An administrative reply waits until two replicas of one shard have synced the map.
+- An entry carries copies of the unstable transactions on which its loops depend.
+
+A shard without a majority would stop the feed for good. [Hints](hinted-handoff.md) prevent that.
+
+## What failed
+
+The design review recommended that a loop spend only durable versions, and warned that this allows one loop per offer and sync. It was built first, and the
+proxy released one waiting loop per offer at a time. The overload scenarios clear 1,400 `SAME_TERMS` loops per second on the same three offers. Their total
+rate fell from 4,000 to about 400 commits per second, and eight of them failed. An owner who fills an offer in every tick would also have starved every loop on it.
+
+Allowing a dependency when the later transaction's shards are a subset of the earlier one's does not help, because each loop's id has a random shard.
+Copying all unstable entries would send the whole log to every shard whenever one loop needs it. The copies are therefore the closure of the spent versions.
+Waiting remains for the two cases in which the leader cannot copy: just after an election, and with more than 4 MiB of unstable log.
+
+The first administrative wait counted its timeout from each command. The gateway repeats a command after 400 ms and forgets the earlier attempt, so no reply
+was ever in time. The timeout now counts from the commit of the map.
+
+## Cost
+
+The wire version is 5 and the storage format 4. Under load the feed, a read and a rejection by the leader can arrive a tick later. While no shard has a
+majority and a write is pending, reads and the feed wait, although one replica could answer. A revocation is then not acknowledged, and another administrative
+command takes 2 s. A loop on an offer that changed in the last few milliseconds makes every replica store a copy of that change.
+
+## Tests
+
+The model `lost_log` has the guards `CopyDependencies` and `ShowStableTransactions`, and no longer has a refusal. The scenarios are in `stable_revision.rs`,
+and `loop_that_spent_a_version_which_its_shard_lacks_is_completed` replaces the test that required the refusal. The exemptions of the simulator and of the
+promise check are gone. Two scenarios about a dropped write now also drop the hints, which would otherwise keep that write.
