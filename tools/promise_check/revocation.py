@@ -8,7 +8,6 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from . import requests
-from .log_losses import LogLoss
 from .record import Json, Record, Request
 from .transport import RecordingClient
 from .verify_writes import Report
@@ -59,14 +58,12 @@ def build_audit_listing(record: Record) -> Request:
     return replace(listing, kind="revoked_offers")
 
 
-def verify_revocations(record: Record, log_losses: list[LogLoss], report: Report) -> None:
+def verify_revocations(record: Record, report: Report) -> None:
     listings = [exchange for exchange in record.exchanges if exchange.request.kind == "revoked_offers"]
     pages: list[Json] = [page for listing in listings for page in listing.response["pages"]]
     references = {offer["client_reference"] for page in pages for offer in page["offers"]}
     for revocation in record.revocations:
-        # The manual asks to repeat the revocations from just before a lost log.
-        if not any(loss.overlaps(revocation["sent_at"], revocation["ended_at"]) for loss in log_losses):
-            has_failed = set(revocation["http_statuses"]) <= {0, 401, 429, 503, 504}
-            report.check_rule("revoked_token_fails", has_failed, revocation)
-            is_absent = revocation["client_reference"] not in references
-            report.check_rule("revoked_write_has_no_effect", is_absent, revocation)
+        has_failed = set(revocation["http_statuses"]) <= {0, 401, 429, 503, 504}
+        report.check_rule("revoked_token_fails", has_failed, revocation)
+        is_absent = revocation["client_reference"] not in references
+        report.check_rule("revoked_write_has_no_effect", is_absent, revocation)

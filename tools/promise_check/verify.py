@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
-from .log_losses import LogLoss, exclude_uncertain_observations, find_log_losses
+from .log_losses import LogLoss, find_log_losses
 from .model import parse_offer, parse_offer_fields
 from .record import Exchange, Json, Record, Subscription
 from .revocation import verify_revocations
@@ -18,8 +18,7 @@ def verify_record(record: Record) -> Report:
     report.check_rule(
         "log_generation_needs_operator", len(log_losses) <= record.max_log_loss_count, log_losses
     )
-    verify_revocations(record, log_losses, report)
-    record = exclude_uncertain_observations(record, log_losses)
+    verify_revocations(record, report)
     writes = WriteVerifier(record, report)
     writes.verify_writes()
     verify_times(record, writes)
@@ -84,7 +83,7 @@ class ReadVerifier:
     def may_expire(self, revision: int, timestamp: float) -> bool:
         """True if a later revision can be older than `retention_s`, or if the log of `revision` was lost."""
         return revision < self.writes.get_upper_bound(timestamp - self.writes.record.retention_s) or any(
-            revision < loss.revisions.stop and timestamp > loss.started_at for loss in self.log_losses
+            revision < loss.next_revision and timestamp > loss.started_at for loss in self.log_losses
         )
 
     def check_read_revision(self, exchange: Exchange, revision: int) -> None:

@@ -159,13 +159,13 @@ def lose_log_without_operator(record: Record) -> None:
 
 
 def lose_last_acknowledged_post_with_log(record: Record) -> None:
-    revisions = find_log_losses(record)[0].revisions
+    next_revision = find_log_losses(record)[0].next_revision
     posts = [
-        post for post in list_successes(record, "post") if int(post.response["revision"]) < revisions.stop
+        post for post in list_successes(record, "post") if int(post.response["revision"]) < next_revision
     ]
     offer_id = max(int(post.response["offer"]["offer_id"]) for post in posts)
     for read in list_successes(record, "offers"):
-        if int(read.response["revision"]) >= revisions.stop:
+        if int(read.response["revision"]) >= next_revision:
             read.response["offers"] = [
                 offer for offer in read.response["offers"] if int(offer["offer_id"]) != offer_id
             ]
