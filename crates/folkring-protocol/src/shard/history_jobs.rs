@@ -107,6 +107,7 @@ impl Shard {
             HistoryOutcome::Scrubbed(Err(error)) if is_active => {
                 tracing::error!(%error, "a scrub found damaged history");
                 context.count_event("shard_scrub_failures");
+                self.integrity.has_failed_scrub = true;
                 scrubber.failure = Some((replica.state.position().index, error.to_string()));
             }
             HistoryOutcome::Scrubbed(Ok(scrub)) if is_active => scrubber.complete_step(context, scrub),

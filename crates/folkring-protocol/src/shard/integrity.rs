@@ -4,6 +4,9 @@
 //! contradicts and none confirms is *disputed*, and pauses its answers until the third hash arrives. A
 //! replica that both peers contradict is *quarantined* until it has been rebuilt, as is one that finds a
 //! corrupt file. If all three hashes differ, all three are quarantined and none can be copied.
+//!
+//! A replica whose scrub has failed still has the right hash, and rebuilds once both peers confirm it. It sends that hash
+//! only to peers with a lower node id, so that two such replicas rebuild one after the other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +44,7 @@ pub struct Integrity {
     comparisons: BTreeMap<u64, Comparison>,
     disputed_index: Option<u64>,
     quarantine_reason: Option<String>,
+    pub has_failed_scrub: bool,
     resend_pacer: Pacer,
 }
 
@@ -57,9 +61,12 @@ impl Integrity {
         !self.is_quarantined() && self.disputed_index.is_none()
     }
 
-    /// Whether all other replicas had this one's hash at a comparison after `index`.
+    /// Whether all other replicas had this one's hash at its latest comparison, and that is after `index`. Since an earlier
+    /// one, a peer may have relied on this replica's hash to begin a rebuild of its own.
     pub fn is_confirmed_after(&self, index: u64) -> bool {
-        self.comparisons.range(index + 1..).any(|(_, Comparison { own_hash, peer_hashes })| {
+        let latest =
+            self.comparisons.range(index + 1..).rfind(|(_, comparison)| comparison.own_hash.is_some());
+        latest.is_some_and(|(_, Comparison { own_hash, peer_hashes })| {
             peer_hashes.values().filter(|&&hash| Some(hash) == *own_hash).count() >= REPLICA_COUNT - 1
         })
     }
@@ -103,7 +110,9 @@ impl Integrity {
             return;
         };
         let needs_reply = self.disputed_index == Some(index);
-        for peer in list_peers(context, shard_id) {
+        let mut peers = list_peers(context, shard_id);
+        peers.retain(|&peer| needs_reply || !self.has_failed_scrub || peer < context.node_id);
+        for peer in peers {
             context.send_message(peer, Message::Shard(ShardMessage::StateHash { index, hash, needs_reply }));
         }
     }

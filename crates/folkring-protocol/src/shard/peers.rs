@@ -30,6 +30,8 @@ impl Shard {
                 }
                 self.integrity.record_peer_hash(context, &self.replica, from, index, hash);
             }
+            // A copy would read the damaged file, which quarantines this replica beside the one that rebuilds.
+            ShardMessage::BeginCopy if self.integrity.has_failed_scrub => {}
             ShardMessage::BeginCopy if self.integrity.is_trusted() && state.slots().has_owned_slots() => {
                 self.replica.retention.pin_revision(context, state, state.revision());
                 let source = CopySource {

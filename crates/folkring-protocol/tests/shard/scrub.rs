@@ -104,6 +104,25 @@ fn replica_with_a_decayed_run_keeps_clearing_while_a_peer_is_down() {
     assert_repaired_by_a_scrub(&mut cluster);
 }
 
+#[test]
+fn two_replicas_with_decayed_runs_rebuild_one_at_a_time() {
+    for intact_index in 0..3 {
+        let mut cluster = build_cluster(0);
+        let replicas = cluster.map.shards[0].replicas;
+        for &replica in replicas.iter().filter(|&&replica| replica != replicas[intact_index]) {
+            cluster.disks[&replica].corrupt_byte(cluster.list_runs(replica).last().unwrap(), 50).unwrap();
+        }
+        cluster.wait_until(|cluster| cluster.count_events("shard_scrub_failures") == 2);
+        for rebuild_count in 1..=2 {
+            cluster.commit_batch(0, Some(Control::CompareHashes));
+            cluster.wait_until(|cluster| cluster.count_events("shard_rebuilds") >= rebuild_count);
+            assert_eq!(cluster.count_events("shard_quarantines"), rebuild_count);
+            cluster.wait_until_durable();
+        }
+        cluster.assert_scrubs_succeed();
+    }
+}
+
 /// Returns a replica whose disk has room for half of its history, beyond the space that counts as low.
 fn build_cluster_with_small_disk() -> (Cluster, NodeId) {
     let settings = Settings { disk_reserve_bytes: 16 << 10, ..create_scrub_settings() };
