@@ -26,5 +26,5 @@ still confirm a first upload beneath it, because nothing distinguishes that dire
 **Tests.** `nothing_is_written_beneath_the_mount_point_of_an_unmounted_archive`, `first_upload_beneath_the_mount_point_of_each_host_is_not_relied_on`,
 `archive_that_is_replaced_by_an_empty_directory_is_reported_and_receives_nothing` and, for the mode, `history_in_a_directory_gives_the_same_answers`.
 The cluster tests used to repeat each request until it succeeded. They now wait for the status, and then make one attempt. That showed
-a retry getting `UNKNOWN` instead of `UNAVAILABLE` from a hung archive, because each replica waited 3 s again. After a timeout a request now waits 1 s, and
-any response ends that state.
+a retry getting `UNKNOWN` instead of `UNAVAILABLE` from a hung archive, because each replica waited 3 s again. After a timeout, requests now fail at once until
+any response arrives. Letting them wait 1 s still failed one of two runs of the test.

@@ -23,8 +23,8 @@ use super::{Store, StoreError};
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_S: u64 = 64 << 10;
 const MAX_LISTING_BYTES: u64 = 16 << 20;
-/// From a timeout until any response arrives, requests fail at once for this long, and then wait only this long. A client
-/// would otherwise get its own timeout instead of the reason.
+/// From a timeout until any response arrives, requests fail at once, so that a client gets the reason instead of its own
+/// timeout. One of them in each interval of this length is still sent.
 const FAILURE_DURATION: Duration = Duration::from_secs(1);
 const PROBE_NAME: &str = "history-1/probe";
 
@@ -95,7 +95,7 @@ impl HistoryArchive {
         let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S);
         let wait_duration = match *get_last_timeout() {
             Some(time) if time.elapsed() < FAILURE_DURATION => return Err(build_timeout_error()),
-            Some(_) => FAILURE_DURATION,
+            Some(_) => Duration::ZERO,
             None => timeout,
         };
         let ((sender, receiver), location, bucket) =
