@@ -3,6 +3,9 @@
 //! The first one reserves the request id, so that no other body can commit under it after offers were closed.
 //! It stores the complement of the body hash, which only the same body recognizes as a reservation. The last
 //! one stores the result under a second key. Any attempt that finds only the reservation continues the work.
+//!
+//! A middle part has no id, so it can commit after the last part of another attempt. It therefore names only offers
+//! that were posted before the reservation, all of which are closed by then.
 
 use folkring_book::{Operation, RequestKey, Revision};
 
@@ -26,10 +29,13 @@ pub(super) fn is_id_reserved(write: &PreparedWrite, id: &Observation) -> bool {
 impl RequestState {
     /// Whether the candidate is a part of a cancel-all, and not the last one.
     pub(super) fn is_partial_cancel(&self, settings: &Settings) -> bool {
-        matches!(
-            self.observations.get(1).map(|observation| &observation.answer),
-            Some(Answer::OpenOffers(offers)) if offers.len() >= settings.cancel_all_chunk_size as usize
-        )
+        let [id, Observation { answer: Answer::OpenOffers(offers), .. }, ..] = &self.observations[..] else {
+            return false;
+        };
+        // `offers` is in posting order, so with a later post it includes every open offer before the reservation.
+        let has_later_post = matches!(&id.answer, Answer::IdFound(reservation)
+            if offers.last().is_some_and(|(offer_id, _)| offer_id.post_revision() > reservation.revision));
+        offers.len() >= settings.cancel_all_chunk_size as usize && !has_later_post
     }
 
     /// The id under which the candidate commits, and the revision at which that id was absent.

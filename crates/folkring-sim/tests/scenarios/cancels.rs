@@ -218,3 +218,30 @@ fn retention_does_not_delay_a_cancel_in_an_idle_cluster() {
         },
     );
 }
+
+#[test]
+fn overlapping_attempts_of_a_cancel_all_close_no_offer_after_its_result() {
+    run_configured_scenario(shrink_cancel_all_chunks, |fixture| {
+        for trial_index in 0..20 {
+            let member_id = MemberId(5_000 + trial_index);
+            let [cancel_all, post] = prepare_conflict(fixture, member_id);
+            let mut attempts = Vec::new();
+            for step in 0..60 {
+                let gateway = fixture.gateways[step % fixture.gateways.len()];
+                attempts.push(fixture.submit_write(&cancel_all, Some(gateway)));
+                if step % (4 + trial_index as usize) == 3 {
+                    let request = fixture.workload.create_request(post.operation.clone());
+                    fixture.submit_write(&request, None);
+                }
+                fixture.run_for(MILLISECOND / 2);
+            }
+            let revision = expect_commit(fixture.wait_for_result(attempts[0])).revision;
+            fixture.run_for(200 * MILLISECOND);
+            let log = &fixture.cluster.log;
+            for offer in log.list_offers_at(log.get_last_revision()) {
+                let is_cancelled = offer.member_id == member_id && offer.status == OfferStatus::Cancelled;
+                assert!(!is_cancelled || offer.version <= revision, "{offer:?} closed after {revision:?}");
+            }
+        }
+    });
+}
