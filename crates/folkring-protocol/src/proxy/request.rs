@@ -164,7 +164,13 @@ impl Task {
             Self::Expire(offer_ids) => return offer_ids.iter().copied().map(Check::Offer).for_each(visit),
             Self::ReadRevision => return,
         };
-        visit(Check::Id(write.digest.key));
+        visit(match &write.request.operation {
+            // A dry run has no id to check. Its first leg fills index 0, so that it needs no further shard.
+            Operation::Propose(proposal) if proposal.dry_run && !proposal.legs.is_empty() => {
+                Check::Leg { offer_id: proposal.legs[0].offer_id, want_index: proposal.legs[0].want_index }
+            }
+            _ => Check::Id(write.digest.key),
+        });
         match write.request.operation {
             Operation::Post(_) => {}
             Operation::Edit { offer_id, .. }

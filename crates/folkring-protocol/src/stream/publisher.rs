@@ -189,6 +189,13 @@ impl Publisher {
     pub fn handle_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
         match message {
             SubscriberMessage::Subscribe { subscription_id, after_index, slots } => {
+                // The messages of a repeated subscription may still be queued, so they are not sent again.
+                if let Some(subscription) = self.get_subscription(from, subscription_id) {
+                    subscription.sent_index = subscription.sent_index.max(after_index);
+                    let index = after_index.unwrap_or(0);
+                    let message = SubscriberMessage::Acknowledge { subscription_id, index };
+                    return self.handle_message(context, from, message);
+                }
                 let [role, own_role] = [from, context.node_id]
                     .map(|node_id| context.map().nodes.get(&node_id).map(|spec| spec.role));
                 let own_projection = own_role.map_or(Projection::Whole, Projection::from_role);

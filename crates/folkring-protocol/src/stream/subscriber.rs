@@ -62,6 +62,9 @@ pub struct Subscriber {
     /// Continues `position`. Only a machine log receives one.
     tail: Tail,
     links: [Option<Link>; 2],
+    /// Links that timed out, at most one per source. Their messages may only be queued behind a large entry, so
+    /// they keep their ids. If messages were lost instead, the next `sent_index` shows the gap.
+    silent_links: Vec<Link>,
     source_monitor: SourceMonitor,
     alternate_index: usize,
     preferred_heard_at: Instant,
@@ -96,6 +99,7 @@ impl Subscriber {
             events: VecDeque::new(),
             tail: Tail::default(),
             links: [None, None],
+            silent_links: Vec::new(),
             source_monitor: SourceMonitor::default(),
             alternate_index: 0,
             preferred_heard_at: context.now,
@@ -117,6 +121,7 @@ impl Subscriber {
         self.events.clear();
         self.tail.clear_batches();
         self.links = [None, None];
+        self.silent_links.clear();
         self.fetch = None;
     }
 
@@ -173,10 +178,8 @@ impl Subscriber {
     }
 
     pub fn handle_link_down(&mut self, peer: NodeId) {
-        if let Some(link) = self.links[PREFERRED].as_mut().filter(|link| link.source == peer)
-            && link.last_heard.take().is_some()
-        {
-            link.subscribed_at = Instant::default();
+        self.silent_links.retain(|link| link.source != peer);
+        if self.links[PREFERRED].take_if(|link| link.source == peer && link.last_heard.is_some()).is_some() {
             self.preferred_heard_at = Instant::default();
         }
     }
@@ -203,6 +206,7 @@ impl Subscriber {
         for link in &mut self.links {
             link.take_if(|link| link.source == leader);
         }
+        self.silent_links.retain(|link| link.source != leader);
         // The previous leader now ranks as a follower, but has probably failed or is slow.
         if let Some(previous_leader) = previous_leader
             && !self.source_monitor.avoid_source(context, previous_leader, leader, self.slots.is_some())
@@ -216,6 +220,11 @@ impl Subscriber {
         | PublisherMessage::Tail { subscription_id, .. }
         | PublisherMessage::Confirmed { subscription_id, .. }
         | PublisherMessage::TooOld { subscription_id }) = message;
+        if let Some(index) = self.silent_links.iter().position(|link| link.subscription_id == subscription_id)
+        {
+            let link = self.silent_links.swap_remove(index);
+            self.silent_links.extend(self.links[ALTERNATE].replace(link));
+        }
         let matches_link =
             |link: &Option<Link>| link.as_ref().is_some_and(|link| link.subscription_id == subscription_id);
         let Some(link_index) = self.links.iter().position(matches_link) else {
@@ -248,6 +257,7 @@ impl Subscriber {
         else {
             context.count_event("stream_position_too_old");
             self.links = [None, None];
+            self.silent_links.clear();
             self.current_at = None;
             self.tail.clear_batches();
             self.catch_up_upstream = Some((from, context.now));
@@ -286,6 +296,7 @@ impl Subscriber {
         if link_index == PREFERRED {
             self.preferred_heard_at = context.now;
             self.links[ALTERNATE] = None;
+            self.silent_links.clear();
         }
     }
 
@@ -344,8 +355,10 @@ impl Subscriber {
         for (link_index, link) in self.links.iter_mut().enumerate() {
             let is_silent =
                 |link: &mut Link| context.is_due(link.last_heard.unwrap_or(link.subscribed_at) + timeout);
-            if link.take_if(is_silent).is_some() && link_index == ALTERNATE {
-                self.alternate_index += 1;
+            if let Some(link) = link.take_if(is_silent) {
+                self.silent_links.retain(|other| other.source != link.source);
+                self.silent_links.push(link);
+                self.alternate_index += usize::from(link_index == ALTERNATE);
             }
         }
         let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
@@ -382,10 +395,19 @@ impl Subscriber {
         if self.links[link_index].as_ref().is_some_and(|link| link.source == source) {
             return;
         }
+        // A publisher has one subscription per node, so a second link to it would restart the first.
+        if link_index == ALTERNATE && self.links[PREFERRED].as_ref().is_some_and(|link| link.source == source)
+        {
+            self.alternate_index += 1;
+            return;
+        }
         if link_index == ALTERNATE {
             context.count_event("stream_alternate_subscriptions");
         }
-        let subscription_id = self.allocate_id();
+        let subscription_id = match self.silent_links.iter().position(|link| link.source == source) {
+            Some(index) => self.silent_links.swap_remove(index).subscription_id,
+            None => self.allocate_id(),
+        };
         let after_index = self.position.map(|position| position.index);
         let message =
             SubscriberMessage::Subscribe { subscription_id, after_index, slots: self.slots.clone() };

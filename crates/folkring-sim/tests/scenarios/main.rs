@@ -2,6 +2,7 @@
 //! and ends with the recovery and history checks of a random run.
 
 mod archive;
+mod availability;
 mod budget;
 mod cancels;
 mod catch_up;

@@ -1,0 +1,75 @@
+//! Requests that must succeed while an unrelated shard is paused or the links are slow.
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Good, MemberId, OfferTerms, Operation, Proposal, Want, WriteResult};
+use folkring_protocol::Message;
+use folkring_protocol::stream::PublisherMessage;
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+
+use crate::fixture::{Fixture, carries_log, expect_commit};
+
+/// A post of more than 10 KB.
+fn build_large_post(member_id: u64) -> Operation {
+    let build_want = |good| Want { good: Good(good), limit_give: 1 << 30, limit_receive: 1 << 30 };
+    let wants = (0..1_024).map(build_want).collect();
+    Operation::Post(OfferTerms { wants, ..Workload::create_terms(MemberId(member_id), 5) })
+}
+
+#[test]
+fn dry_run_needs_only_the_shards_of_its_legs() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 3, 4));
+    let map = fixture.cluster.map.clone();
+    let offers = fixture.offers[..3].to_vec();
+    let is_unused =
+        |shard_id| offers.iter().all(|offer| map.get_slot_owner(offer.offer_id.slot()) != shard_id);
+    let unused_shard = map.list_shards().find(|&shard_id| is_unused(shard_id)).unwrap();
+    for &replica in map.get_replicas(unused_shard) {
+        fixture.cluster.set_paused(replica, true);
+    }
+    for _ in 0..20 {
+        let proposal = Proposal { dry_run: true, ..Workload::create_proposal(&offers, 10) };
+        let request = fixture.workload.create_request(Operation::Propose(proposal));
+        let result = fixture.execute_write(&request, None);
+        assert!(matches!(result, WriteResult::Valid { .. }), "expected VALID, got {result:?}");
+    }
+}
+
+#[test]
+fn publisher_queues_an_entry_once_for_a_subscriber_with_a_slow_link() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 3, 3));
+    let subscriber = fixture.gateways[0];
+    fixture.intercept_messages(MessageFate::Hold, move |envelope| {
+        envelope.to == subscriber && carries_log(&envelope.message)
+    });
+    let request = fixture.workload.create_request(build_large_post(5_000));
+    let gateway = fixture.gateways[1];
+    expect_commit(fixture.execute_write(&request, Some(gateway)));
+    fixture.run_for(1_500 * MILLISECOND);
+    let mut copy_counts = BTreeMap::new();
+    for envelope in fixture.cluster.network.take_held_messages() {
+        if let Message::FromPublisher(PublisherMessage::Batches { batches, .. }) = envelope.message {
+            for batch in batches {
+                *copy_counts.entry((envelope.from, batch.position.index)).or_insert(0) += 1;
+            }
+        }
+    }
+    assert_eq!(copy_counts.values().max(), Some(&1), "a publisher queued an entry again");
+}
+
+#[test]
+fn writes_resume_after_a_burst_on_slow_links() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 15, 4));
+    for node_id in fixture.cluster.hosts.keys().copied().collect::<Vec<_>>() {
+        let machine_id = fixture.get_machine(node_id);
+        fixture.cluster.network.limit_bandwidth(machine_id, 20.0);
+    }
+    let gateway = fixture.gateways[0];
+    for member_id in 5_000..5_050 {
+        let request = fixture.workload.create_request(build_large_post(member_id));
+        fixture.submit_write(&request, Some(gateway));
+    }
+    fixture.run_for(15 * SECOND);
+    let latency = fixture.measure_write_latency();
+    assert!(latency < SECOND, "a post takes {latency} us after the burst");
+}
