@@ -211,6 +211,9 @@ impl Proxy {
         if request.positions.iter().any(is_outdated) {
             return self.revalidate_request(context, request, self.commit_revision);
         }
+        if request.min_revision < self.term_start_revision {
+            return self.revalidate_request(context, request, self.term_start_revision);
+        }
         if let Task::Write(write) = &request.task
             && context.map().is_authorization_outdated(write.authorization, &write.request.subject)
         {
@@ -249,7 +252,10 @@ impl Proxy {
     /// The replicas may still lack the entries that `leader` inherited, and it would return the whole backlog.
     fn handle_term_start(&mut self, context: &mut Context, leader: NodeId, term: u64, revision: Revision) {
         self.submitter.observe_leader(context, leader, term, leader);
-        self.term_start_revision = self.term_start_revision.max(revision);
+        if revision > self.term_start_revision {
+            self.term_start_revision = revision;
+            self.submitter.abandon_open_batch();
+        }
     }
 }
 

@@ -174,6 +174,13 @@ impl Submitter {
         }
     }
 
+    /// Its requests start again.
+    pub(super) fn abandon_open_batch(&mut self) {
+        self.encoder.candidates.take_bytes();
+        self.positions.clear();
+        self.abandoned.extend(self.open_batch.take());
+    }
+
     pub(super) fn take_batch(&mut self, name: BatchName) -> Option<Batch> {
         self.sent_batches.remove(&name)
     }

@@ -47,10 +47,12 @@ fn read_first_offer(fixture: &mut Fixture) -> Offer {
     offers[0].clone()
 }
 
-fn post_to_second_shard(fixture: &mut Fixture, duration: Microseconds) {
+fn post_to_other_shards(fixture: &mut Fixture, duration: Microseconds) {
     for _ in 0..duration / (100 * MILLISECOND) {
-        let operation = Operation::Post(Workload::create_terms(fixture.offers[1].member_id, 1));
-        fixture.commit_operation(operation);
+        for offer_index in [1, 2] {
+            let operation = Operation::Post(Workload::create_terms(fixture.offers[offer_index].member_id, 1));
+            fixture.commit_operation(operation);
+        }
         fixture.run_for(100 * MILLISECOND);
     }
 }
@@ -123,9 +125,9 @@ fn shard_that_is_behind_the_retention_receives_its_loop_after_the_loss_of_all_lo
                 fixture.submit_proposal(Some(fixture.gateways[0]));
                 fixture.run_for(20 * MILLISECOND);
             }
-            post_to_second_shard(fixture, 4 * SECOND);
+            post_to_other_shards(fixture, 10 * SECOND);
             fixture.change_leader();
-            post_to_second_shard(fixture, 4 * SECOND);
+            post_to_other_shards(fixture, 10 * SECOND);
             lose_all_logs_and_recover(fixture);
             assert_eq!(expect_commit(fixture.execute_proposal(None)).revision == revision, has_loop);
             fixture.assert_loop_cleared_once();
