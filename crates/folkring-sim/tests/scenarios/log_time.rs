@@ -9,6 +9,7 @@ use folkring_book::{
 use folkring_protocol::Message;
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanItems, ScanTable};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
 
 use crate::fixture::{Fixture, expect_commit, expect_rejection, run_configured_scenario, run_scenario};
@@ -17,7 +18,11 @@ const DAY_MS: u64 = 86_400_000;
 const YEAR_MS: i64 = 365 * DAY_MS as i64;
 
 fn post_expiring_offer(fixture: &mut Fixture, lifetime_ms: u64) -> Offer {
-    let expires_at = Some(fixture.cluster.get_true_time() + lifetime_ms);
+    post_offer_until(fixture, fixture.cluster.get_true_time() + lifetime_ms)
+}
+
+fn post_offer_until(fixture: &mut Fixture, expires_at: u64) -> Offer {
+    let expires_at = Some(expires_at);
     let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
     match fixture.commit_operation(Operation::Post(terms)) {
         Effect::Offer(offer) => offer,
@@ -183,6 +188,53 @@ fn offer_that_is_posted_just_after_the_clocks_are_corrected_expires_on_time() {
             assert_eq!(get_offer_status(fixture, &offer), expected);
         }
     });
+}
+
+fn count_member_fills(fixture: &mut Fixture, member_id: MemberId) -> usize {
+    let scan = Scan::new(ScanTable::MemberFills(member_id.into()), 100);
+    match fixture.execute_read(ReadRequest::Scan { scan, revision: None }, None) {
+        Ok(ReadResponse::Scan { items: ScanItems::Fills(fills), .. }) => fills.len(),
+        result => panic!("the scan returned {result:?}"),
+    }
+}
+
+/// The clocks are either corrected after they were ahead, or are behind and then corrected.
+#[test]
+#[should_panic(expected = "the new offer has expired")]
+fn known_issue_log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
+    const RETENTION_MS: u64 = 30_000;
+    for (first_offset_ms, second_offset_ms) in [(YEAR_MS, 0), (0, -YEAR_MS)] {
+        run_configured_scenario(
+            |config| config.settings.fill_retention_ms = RETENTION_MS,
+            |fixture| {
+                let expired_offer = fixture.offers[0].clone();
+                fixture.cancel_first_offer();
+                restart_with_clock_offset(fixture, first_offset_ms);
+                fixture.run_for((RETENTION_MS + 2_000) * MILLISECOND);
+                fixture.cluster.step_all_clocks(second_offset_ms);
+                fixture.run_for(SECOND);
+                let clock_time = fixture.cluster.get_true_time().saturating_add_signed(second_offset_ms);
+                let offer = post_offer_until(fixture, clock_time + 30 * DAY_MS);
+                let Offer { member_id, offer_id, .. } = offer;
+                fixture.run_for(SECOND);
+                assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the new offer has expired");
+                fixture.commit_operation(Operation::Fill { member_id, offer_id, quantity: 1 });
+                fixture.commit_operation(Operation::Cancel { member_id, offer_id });
+
+                fixture.cluster.step_all_clocks(0);
+                fixture.run_for(SECOND);
+                restart_with_clock_offset(fixture, 0);
+                assert_eq!(count_member_fills(fixture, member_id), 1);
+                fixture.commit_operation(Operation::Cancel { member_id, offer_id });
+                let offer_ids = vec![expired_offer.offer_id, offer_id];
+                let result = fixture.execute_read(ReadRequest::Offers { offer_ids, revision: None }, None);
+                let Ok(ReadResponse::Offers { offers, .. }) = result else {
+                    panic!("the read returned {result:?}")
+                };
+                assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.offer_id)), [offer_id]);
+            },
+        );
+    }
 }
 
 #[test]
