@@ -9,6 +9,7 @@ use folkring_book::{Leg, OfferId, Revision};
 use folkring_client::v1::Reason;
 use folkring_client::{BookUpdate, Client, Error, Result};
 use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
 
 use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
 use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, StopCondition};
@@ -32,6 +33,8 @@ struct FinderState {
     /// Precedes `updates`. A permanent error stays here.
     next_update: Option<Result<BookUpdate>>,
     outcomes: mpsc::UnboundedReceiver<(Vec<OfferId>, LoopOutcome)>,
+    /// Reads the revision that the replica must reach after the feed has stalled. It outlasts a cancelled call.
+    revision_read: JoinSet<Result<u64>>,
     /// Loops that no call has returned yet.
     loops: VecDeque<Vec<Leg>>,
     is_idle: bool,
@@ -46,6 +49,7 @@ impl LoopFinder {
             updates: client.follow_book(),
             next_update: None,
             outcomes,
+            revision_read: JoinSet::new(),
             loops: VecDeque::new(),
             is_idle: false,
         };
@@ -62,13 +66,24 @@ impl LoopFinder {
     /// before the call. Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
+        // A full queue has stopped the feed, at a revision that may be arbitrarily old.
+        if state.updates.capacity() == 0 && state.revision_read.is_empty() {
+            state.revision_read.spawn(read_revision(self.client.clone()));
+        }
+        if let Some(result) = state.revision_read.join_next().await {
+            state.live.start_revision =
+                Revision(result.map_err(|error| Error::new(Reason::Unavailable, error))??);
+        }
         let mut has_read_revision = false;
-        while state.loops.is_empty() {
+        loop {
             let pool = self.pool.clone();
             let search = move || pool.install(|| state.search_batch(max_count.get()).map(|()| state));
             let result = tokio::task::spawn_blocking(search).await;
             state = result.map_err(|error| Error::new(Reason::Unavailable, error))??;
-            if state.is_idle && state.loops.is_empty() {
+            if !state.loops.is_empty() && state.live.has_reached_start() {
+                break;
+            }
+            if state.is_idle {
                 if stop == StopCondition::Idle {
                     if !std::mem::replace(&mut has_read_revision, true) {
                         state.live.start_revision = Revision(self.client.get_revision().await?);
@@ -90,6 +105,16 @@ impl LoopFinder {
     }
 }
 
+/// Waits through an outage, as the search does.
+async fn read_revision(client: Client) -> Result<u64> {
+    loop {
+        match client.get_revision().await {
+            Err(error) if error.is_outage() => tokio::time::sleep(REJECTION_BACKOFF).await,
+            result => return result,
+        }
+    }
+}
+
 impl FinderState {
     /// Returns within about one round, so that a cancelled call stops searching.
     fn search_batch(&mut self, max_count: usize) -> Result<()> {
@@ -98,8 +123,13 @@ impl FinderState {
             let duration = if loop_count > 0 { BATCH_DURATION } else { MAX_ROUND_DURATION };
             loop_count >= max_count || started_at.elapsed() >= duration
         };
+        self.apply_changes()?;
+        self.is_idle = !self.live.has_reached_start();
+        self.release_outdated_loops();
+        if self.is_idle || !self.loops.is_empty() {
+            return Ok(());
+        }
         loop {
-            self.apply_changes()?;
             let (round_started_at, earlier_count, updates) =
                 (Instant::now(), self.loops.len(), &self.updates);
             let result = self.live.solver.search_loops(|loop_count| {
@@ -114,7 +144,22 @@ impl FinderState {
             if self.is_idle || is_complete(self.loops.len()) {
                 return Ok(());
             }
+            self.apply_changes()?;
         }
+    }
+
+    /// An earlier call may have left loops whose offers have changed since.
+    fn release_outdated_loops(&mut self) {
+        let solver = &mut self.live.solver;
+        self.loops.retain(|legs| {
+            let is_current = (legs.iter()).all(|leg| {
+                solver.book().get_offer(leg.offer_id).is_some_and(|offer| offer.version == leg.version)
+            });
+            if !is_current {
+                legs.iter().for_each(|leg| solver.release_offer(leg.offer_id));
+            }
+            is_current
+        });
     }
 
     fn apply_changes(&mut self) -> Result<()> {

@@ -71,12 +71,13 @@ impl LiveSolver {
         !self.rejected.is_empty()
     }
 
+    pub fn has_reached_start(&self) -> bool {
+        self.has_book && self.solver.book().revision() >= self.start_revision
+    }
+
     /// Whether the replica has reached the start revision and reflects every recorded outcome.
     pub fn is_current(&self) -> bool {
-        self.has_book
-            && self.cleared.is_empty()
-            && self.rejected.is_empty()
-            && self.solver.book().revision() >= self.start_revision
+        self.has_reached_start() && self.cleared.is_empty() && self.rejected.is_empty()
     }
 
     pub fn record_outcome(&mut self, offer_ids: Vec<OfferId>, outcome: LoopOutcome) {

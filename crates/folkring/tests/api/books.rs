@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use folkring_book::Revision;
 use folkring_client::{Client, ClientOptions, LiveBook};
 use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
 use folkring_solver::{LoopFinder, StopCondition};
@@ -54,4 +55,23 @@ async fn reused_finder_is_idle_only_after_the_writes_that_precede_the_call() {
         api.post_ring(3, json!({}));
         assert_eq!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().len(), 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finder_that_was_not_called_for_many_frames_returns_no_cancelled_offer() {
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    let client = Client::connect(options).await.unwrap();
+    let finder = LoopFinder::open(&client, NonZeroUsize::MIN).await.unwrap();
+    assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
+    // This book follows the finder's gateway, so each post that it has received is a frame of its own.
+    let (book, offers) = (LiveBook::open(&client).await.unwrap(), api.post_ring(3, json!({})));
+    for _ in 0..600 {
+        let offer = api.post_offer(json!({ "give_good": 9 }));
+        book.wait_for_revision(Revision(parse_u64(&offer["version"]))).await.unwrap();
+    }
+    let cancelled = api.change_offer(&offers[0], "cancel", json!({})).expect_success();
+    book.wait_for_revision(Revision(parse_u64(&cancelled["revision"]))).await.unwrap();
+    assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
 }
