@@ -1,6 +1,8 @@
 //! Imports of files whose rows correct open offers.
 
 use folkring_book::MemberId;
+use folkring_client::{Client, ClientOptions};
+use folkring_csv::{Import, OfferFile};
 use folkring_deployment::local::LocalCluster;
 use folkring_host::token::Role;
 use serde_json::{Value, json};
@@ -240,4 +242,34 @@ fn corrected_remainder_is_not_posted_after_its_offer_has_closed_with_other_terms
     api.change_offer(&offer, "edit", json!({ "lot_size": 2 })).expect_success();
     api.change_offer(&offer, "cancel", json!({})).expect_success();
     assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
+}
+
+/// Both imports compare the file with the cluster before either writes. Returns the number of open offers.
+async fn import_concurrently(subjects: [&str; 2]) -> usize {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let text = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive\na,1,2,100,3,1,1\n";
+    let mut imports = Vec::new();
+    for subject in subjects {
+        let token = cluster.create_token(Role::Trader, subject, None).unwrap();
+        let client =
+            Client::connect(ClientOptions::new(vec![api.endpoint.clone()], token, None)).await.unwrap();
+        let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
+        imports.push((Import::prepare(file, &client, false).await.unwrap(), client));
+    }
+    for (import, client) in imports {
+        import.write_offers(&client, drop).await.unwrap();
+    }
+    list_open_offers(&api).len()
+}
+
+#[tokio::test]
+async fn concurrent_imports_of_one_subject_post_an_offer_once() {
+    assert_eq!(import_concurrently(["shop", "shop"]).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the imports posted the offer twice")]
+async fn known_issue_concurrent_imports_of_two_subjects_post_an_offer_twice() {
+    assert_eq!(import_concurrently(["shop", "operator"]).await, 1, "the imports posted the offer twice");
 }
