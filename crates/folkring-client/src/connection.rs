@@ -72,6 +72,11 @@ impl Connector {
         Ok(self.wrap_channel(self.create_channel(url)?))
     }
 
+    /// The `authorization` header that the next call would send.
+    pub(crate) fn read_token(&self) -> AsciiMetadataValue {
+        self.token.0.read_value()
+    }
+
     /// Creates a connection that stubs with different tokens can share.
     pub fn create_channel(&self, url: &str) -> Result<Channel> {
         let mut sockets = HttpConnector::new();

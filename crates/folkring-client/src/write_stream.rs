@@ -1,4 +1,7 @@
 //! One `StreamWrites` call on a connection of its own, which closes when the value is dropped.
+//!
+//! A call keeps the token with which it began. So after the token has changed, the call is finished and another follows.
+//! No write is in flight on both, because a token of another subject would commit it twice.
 
 use std::task::{Context, Poll, ready};
 
@@ -6,6 +9,7 @@ use folkring_api::v1::{self, Outcome, Reason};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use tonic::metadata::AsciiMetadataValue;
 
 use crate::{Connector, Error, Result};
 
@@ -17,6 +21,11 @@ pub(crate) enum StreamEvent {
 }
 
 pub(crate) struct WriteStream {
+    connector: Connector,
+    endpoint: String,
+    token: AsciiMetadataValue,
+    /// Present while this call finishes: the batches for the next one.
+    next_call_batches: Option<Vec<v1::WriteBatch>>,
     events: BoxStream<'static, Result<StreamEvent>>,
     sender: UnboundedSender<v1::WriteBatch>,
     /// No batch is transmitted before the gateway accepts the call, so a failure to open it is a refusal.
@@ -30,11 +39,25 @@ impl WriteStream {
             let results = stub?.stream_writes(batches).await?.into_inner();
             Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(results.map_ok(StreamEvent::Results).err_into()))
         };
-        Self { events: call.try_flatten_stream().boxed(), sender, batches_before_open: Some(Vec::new()) }
+        Self {
+            connector: connector.clone(),
+            endpoint: endpoint.to_owned(),
+            token: connector.read_token(),
+            next_call_batches: None,
+            events: call.try_flatten_stream().boxed(),
+            sender,
+            batches_before_open: Some(Vec::new()),
+        }
     }
 
     pub fn send_batch(&mut self, batch: v1::WriteBatch) {
-        match &mut self.batches_before_open {
+        if self.next_call_batches.is_none() && self.connector.read_token() != self.token {
+            self.next_call_batches = Some(Vec::new());
+            if self.batches_before_open.is_none() {
+                self.sender.close_channel();
+            }
+        }
+        match self.next_call_batches.as_mut().or(self.batches_before_open.as_mut()) {
             Some(batches) => batches.push(batch),
             // If the call has just ended, its `Closed` event fails these writes.
             None => drop(self.sender.unbounded_send(batch)),
@@ -45,14 +68,21 @@ impl WriteStream {
         let outcome = if self.batches_before_open.is_some() { Outcome::Refused } else { Outcome::Unknown };
         Poll::Ready(match ready!(self.events.poll_next_unpin(context)) {
             Some(Ok(event)) => {
-                self.batches_before_open
-                    .take()
-                    .into_iter()
-                    .flatten()
-                    .for_each(|batch| self.send_batch(batch));
+                for batch in self.batches_before_open.take().into_iter().flatten() {
+                    drop(self.sender.unbounded_send(batch));
+                }
+                if self.next_call_batches.is_some() {
+                    self.sender.close_channel();
+                }
                 event
             }
             Some(Err(error)) => StreamEvent::Closed(outcome, error),
+            // A gateway ends a call without an error only after its last result.
+            None if self.next_call_batches.is_some() => {
+                let batches_before_open = self.next_call_batches.take();
+                *self = Self { batches_before_open, ..Self::open(&self.connector, &self.endpoint) };
+                return self.poll_event(context);
+            }
             None => StreamEvent::Closed(outcome, Error::new(Reason::Unavailable, "the write stream ended")),
         })
     }
