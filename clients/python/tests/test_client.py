@@ -77,6 +77,31 @@ def test_invalid_value_names_its_field_and_sends_nothing(client: Client) -> None
     assert client.get_snapshot().offers == ()
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("quantity", float("nan")),
+        ("expected_version", float("inf")),
+        ("member_id", None),
+        ("wants", [{"limit_give": 1, "limit_receive": 1}]),
+        ("client_reference", b"box"),
+        ("lot_size", object()),
+    ],
+)
+def test_value_that_json_would_change_is_an_error(client: Client, name: str, value: object) -> None:
+    offer = client.write(build_ring(1)[0]).get_offer()
+    with pytest.raises(ValueError, match=r"writes\[0\].edit"):
+        client.write(replace(Edit(member_id=offer.member_id, offer_id=offer.offer_id), **{name: value}))
+    assert client.get_offers([offer.offer_id]).offers == (offer,)
+
+
+def test_read_with_a_missing_number_is_an_error(client: Client) -> None:
+    with pytest.raises(ValueError, match="member_id"):
+        client.list_member_offers(float("nan"))  # type: ignore[arg-type]
+    with pytest.raises(ValueError, match="revision"):
+        client.get_snapshot(revision=float("nan"))  # type: ignore[arg-type]
+
+
 def test_edit_replaces_keeps_and_clears_the_client_reference(client: Client) -> None:
     offer = client.write(replace(build_ring(1)[0], client_reference="old")).get_offer()
     for reference, expected in [("new", "new"), (None, "new"), ("", "")]:

@@ -58,6 +58,31 @@ def prepare_connection(endpoints: str | Sequence[str] | None, options: ConnectOp
     )
 
 
+class _ReadRequest(TypedDict, total=False):
+    """The fields of all reads."""
+
+    offer_ids: list[int]
+    goods: list[int]
+    member_id: int
+    revision: int | None
+    after_revision: int
+    start_time: datetime | None
+    end_time: datetime | None
+    page_size: int
+    page_token: str
+    status: str
+    order: str
+
+
+def _check_types(path: str, value: object, expected_type: Any) -> None:
+    """JSON turns NaN into null and bytes into base64, and the native client reads null as the default."""
+    try:
+        fields = msgspec.to_builtins(value, builtin_types=(bytes, bytearray, memoryview))
+        msgspec.convert(fields, expected_type, strict=False)
+    except (TypeError, msgspec.ValidationError) as error:
+        raise ValueError(f"{path} has a value of the wrong type: {error}") from None
+
+
 @dataclass
 class JsonCall(Generic[T]):
     call: Call[bytes]
@@ -80,10 +105,15 @@ class CallFactory:
     connection: Connection
 
     def _prepare_read(self, name: str, request: object, response_type: Any) -> JsonCall[Any]:
+        if isinstance(request, dict):
+            _check_types(name, request, _ReadRequest)
         return JsonCall(self.connection.call_method(name, msgspec.json.encode(request)), response_type)
 
     def write_batch(self, operations: Iterable[Operation]) -> JsonCall[list[WriteResult]]:
-        writes = [{operation.operation_name: operation} for operation in operations]
+        writes = []
+        for index, operation in enumerate(operations):
+            _check_types(f"writes[{index}].{operation.operation_name}", operation, type(operation))
+            writes.append({operation.operation_name: operation})
         return JsonCall(
             self.connection.write_batch(msgspec.json.encode({"writes": writes})), list[WriteResult]
         )
