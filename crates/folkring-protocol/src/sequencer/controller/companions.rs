@@ -1,5 +1,7 @@
 //! Nodes that follow from a machine's other roles: the machine log of its replicas, and its gateway.
 
+use std::time::Duration;
+
 use super::Assessment;
 use crate::map::Retirement;
 use crate::topology::placement::group_nodes_by_machine;
@@ -8,6 +10,10 @@ use crate::{ClusterMap, NodeId, Role};
 
 /// A machine with another role keeps its gateway unless this many healthy machines run only a gateway.
 const MIN_GATEWAY_MACHINE_COUNT: usize = 3;
+
+/// Every running client knows a gateway that has been in the map for this long. Clients list the gateways every 5 s, and a
+/// probe of an unhealthy gateway delays that by up to 3 s.
+pub(super) const GATEWAY_DISCOVERY_DELAY: Duration = Duration::from_secs(10);
 
 /// A machine has a machine log exactly while it has a shard replica.
 pub(super) fn adjust_machine_logs(map: &mut ClusterMap) {
@@ -47,14 +53,30 @@ pub(super) fn adjust_gateways(map: &mut ClusterMap, assessment: &Assessment, sha
     let has_spare_gateways = sharing != Sharing::Full
         && gateway_machines.filter(|(_, (gateways, _))| is_healthy(gateways)).count()
             >= MIN_GATEWAY_MACHINE_COUNT;
+    let is_removed = |map: &ClusterMap, machine_id, others: &[NodeId]| {
+        others.is_empty() && map.retired_machines.get(&machine_id) == Some(&Retirement::Remove)
+    };
+    let should_close = |map: &ClusterMap, machine_id, others: &[NodeId]| {
+        is_removed(map, machine_id, others) || (has_spare_gateways && is_healthy(others))
+    };
+    // A client whose gateways all close cannot discover the others.
+    let (recent_gateways, known_gateways): (Vec<NodeId>, Vec<_>) = (machines.iter())
+        .filter(|(machine_id, (gateways, others))| {
+            is_healthy(gateways) && !should_close(map, *machine_id, others)
+        })
+        .flat_map(|(_, (gateways, _))| gateways)
+        .partition(|gateway| assessment.recent_gateways.contains(gateway));
+    let can_close = recent_gateways.is_empty() || known_gateways.len() >= MIN_GATEWAY_MACHINE_COUNT;
     for (machine_id, (gateways, others)) in machines {
         let retirement = map.retired_machines.get(&machine_id).copied();
-        let is_removed = others.is_empty() && retirement == Some(Retirement::Remove);
-        if is_removed {
-            map.machines.remove(&machine_id);
-            map.extension.layout.core_counts.remove(&machine_id);
-        }
-        if is_removed || (has_spare_gateways && is_healthy(&others)) {
+        if should_close(map, machine_id, &others) {
+            if is_healthy(&gateways) && !can_close {
+                continue;
+            }
+            if is_removed(map, machine_id, &others) {
+                map.machines.remove(&machine_id);
+                map.extension.layout.core_counts.remove(&machine_id);
+            }
             gateways.iter().for_each(|gateway| drop(map.nodes.remove(gateway)));
         } else if gateways.is_empty() && (others.is_empty() || (has_too_few_gateways && retirement.is_none()))
         {

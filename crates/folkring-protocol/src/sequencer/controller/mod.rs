@@ -48,6 +48,8 @@ struct Assessment {
     impaired_nodes: BTreeSet<NodeId>,
     /// Nodes that have been silent for long enough to be replaced.
     dead_nodes: BTreeSet<NodeId>,
+    /// Gateways that some clients may not have discovered yet.
+    recent_gateways: BTreeSet<NodeId>,
     voters: BTreeSet<NodeId>,
     leader: Option<NodeId>,
     leader_load_percent: u8,
@@ -81,6 +83,9 @@ impl Assessment {
 pub(super) struct Controller {
     /// Durations add one `health_interval` per run, so a pause of the leader does not count.
     silences: BTreeMap<NodeId, Duration>,
+    /// The time for which this leader has seen each gateway in the map.
+    #[serde(skip)]
+    gateway_ages: BTreeMap<NodeId, Duration>,
     /// The time since most machines were last silent.
     observed_duration: Duration,
     load_duration: Duration,
@@ -216,6 +221,13 @@ impl Controller {
                 assessment.installed_replicas.extend(is_installed.then_some(node_id));
             }
             assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
+        }
+        let previous_ages = std::mem::take(&mut self.gateway_ages);
+        for gateway in state.map.list_nodes(Role::Gateway) {
+            let age =
+                previous_ages.get(&gateway).copied().unwrap_or_default() + context.settings.health_interval();
+            self.gateway_ages.insert(gateway, age);
+            assessment.recent_gateways.extend((age < companions::GATEWAY_DISCOVERY_DELAY).then_some(gateway));
         }
         assessment.slow_machines =
             self.machine_detectors.find_slow_machines(context, &state.map, &assessment.machine_delays);

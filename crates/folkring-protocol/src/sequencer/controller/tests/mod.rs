@@ -237,6 +237,28 @@ fn growth_keeps_the_gateways_that_clients_already_use() {
 }
 
 #[test]
+fn gateways_close_only_after_clients_could_discover_their_successors() {
+    // A client lists the gateways every 5 s, and a probe of an unhealthy one can delay that by 3 s.
+    const MAX_LIST_AGE_S: usize = 8;
+    for (added_count, removed_count) in [(17, 0), (3, 3)] {
+        let mut model = Model::new(3);
+        let list_gateways = |model: &Model| BTreeSet::from_iter(model.state.map.list_nodes(Role::Gateway));
+        let mut lists = vec![list_gateways(&model)];
+        model.run_command(build_add_command(added_count)).unwrap();
+        for machine_id in (0..removed_count).map(MachineId) {
+            model.run_command(AdminCommand::RemoveMachine { machine_id }).unwrap();
+        }
+        for time_s in 1..60_usize {
+            model.run_for(1);
+            lists.push(list_gateways(&model));
+            let client_list = &lists[time_s.saturating_sub(MAX_LIST_AGE_S)];
+            assert!(!client_list.is_disjoint(&lists[time_s]), "{added_count} added machines, {time_s} s");
+        }
+        assert!(lists[0].is_disjoint(&list_gateways(&model)));
+    }
+}
+
+#[test]
 fn every_original_machine_can_be_removed() {
     for machine_count in [3, 12] {
         let mut model = Model::new(machine_count);
