@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use folkring_api::v1;
+use folkring_api::v1::{self, Reason};
 use folkring_book::{Receipt, Revision, Subject};
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
@@ -16,7 +16,6 @@ use crate::Service;
 use crate::auth::Caller;
 use crate::error::ApiResult;
 use crate::fleets::RECENT_LOOP_COUNT;
-use crate::reads::read_core;
 use crate::visibility::Visibility;
 
 const RETAINED_BATCH_COUNT: usize = 64;
@@ -64,8 +63,13 @@ impl Service {
                 limit: 1,
                 includes_owner_fills: false,
             };
-            read_core!(let ReadResponse::Receipts { receipts, .. } = self, request);
-            all_receipts.extend(receipts);
+            match self.core.submit_read(request).await {
+                Ok(ReadResponse::Receipts { receipts, .. }) => all_receipts.extend(receipts),
+                // `fill_retention_ms` has deleted this receipt, and the remaining ones are older.
+                Err(error) if error.reason == Reason::RevisionExpired => break,
+                Err(error) => return Err(error),
+                Ok(_) => unreachable!("the core answers a read with the variant of the same name"),
+            }
         }
         // A read past a receipt that `fill_retention_ms` has deleted returns the next one.
         all_receipts.dedup_by_key(|receipt| receipt.revision);
