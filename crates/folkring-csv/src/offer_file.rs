@@ -32,6 +32,7 @@ impl OfferFile {
             let references: Vec<_> =
                 offers.iter().map(|row| normalize_reference(&row.terms.client_reference)).collect();
             check_spellings(&offers, &references)?;
+            check_offer_ids(&offers)?;
             // In a loop of their own, the filter's cache misses overlap.
             offers
                 .iter()
@@ -83,6 +84,24 @@ fn check_spellings(offers: &[Row], normalized_references: &[CompactString]) -> R
         if let Some(first) = first_rows.insert(key, row) {
             let other = format!("{:?} in row {}", first.terms.client_reference, first.number);
             return Err(build_spelling_error(row, &other));
+        }
+    }
+    Ok(())
+}
+
+/// An alternative whose `offer_id` was left empty would become another offer with the whole quantity.
+fn check_offer_ids(offers: &[Row]) -> Result<()> {
+    let numbered_rows: FxHashMap<_, _> = (offers.iter().filter(|row| row.offer_id != 0))
+        .map(|row| ((row.terms.member_id, &row.terms.client_reference), row))
+        .collect();
+    for row in offers.iter().filter(|row| row.offer_id == 0) {
+        if let Some(other) = numbered_rows.get(&(row.terms.member_id, &row.terms.client_reference)) {
+            let cause = format!(
+                "the value is missing, but row {} has {} for this member and offer_ref; copy that number if they are \
+                 one offer, or else write another",
+                other.number, other.offer_id
+            );
+            return Err(Column::OfferId.build_error(row.number, cause));
         }
     }
     Ok(())

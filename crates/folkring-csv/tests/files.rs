@@ -119,6 +119,7 @@ fn errors_name_the_row_the_column_and_the_cause() {
         (format!("{HEADER},Expiry").into(), "rename it to expires_at"),
         (format!("{HEADER},quantity").into(), "twice"),
         (format!("{HEADER}\n{}", "a,1,1,1,1,1,1\n".repeat(1025)).into(), "row 1026"),
+        (format!("{HEADER},offer_id\na,1,1,1,2,1,1,7\na,1,1,1,3,1,1").into(), "row 3, column offer_id"),
         ([HEADER.as_bytes(), b"\n\xe9,1,1,1,1,1,1"].concat(), "is not UTF-8"),
     ] {
         let message = read_offers(bytes).unwrap_err();
