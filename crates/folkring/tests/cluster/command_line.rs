@@ -8,7 +8,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::api::{Api, wait_until};
-use crate::support::{assert_command_fails, build_command, list_files, run_command, start_cluster};
+use crate::support::{
+    assert_command_fails, build_command, list_files, run_command, start_cluster, wait_until_healthy,
+};
 
 #[test]
 fn usage_errors_print_one_json_object() {
@@ -110,4 +112,28 @@ fn watch_prints_the_events_of_the_change_feed() {
         let command = format!("watch --after-revision {after_revision} --count 1");
         assert_eq!(run_command(cluster.directory(), &command).unwrap(), expected);
     }
+}
+
+#[test]
+fn receipts_fails_instead_of_waiting_for_a_shard_without_a_majority() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({}));
+    let machines = wait_until_healthy(cluster.directory()).machines;
+    let nodes = machines[1..].iter().flat_map(|machine| &machine.nodes);
+    let pids = Vec::from_iter(
+        nodes.filter(|node| ["shard", "relay"].contains(&&*node.role)).filter_map(|node| node.pid),
+    );
+    let send_signal = |signal| {
+        pids.iter().for_each(|&pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
+    };
+    send_signal(Signal::STOP);
+    assert_eq!(api.change_offer(&offer, "cancel", json!({})).body["outcome"], "UNKNOWN");
+    let mut command = build_command("receipts --directory");
+    let mut child =
+        command.arg(cluster.directory().path()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| child.try_wait().unwrap().is_some());
+    send_signal(Signal::CONT);
+    let message = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(message.contains("UNAVAILABLE"), "{message}");
 }
