@@ -69,8 +69,21 @@ impl ShardState {
                     read_receipts(history, &slots, after_revision, revision, limit, includes_owner_fills)
                 })
             }
-            _ => QueryPlan::Reply(ShardReply::Unavailable),
+            ShardQuery::Offers(offer_ids) => {
+                self.refuse_query(required_revision, offer_ids.iter().map(|offer_id| offer_id.slot()))
+            }
+            ShardQuery::Scan(scan) => self.refuse_query(required_revision, [scan.cursor.slot].into_iter()),
+            ShardQuery::Receipts { .. } => QueryPlan::Reply(ShardReply::Unavailable),
         }
+    }
+
+    /// A pin can keep `revision` in the other slots after one of `slots` was copied here at a later revision. A retry of
+    /// such a query would never succeed.
+    fn refuse_query(&self, revision: Revision, slots: impl Iterator<Item = Slot>) -> QueryPlan {
+        QueryPlan::Reply(match slots.filter_map(|slot| self.slots().find_first_revision(slot)).max() {
+            Some(oldest_revision) if revision < oldest_revision => ShardReply::RevisionExpired { oldest_revision },
+            _ => ShardReply::Unavailable,
+        })
     }
 
     pub fn plan_read(

@@ -106,10 +106,16 @@ impl SlotOwnership {
         self.has_owned_slots() && !self.unsaved.keys().any(|&slot| self.owned.contains(slot))
     }
 
+    /// The revision before which `slot` has no versions, or `None` if it is not held.
+    pub fn find_first_revision(&self, slot: Slot) -> Option<Revision> {
+        (slot.index() < SLOT_COUNT && self.held.contains(slot)).then(|| {
+            let entries = self.first_revisions.iter().filter(|(slots, _)| slots.contains(slot));
+            entries.map(|&(_, first)| first).max().unwrap_or_default()
+        })
+    }
+
     pub fn can_read_at(&self, slot: Slot, revision: Revision) -> bool {
-        slot.index() < SLOT_COUNT
-            && self.held.contains(slot)
-            && !self.first_revisions.iter().any(|(slots, first)| revision < *first && slots.contains(slot))
+        self.find_first_revision(slot).is_some_and(|first| first <= revision)
     }
 
     pub fn prune_first_revisions(&mut self, oldest_revision: Revision) {
