@@ -6,7 +6,7 @@ use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision};
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
 use crate::Service;
@@ -24,6 +24,8 @@ const MIN_RECEIPTS_PER_STEP: usize = 1024;
 /// A larger cluster clears more loops, and a follower must keep up with them.
 const RECEIPTS_PER_STEP_AND_SHARD: usize = 128;
 const MAX_LISTED_WANT_COUNT: usize = 1_000_000;
+/// The first page of all fills starts again once to learn the fill horizon, and once for each step of that horizon.
+const MAX_PAGE_RESTART_COUNT: usize = 4;
 
 /// Submits a read and binds the fields of the response variant that answers it.
 macro_rules! read_core {
@@ -271,14 +273,27 @@ impl Service {
                     format!("revision {revision} differs from revision {} of page_token", token.revision);
                 return Err(ApiError::invalid_argument(message));
             }
-            scan.cursor = token.cursor;
+            (scan.table, scan.cursor) = (token.table, token.cursor);
             // A member's fills are only appended, so within a restore epoch their tokens need not expire.
             let is_current_epoch = token.revision.is_in_epoch(self.core.view.borrow().map.epoch);
             revision =
                 (!is_current_epoch || !matches!(table, ScanTable::MemberFills(_))).then_some(token.revision);
         }
-        read_core!(let ReadResponse::Scan { revision, items, next_cursor } = self, ReadRequest::Scan { scan, revision });
-        let next_page_token = next_cursor.map(|cursor| PageToken { table, revision, cursor }.encode());
+        let mut remaining_restart_count = if page_token.is_empty() { MAX_PAGE_RESTART_COUNT } else { 0 };
+        let response = loop {
+            match self.core.try_read(ReadRequest::Scan { scan, revision }).await {
+                Err(ReadError::FillsExpired { fill_horizon }) if remaining_restart_count > 0 => {
+                    scan.table = ScanTable::Fills { fill_horizon };
+                    remaining_restart_count -= 1;
+                }
+                result => break result?,
+            }
+        };
+        let ReadResponse::Scan { revision, items, next_cursor } = response else {
+            unreachable!("the core answers a read with the variant of the same name")
+        };
+        let next_page_token =
+            next_cursor.map(|cursor| PageToken { table: scan.table, revision, cursor }.encode());
         Ok(Page { revision, items, next_page_token: next_page_token.unwrap_or_default() })
     }
 }

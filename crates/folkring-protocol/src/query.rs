@@ -29,8 +29,9 @@ pub enum ScanTable {
     Offers,
     /// One member's offers, ordered by offer id.
     MemberOffers(OfferSelection),
-    /// Fills, by member and then revision within a slot.
-    Fills,
+    /// The fills from `fill_horizon` on, by member and then revision within a slot. Shards delete older ones at different
+    /// times, so only one horizon for a whole listing selects all legs of a loop or none.
+    Fills { fill_horizon: UnixMillis },
     /// One member's fills, ordered by revision.
     MemberFills(FillSelection),
     /// Everything that a restore needs, as opaque chunks that never span two slots.
@@ -149,4 +150,6 @@ pub enum ShardReply {
     Unavailable,
     /// The query needs archived history, which the replica could not read for this reason.
     ArchiveUnavailable(String),
+    /// The replica's `fill_horizon` is later than that of a [`ScanTable::Fills`].
+    FillsExpired { fill_horizon: UnixMillis },
 }

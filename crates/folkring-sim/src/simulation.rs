@@ -185,7 +185,7 @@ impl Simulation {
     pub fn recover_and_verify(&mut self) {
         self.recover_cluster();
         self.wait_for_scan(ScanTable::Offers);
-        self.wait_for_scan(ScanTable::Fills);
+        self.wait_for_scan(ScanTable::Fills { fill_horizon: 0 });
         let revision = self.cluster.log.get_last_revision();
         self.wait_until("subscribers are current", |simulation| {
             simulation.clients.have_subscribers_reached(revision)

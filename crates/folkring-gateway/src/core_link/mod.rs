@@ -126,8 +126,13 @@ impl CoreHandle {
     }
 
     pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {
+        Ok(self.try_read(request).await?)
+    }
+
+    /// Like [`Self::submit_read`], for a caller that handles some errors itself.
+    pub async fn try_read(&self, request: ReadRequest) -> Result<ReadResponse, ReadError> {
         let result = call_core(&self.submissions, |sender| Submission::Read(request, sender)).await;
-        Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
+        result.unwrap_or(Err(ReadError::Unavailable))
     }
 
     pub async fn submit_page_read(&self, key: PageKey, is_shared: bool) -> ApiResult<ReadResponse> {
@@ -158,7 +163,7 @@ fn call_core<T>(
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         let reason = match error {
-            ReadError::RevisionExpired { .. } => Reason::RevisionExpired,
+            ReadError::RevisionExpired { .. } | ReadError::FillsExpired { .. } => Reason::RevisionExpired,
             ReadError::FutureRevision { .. } => Reason::FutureVersion,
             ReadError::Overloaded => Reason::Overloaded,
             ReadError::Unavailable | ReadError::ArchiveUnavailable(_) => Reason::Unavailable,

@@ -1,10 +1,11 @@
 //! Reads of fills: a member's, everyone's at one revision, and the stream of all in revision order.
 //!
-//! A stored fill has no `client_reference`. Each page takes them from the offers, which outlast their fills.
+//! A stored fill has no `client_reference`. Each page takes them from the offers. An offer closes after its fills, so a
+//! fill whose offer is missing has passed `fill_retention_ms` too.
 
 use folkring_api::{Timestamp, v1};
-use folkring_book::{MemberFill, MemberId, Receipt, Revision, UnixMillis};
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_book::{MemberFill, MemberId, OfferId, Receipt, Revision, UnixMillis};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::query::{FillSelection, ScanItems, ScanTable};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
@@ -15,6 +16,20 @@ use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
 
 const CONCURRENT_STEP_COUNT: usize = 4;
+
+/// The `client_reference` of each offer.
+type References = FxHashMap<OfferId, String>;
+
+/// The revision of the last of `fills` whose offer is missing.
+fn find_last_expired_fill(fills: &[MemberFill], references: &References) -> Option<Revision> {
+    let expired_fills = fills.iter().filter(|record| !references.contains_key(&record.fill.offer_id));
+    expired_fills.map(|record| record.revision).max()
+}
+
+fn take_fills(items: ScanItems) -> Vec<MemberFill> {
+    let ScanItems::Fills(fills) = items else { unreachable!("a fill table holds fills") };
+    fills
+}
 
 /// Commit times are whole milliseconds, so rounding up selects the same fills as the exact time.
 fn decode_time_bound(field: &str, time: Option<Timestamp>) -> ApiResult<Option<UnixMillis>> {
@@ -55,7 +70,10 @@ impl Service {
             end_time: decode_time_bound("end_time", request.end_time)?.unwrap_or(UnixMillis::MAX),
         });
         let page = self.read_page(table, None, request.page_size, &request.page_token).await?;
-        self.encode_fill_page(Some(page.revision), page).await
+        let mut fills = take_fills(page.items);
+        let references = self.read_references(Some(page.revision), &fills).await?;
+        fills.retain(|record| references.contains_key(&record.fill.offer_id));
+        Ok(v1::FillPage { fills: self.encode_fills(fills, references).await?, next_page_token: page.next_page_token })
     }
 
     pub async fn list_fills(
@@ -64,8 +82,20 @@ impl Service {
         request: v1::ListFillsRequest,
     ) -> ApiResult<v1::FillPage> {
         caller.check_history_access()?;
-        let page = self.read_page(ScanTable::Fills, None, request.page_size, &request.page_token).await?;
-        self.encode_fill_page(None, page).await
+        let mut is_last_attempt = false;
+        loop {
+            let table = ScanTable::Fills { fill_horizon: 0 };
+            let Page { items, next_page_token, .. } =
+                self.read_page(table, None, request.page_size, &request.page_token).await?;
+            let fills = take_fills(items);
+            let references = self.read_references(None, &fills).await?;
+            // If the fill horizon has advanced since the scan, another scan notices it. Omitting only the fills without
+            // an offer would split their loops.
+            if is_last_attempt || find_last_expired_fill(&fills, &references).is_none() {
+                return Ok(v1::FillPage { fills: self.encode_fills(fills, references).await?, next_page_token });
+            }
+            is_last_attempt = true;
+        }
     }
 
     pub async fn read_fill_stream(
@@ -84,30 +114,18 @@ impl Service {
             last_revision = last_fill.revision;
             fills.retain(|fill| fill.revision <= last_revision);
         }
+        let references = self.read_references(None, &fills).await?;
+        if let Some(oldest_revision) = find_last_expired_fill(&fills, &references) {
+            return Err(ReadError::RevisionExpired { revision: after_revision, oldest_revision }.into());
+        }
         Ok(v1::FillStreamPage {
-            fills: self.encode_fills(None, fills).await?,
+            fills: self.encode_fills(fills, references).await?,
             last_revision: last_revision.0,
         })
     }
 
-    async fn encode_fill_page(
-        &self,
-        recent_revision: Option<Revision>,
-        page: Page,
-    ) -> ApiResult<v1::FillPage> {
-        let ScanItems::Fills(fills) = page.items else { unreachable!("a fill table holds fills") };
-        Ok(v1::FillPage {
-            fills: self.encode_fills(recent_revision, fills).await?,
-            next_page_token: page.next_page_token,
-        })
-    }
-
-    /// Adds the references that the offers have at `recent_revision`, by default the current one.
-    async fn encode_fills(
-        &self,
-        recent_revision: Option<Revision>,
-        fills: Vec<MemberFill>,
-    ) -> ApiResult<Vec<v1::FillRecord>> {
+    /// Returns the references that the offers of `fills` have at `recent_revision`, by default the current one.
+    async fn read_references(&self, recent_revision: Option<Revision>, fills: &[MemberFill]) -> ApiResult<References> {
         let revision = match recent_revision {
             None if !fills.is_empty() => Some(self.read_revision().await?),
             revision => revision,
@@ -120,16 +138,16 @@ impl Service {
         let read_step = |offer_ids| async move {
             read_core!(let ReadResponse::Offers { offers, .. } = self, ReadRequest::Offers { offer_ids, revision });
             ApiResult::Ok(Vec::from_iter(
-                offers.into_iter().map(|offer| (offer.offer_id, offer.client_reference)),
+                offers.into_iter().map(|offer| (offer.offer_id, offer.client_reference.to_string())),
             ))
         };
         let references = futures::stream::iter(steps).map(read_step).buffer_unordered(CONCURRENT_STEP_COUNT);
-        let references = FxHashMap::from_iter(references.try_concat().await?);
+        Ok(References::from_iter(references.try_concat().await?))
+    }
+
+    async fn encode_fills(&self, fills: Vec<MemberFill>, references: References) -> ApiResult<Vec<v1::FillRecord>> {
         let encode_fill = move |record: MemberFill| v1::FillRecord {
-            client_reference: references
-                .get(&record.fill.offer_id)
-                .map(ToString::to_string)
-                .unwrap_or_default(),
+            client_reference: references.get(&record.fill.offer_id).cloned().unwrap_or_default(),
             ..(&record).into()
         };
         self.convert_records(None, fills, |_| 1, encode_fill).await

@@ -63,7 +63,7 @@ impl ReadRequest {
                 let is_valid = scan.cursor.slot < scan.end_slot && scan.end_slot.index() <= SLOT_COUNT;
                 let items = match scan.table {
                     ScanTable::Offers | ScanTable::MemberOffers(_) => ScanItems::Offers(Vec::new()),
-                    ScanTable::Fills | ScanTable::MemberFills(_) => ScanItems::Fills(Vec::new()),
+                    ScanTable::Fills { .. } | ScanTable::MemberFills(_) => ScanItems::Fills(Vec::new()),
                     ScanTable::Backup => ScanItems::Backup(Vec::new()),
                     ScanTable::OfferColumns => ScanItems::OfferColumns(Vec::new()),
                 };

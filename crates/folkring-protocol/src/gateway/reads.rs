@@ -163,6 +163,10 @@ impl Reads {
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
                 build_expired(oldest_revision)
             }
+            Message::QueryReply { reply: ShardReply::FillsExpired { fill_horizon }, .. } => {
+                call.cancel_query(context, tag, Some(from));
+                return self.finish_read(call.read_id, Err(ReadError::FillsExpired { fill_horizon }));
+            }
             Message::QueryReply { reply, .. } => {
                 call.cancel_query(context, tag, Some(from));
                 let response = read.response.as_mut().expect("a read at a revision has a response");

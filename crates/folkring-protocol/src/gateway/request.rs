@@ -84,6 +84,8 @@ pub enum ReadError {
     InvalidCommand(String),
     #[error("the read needs archived history, and the archive is unavailable: {0}")]
     ArchiveUnavailable(String),
+    #[error("fill_retention_ms has expired more fills during this listing; repeat it without page_token")]
+    FillsExpired { fill_horizon: folkring_book::UnixMillis },
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -34,7 +34,7 @@ impl ShardState {
         let oldest_revision = self.offers.oldest_revision();
         // Fills and receipts never change, so they can be read at any revision.
         let reads_offers = match query {
-            ShardQuery::Scan(scan) => !matches!(scan.table, ScanTable::Fills | ScanTable::MemberFills(_)),
+            ShardQuery::Scan(scan) => !matches!(scan.table, ScanTable::Fills { .. } | ScanTable::MemberFills(_)),
             ShardQuery::Offers(_) => true,
             ShardQuery::Receipts { .. } => false,
         };
@@ -132,6 +132,7 @@ impl ShardState {
     }
 
     fn plan_scan(&self, revision: Revision, scan: Scan, step_count: usize) -> QueryPlan {
+        let fill_time = self.metadata.horizons.fill_time;
         match scan.table {
             ScanTable::MemberOffers(selection) => {
                 self.plan_member_offers(revision, scan, selection, step_count)
@@ -160,10 +161,14 @@ impl ShardState {
                     next_cursor,
                 })
             }
-            ScanTable::Fills => {
-                self.plan_read(DiskLane::Background, move |history| read_all_fills(history, revision, scan))
+            ScanTable::Fills { fill_horizon } if fill_horizon < fill_time => {
+                QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time })
             }
-            ScanTable::MemberFills(selection) => {
+            ScanTable::Fills { fill_horizon } => self.plan_read(DiskLane::Background, move |history| {
+                read_all_fills(history, revision, scan, fill_horizon)
+            }),
+            ScanTable::MemberFills(mut selection) => {
+                selection.start_time = selection.start_time.max(fill_time);
                 let time_boundaries = self.metadata.horizons.list_time_boundaries();
                 self.plan_read(DiskLane::Read, move |history| {
                     read_member_fills(history, revision, scan, selection, &time_boundaries)

@@ -87,14 +87,51 @@ fn lowered_id_horizon_admits_new_ids_but_no_deleted_id() {
     assert!(answers.contains(&Answer::IdExpired) && !answers.contains(&Answer::IdAbsent));
 }
 
+fn find_fill_horizon(cluster: &Cluster) -> u64 {
+    let horizon = cluster.log.iter().rev().find_map(|batch| match batch.control {
+        Some(Control::FillHorizon(horizon)) => Some(horizon),
+        _ => None,
+    });
+    horizon.unwrap()
+}
+
+#[test]
+fn scans_omit_expired_fills_that_are_still_stored_and_refuse_an_earlier_horizon() {
+    let mut cluster = Cluster::with_history(4, create_settings());
+    let all_fills = cluster.get_model().fills;
+    let fill_horizon = all_fills[all_fills.len() / 2].committed_at;
+    cluster.commit_batch(0, Some(Control::FillHorizon(fill_horizon)));
+    cluster.wait_until_durable();
+    let (revision, member_id) = (cluster.get_revision(), all_fills[0].fill.member_id);
+    assert!(all_fills[0].committed_at < fill_horizon);
+    for table in [ScanTable::Fills { fill_horizon }, ScanTable::MemberFills(member_id.into())] {
+        let mut expected = all_fills.clone();
+        expected.retain(|record| {
+            record.committed_at >= fill_horizon
+                && (matches!(table, ScanTable::Fills { .. }) || record.fill.member_id == member_id)
+        });
+        expected.sort_by_key(|record| (record.fill.member_id.slot(), record.fill.member_id));
+        let fills = cluster.scan_table(0, revision, table).into_iter().flat_map(|page| match page {
+            ScanItems::Fills(fills) => fills,
+            _ => panic!("{table:?} returned {page:?}"),
+        });
+        assert_eq!(Vec::from_iter(fills), expected);
+    }
+    let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: fill_horizon - 1 }, 7));
+    assert_eq!(
+        cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query),
+        ShardReply::FillsExpired { fill_horizon }
+    );
+}
+
 #[test]
 fn receipt_consumer_learns_that_fill_retention_deleted_its_position() {
     let mut cluster = Cluster::with_history(4, create_settings());
     advance_horizons(&mut cluster, &[Control::FillHorizon, Control::IdHorizon]);
-    let revision = cluster.get_revision();
+    let (revision, fill_horizon) = (cluster.get_revision(), find_fill_horizon(&cluster));
     assert!(
         cluster
-            .scan_table(0, revision, ScanTable::Fills)
+            .scan_table(0, revision, ScanTable::Fills { fill_horizon })
             .iter()
             .all(|page| *page == ScanItems::Fills(Vec::new()))
     );

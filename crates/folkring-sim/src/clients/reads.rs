@@ -52,6 +52,15 @@ impl Clients {
         mut result: Result<ReadResponse, ReadError>,
     ) {
         trace!(cluster, "client: read {} result: {result:?}", read.read_id);
+        if let (ReadRequest::Scan { scan, .. }, &Err(ReadError::FillsExpired { fill_horizon })) =
+            (&mut read.request, &result)
+        {
+            scan.table = ScanTable::Fills { fill_horizon };
+            let request = read.request.clone();
+            read.earlier_items = None;
+            self.call_gateway(cluster, None, Purpose::Read(read), |ticket| Input::Read(ticket, request));
+            return;
+        }
         if let (ReadRequest::Scan { scan, .. }, Ok(ReadResponse::Scan { revision, items, next_cursor })) =
             (&read.request, &mut result)
         {

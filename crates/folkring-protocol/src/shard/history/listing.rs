@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use folkring_book::{MemberFill, Revision, Slot};
+use folkring_book::{MemberFill, Revision, Slot, UnixMillis};
 use folkring_storage::{HistoryEntry, HistoryView};
 
 use super::decoding::{decode_fill, decode_receipt};
@@ -60,7 +60,7 @@ fn may_have_evicted_fills(history: &HistoryReader, slot: Slot) -> bool {
 
 /// Lists a slot by member and then revision. That order needs all files of the slot for each page, so a slot that has
 /// left the local disk is listed by revision and then member instead.
-pub fn read_all_fills(history: &HistoryReader, revision: Revision, mut scan: Scan) -> ReadResult<ShardReply> {
+pub fn read_all_fills(history: &HistoryReader, revision: Revision, mut scan: Scan, fill_horizon: UnixMillis) -> ReadResult<ShardReply> {
     let (mut fills, mut window_count, mut was_by_member) = (Vec::new(), 0, false);
     while scan.limit > 0 && scan.cursor.slot < scan.end_slot && window_count < MAX_WINDOW_COUNT {
         let ScanCursor { slot, key } = scan.cursor;
@@ -73,7 +73,7 @@ pub fn read_all_fills(history: &HistoryReader, revision: Revision, mut scan: Sca
         let (new_fills, cursor) = read_fills(history, revision, scan)?;
         scan = Scan { cursor, limit: scan.limit - new_fills.len() as u32, ..scan };
         window_count += usize::from(is_by_revision);
-        fills.extend(new_fills);
+        fills.extend(new_fills.into_iter().filter(|fill| fill.committed_at >= fill_horizon));
     }
     Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor: scan.cursor })
 }
