@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
-use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::batch::{CommittedBatch, Control};
 use folkring_protocol::shard::backup::BackupRequest;
 
 use crate::archive::encode_object;
@@ -50,7 +50,9 @@ impl LogBuffer {
                 );
                 self.range.last_revision = batch.position.revision;
                 self.byte_count += batch.count_bytes();
-                self.batches.push(CommittedBatch { control: None, ..batch });
+                // The servers of earlier releases also send maps, which a restore does not use.
+                let control = batch.control.filter(|control| matches!(control, Control::FillHorizon(_)));
+                self.batches.push(CommittedBatch { control, ..batch });
             }
         }
         Ok(())

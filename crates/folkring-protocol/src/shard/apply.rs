@@ -47,6 +47,11 @@ impl ShardState {
         self.recent_positions.push_back(batch.position);
         match &batch.control {
             Some(Control::Map(map)) => {
+                // A restored log starts with a map, and the log time is set back only with one. A restored horizon that
+                // is later came from wrong clocks, and would delete every new fill.
+                if self.metadata.horizons.fill_time > batch.log_time {
+                    self.metadata.horizons.fill_time = 0;
+                }
                 let dropped_slots = self.metadata.slots.apply_map(map, self.shard_id);
                 if !dropped_slots.is_empty() {
                     self.history.request_rewrite();
@@ -59,7 +64,8 @@ impl ShardState {
             }
             Some(Control::IdHorizon(horizon)) => self.set_id_horizon(*horizon, batch.log_time),
             Some(Control::FillHorizon(horizon)) => {
-                self.metadata.horizons.fill_time = *horizon;
+                // The leader of a restored cluster does not know the horizon of the backup.
+                self.metadata.horizons.fill_time = self.metadata.horizons.fill_time.max(*horizon);
                 self.ledger.deletion_horizon = self.ledger.deletion_horizon.max(*horizon);
             }
             Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}

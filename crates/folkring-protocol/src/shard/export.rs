@@ -305,6 +305,7 @@ impl ShardState {
 
     pub fn import_horizons(&mut self, log_time: UnixMillis, horizons: Horizons, deleted_ids: DeletedIdTimes) {
         self.imported_log_time = self.imported_log_time.max(log_time);
+        self.ledger.deletion_horizon = self.ledger.deletion_horizon.max(horizons.fill_time);
         self.metadata.horizons.merge(horizons);
         self.metadata.deleted_ids.merge(deleted_ids);
     }

@@ -18,7 +18,7 @@ use super::history::pass::recompute_hashes;
 use super::recovery::{flush_history, open_history};
 use super::replica::Generation;
 use super::state::ShardState;
-use crate::batch::{CommittedBatch, Position, TransactionReader, TransactionWriter};
+use crate::batch::{CommittedBatch, Control, Position, TransactionReader, TransactionWriter};
 use crate::map::SlotSet;
 use crate::{ClusterMap, Settings, ShardId};
 
@@ -165,6 +165,9 @@ impl ClusterRestore {
             if is_time_boundary {
                 state.metadata.horizons.record_time_boundary(batch.previous.revision);
             }
+            if let Some(Control::FillHorizon(horizon)) = batch.control {
+                state.ledger.deletion_horizon = state.ledger.deletion_horizon.max(horizon);
+            }
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state, &**file_system)?;
         }
@@ -204,7 +207,10 @@ impl ClusterRestore {
     /// `revision` is the last one that was restored.
     pub fn write_checkpoints(self, revision: Revision) -> Result<(), RestoreError> {
         self.check_archive()?;
+        // The source's shards were copied at different times, and each may have deleted what precedes its horizon.
+        let fill_horizon = self.shards.iter().map(|(state, _)| state.ledger.deletion_horizon).max().unwrap_or(0);
         for (mut state, file_system) in self.shards {
+            (state.metadata.horizons.fill_time, state.ledger.deletion_horizon) = (fill_horizon, fill_horizon);
             state.metadata.horizons.record_epoch_change(revision, self.map.epoch);
             flush_history(&mut state)?;
             recompute_hashes(&mut state)?;

@@ -73,7 +73,8 @@ pub enum PublisherMessage {
 pub enum FetchRequest {
     /// Batches after `index`: whole, or one shard's slices.
     AfterIndex { index: u64, slice: Option<(ShardId, SlotSet)> },
-    /// Whole stable batches, starting with the one that holds the transaction after this revision.
+    /// Whole stable batches, starting with the one that holds the transaction after this revision. Their only control is
+    /// the fill horizon in effect.
     AfterRevision(Revision),
 }
 

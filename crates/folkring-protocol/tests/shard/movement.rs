@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use folkring_book::{Revision, Slot};
 use folkring_protocol::batch::{Control, Position};
-use folkring_protocol::query::{ScanItems, ScanTable};
+use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::backup::wrap_chunk_in_format_2;
 use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_times};
 use folkring_protocol::validation::{Answer, Check};
@@ -290,4 +290,33 @@ fn fills_are_selected_by_time_across_rewinds_after_a_move_a_restart_and_a_restor
     target.start_log();
     target.commit_transactions(300);
     target.assert_all_current();
+}
+
+#[test]
+fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
+    let mut source = Cluster::with_history(7, create_settings());
+    let (revision, fill_horizon) = (source.get_revision(), source.generator.log_time);
+    source.commit_batch(0, Some(Control::FillHorizon(fill_horizon)));
+    source.wait_until_durable();
+    let chunks = export_chunks(&mut source, revision).0;
+    for (log_time, expected_horizon) in [(fill_horizon + 5_000, fill_horizon), (fill_horizon - 60_000, 1_000)] {
+        let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
+        for replica in target.map.shards[0].replicas {
+            let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
+            let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
+            chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+            restore.write_checkpoints(revision).unwrap();
+        }
+        (target.generator.position, target.generator.log_time) = (Position::from_epoch(1), log_time);
+        target.start_log();
+        target.commit_batch(0, Some(Control::FillHorizon(1_000)));
+        target.wait_until_durable();
+        target.restart_all();
+        let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1));
+        assert_eq!(
+            target.query_replica(target.get_first_replica(), target.get_revision(), query),
+            ShardReply::FillsExpired { fill_horizon: expected_horizon }
+        );
+        target.assert_scrubs_succeed();
+    }
 }

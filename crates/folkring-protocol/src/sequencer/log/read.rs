@@ -7,7 +7,7 @@ use folkring_book::Revision;
 use folkring_storage::{LogIterator, LogRecord, Result};
 
 use super::{EntryLog, IndexPoint, Record, TermIndex};
-use crate::batch::{CommittedBatch, slice_batch};
+use crate::batch::{CommittedBatch, Control, slice_batch};
 use crate::codec::decode_value;
 use crate::map::SlotSet;
 use crate::sequencer::Completion;
@@ -194,24 +194,35 @@ impl EntryLog {
     }
 }
 
-fn read_reply(
-    reader: EntryReader,
-    request: &FetchRequest,
-    max_bytes: usize,
-    stable_revision: Revision,
-) -> Result<FetchReply> {
-    let is_requested = |batch: &CommittedBatch| match request {
-        FetchRequest::AfterIndex { index, .. } => batch.position.index > *index,
-        FetchRequest::AfterRevision(revision) => {
-            batch.position.revision > *revision && batch.position.revision <= stable_revision
-        }
-    };
-    let (_, mut batches) = reader.read_entries(is_requested, max_bytes)?;
-    if matches!(request, FetchRequest::AfterRevision(_)) {
-        batches.iter_mut().for_each(CommittedBatch::remove_dependencies);
-    }
+fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize, stable_revision: Revision) -> Result<FetchReply> {
     Ok(match request {
-        FetchRequest::AfterIndex { slice: Some((_, slots)), .. } => slice_batches(&batches, slots),
-        _ => FetchReply::Batches(batches),
+        FetchRequest::AfterIndex { index, slice } => {
+            let (_, batches) = reader.read_entries(|batch| batch.position.index > *index, max_bytes)?;
+            match slice {
+                Some((_, slots)) => slice_batches(&batches, slots),
+                None => FetchReply::Batches(batches),
+            }
+        }
+        &FetchRequest::AfterRevision(revision) => {
+            FetchReply::Batches(read_after_revision(reader, revision, stable_revision, max_bytes)?)
+        }
     })
+}
+
+/// Replaces the control of each batch by the fill horizon. A backup needs that, but keeps no batch without transactions,
+/// and the `backup` of release 0.1.0 cannot decode a newer map.
+fn read_after_revision(mut reader: EntryReader, revision: Revision, stable_revision: Revision, max_bytes: usize) -> Result<Vec<CommittedBatch>> {
+    let (mut batches, mut byte_count) = (Vec::new(), 0);
+    while byte_count < max_bytes
+        && let Some((entry, mut batch)) = reader.read_entry()?
+        && batch.position.revision <= stable_revision
+    {
+        if batch.position.revision > revision {
+            batch.remove_dependencies();
+            byte_count += entry.count_bytes();
+            let horizon = reader.state.fill_horizon;
+            batches.push(CommittedBatch { control: (horizon > 0).then_some(Control::FillHorizon(horizon)), ..batch });
+        }
+    }
+    Ok(batches)
 }
