@@ -89,6 +89,7 @@ pub enum Coverage {
 }
 
 /// Both lists are sorted.
+#[derive(Clone)]
 pub struct Catalog {
     pub(crate) snapshots: Vec<SnapshotId>,
     pub(crate) log_ranges: Vec<LogRange>,

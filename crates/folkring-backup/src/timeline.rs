@@ -4,6 +4,9 @@
 //! which is no earlier than that of any transaction in it. Both increase with the revision, except where the log time
 //! was set back. The log does not say whether the clocks were wrong before or after that, so a time that occurs on both
 //! sides is refused.
+//!
+//! Only the transaction after a revision shows that no later one belongs to a time: several revisions share a millisecond,
+//! and transactions commit while a snapshot is copied. A time therefore needs the log that continues its revision.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,10 +18,29 @@ use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::restore::find_export_times;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
+use crate::store::StoreError;
 use crate::{Archive, Catalog, Manifest};
 
 /// A revision and its time.
 type Point = (Revision, UnixMillis);
+
+/// The context of an error that a retry would repeat.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Damage {
+    #[error("the log after revision {} is damaged", .0.after_revision)]
+    Log(LogRange),
+    #[error("the snapshot of revision {} is damaged", .0.revision)]
+    Snapshot(SnapshotId),
+}
+
+impl Damage {
+    fn attach_to<T>(self, result: Result<T>) -> Result<T> {
+        result.map_err(|error| match error.downcast_ref::<StoreError>() {
+            Some(store_error) if !store_error.is_not_found() => error,
+            _ => error.context(self),
+        })
+    }
+}
 
 pub struct Timeline<'a> {
     pub archive: &'a Archive,
@@ -44,10 +66,29 @@ impl Timeline<'_> {
     }
 
     /// Returns the last revision that committed at or before `time`. Fails if the archive cannot prove which that is.
+    /// A damaged object counts as missing.
     pub async fn find_revision(&self, time: UnixMillis) -> Result<Revision> {
+        let periods = self.list_ascending_periods().await?;
+        let (mut catalog, mut first_damage) = (self.catalog.clone(), None);
+        loop {
+            let error = match (Timeline { catalog: &catalog, ..*self }).search_periods(&periods, time).await {
+                Ok(revision) => return Ok(revision),
+                Err(error) => error,
+            };
+            match (error.downcast_ref(), &first_damage) {
+                (Some(Damage::Log(damaged)), _) => catalog.log_ranges.retain(|range| range != damaged),
+                (Some(Damage::Snapshot(damaged)), _) => catalog.snapshots.retain(|snapshot| snapshot != damaged),
+                (None, Some(damage)) => bail!("{damage:#}; {error:#}"),
+                (None, None) => return Err(error),
+            }
+            first_damage.get_or_insert(error);
+        }
+    }
+
+    async fn search_periods(&self, periods: &[Range<Revision>], time: UnixMillis) -> Result<Revision> {
         let mut points = Vec::new();
-        for period in self.list_ascending_periods().await? {
-            points.push((self.find_point(&period, time).await?, period));
+        for period in periods {
+            points.push((self.find_point(period, time).await?, period.clone()));
         }
         let last_index = (points.iter().rposition(|(point, _)| point.is_some()))
             .context("--time is before the archive's oldest revision; `folkring backup --list` shows the archived times")?;
@@ -66,10 +107,10 @@ impl Timeline<'_> {
                 period.end
             );
         }
-        if revision_time < time && !self.is_continued(revision) {
+        if !self.is_continued(revision) {
             bail!(
-                "the archive lacks the log of the last {:.3} s before --time; --revision {} restores the last archived state \
-                 before that time",
+                "the archive lacks the log after revision {revision}, which it dates {:.3} s before --time, so it may lack \
+                 transactions up to that time; --revision {} restores the last archived state before them",
                 (time - revision_time) as f64 / 1e3,
                 self.catalog.select_revision(Some(revision))?
             );
@@ -98,7 +139,11 @@ impl Timeline<'_> {
             if range.last_revision < min_revision {
                 continue;
             }
-            for batch in self.read_batches(range).await? {
+            let batches = match self.read_batches(range).await {
+                Err(error) if error.is::<Damage>() => continue,
+                result => result?,
+            };
+            for batch in batches {
                 // Objects can overlap.
                 if batch.position.revision >= min_revision {
                     min_revision = batch.position.revision;
@@ -152,10 +197,14 @@ impl Timeline<'_> {
     }
 
     async fn read_batches(&self, range: LogRange) -> Result<Vec<CommittedBatch>> {
-        self.archive.read_object(&range.format_name(LOG_PREFIX)).await
+        Damage::Log(range).attach_to(self.archive.read_object(&range.format_name(LOG_PREFIX)).await)
     }
 
     async fn read_snapshot_times(&self, snapshot: SnapshotId) -> Result<(UnixMillis, BTreeSet<u64>)> {
+        Damage::Snapshot(snapshot).attach_to(self.search_snapshot_parts(snapshot).await)
+    }
+
+    async fn search_snapshot_parts(&self, snapshot: SnapshotId) -> Result<(UnixMillis, BTreeSet<u64>)> {
         let manifest: Manifest = self.archive.read_json(&snapshot.format_manifest_name()).await?;
         for name in &manifest.parts {
             let chunks: Vec<(Slot, Bytes)> = self.archive.read_object(name).await?;
@@ -239,11 +288,34 @@ mod tests {
     async fn finds_the_last_revision_of_a_time_unless_it_recurs_or_lies_in_a_gap() {
         // The clocks were 45 ms ahead for revisions 3 to 5, and revision 9 is lost.
         let entries = [(1, 10), (2, 20), (3, 75), (4, 85), (5, 95), (6, 60), (7, 70), (8, 100), (10, 120)];
-        for (time, expected) in [(10, 1), (19, 1), (25, 2), (95, 7), (100, 8)] {
+        for (time, expected) in [(10, 1), (19, 1), (25, 2), (95, 7), (99, 7)] {
             assert_eq!(find_revision(&entries, time).await, Ok(expected), "time {time}");
         }
         assert_refusal(&entries, 60, "pass --revision 2 or --revision 6,").await;
         assert_refusal(&entries, 72, "pass --revision 2 or --revision 7,").await;
         assert_refusal(&entries, 110, "--revision 8 ").await;
+    }
+
+    #[tokio::test]
+    async fn time_of_the_last_revision_before_a_gap_or_the_end_is_refused() {
+        // Revisions 3 and 5 can have the time of the revision before them.
+        assert_refusal(&[(1, 10), (2, 20), (4, 20)], 20, "--revision 2 ").await;
+        assert_refusal(&[(1, 10), (2, 20), (4, 30)], 20, "--revision 2 ").await;
+        assert_refusal(&[(1, 10), (2, 20), (3, 20), (4, 30)], 30, "--revision 4 ").await;
+    }
+
+    #[tokio::test]
+    async fn damaged_log_object_hides_no_earlier_time_and_names_a_revision_for_its_own() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = write_log(&directory, &[(1, 10), (2, 20), (3, 30), (4, 40), (5, 50)]).await;
+        let mut catalog = Catalog::read(&archive).await.unwrap();
+        catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
+        archive.write_bytes(&catalog.log_ranges[2].format_name(LOG_PREFIX), "damaged contents".into()).await.unwrap();
+        let timeline = Timeline { archive: &archive, catalog: &catalog };
+        assert_eq!(timeline.find_revision(15).await.unwrap(), Revision(1));
+        for time in [25, 35, 55] {
+            let message = timeline.find_revision(time).await.unwrap_err().to_string();
+            assert!(message.contains("checksum") && message.contains("--revision 2 "), "time {time}: {message}");
+        }
     }
 }
