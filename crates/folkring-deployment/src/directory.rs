@@ -6,6 +6,7 @@
 //! bundle/       see [`folkring_host::bundle`]
 //! machine-N/    data and logs of a machine that runs from this directory
 //! run/          those machines' locks, process ids and first-start markers
+//! restore.incomplete  exists while a restore writes the above, which is no cluster until then
 //! ```
 //!
 //! Nothing that identifies the cluster is under `machine-N/`, so that directory may be emptied or rolled back.
@@ -170,10 +171,30 @@ impl ClusterDirectory {
 
     /// Creates the directory and excludes other commands that change it, until the result is dropped.
     pub fn acquire_lock(&self) -> Result<File> {
+        let lock = self.acquire_restore_lock()?;
+        self.check_no_interrupted_restore()?;
+        Ok(lock)
+    }
+
+    /// Like [`Self::acquire_lock`], but also accepts the files of an interrupted restore.
+    pub(crate) fn acquire_restore_lock(&self) -> Result<File> {
         create_private_directory(&self.path)?;
         let directory = File::open(&self.path)?;
         directory.lock().with_context(|| format!("cannot lock {}", self.path.display()))?;
         Ok(directory)
+    }
+
+    pub(crate) fn get_restore_marker_file(&self) -> PathBuf {
+        self.path.join("restore.incomplete")
+    }
+
+    fn check_no_interrupted_restore(&self) -> Result<()> {
+        ensure!(
+            !self.get_restore_marker_file().exists(),
+            "a restore into {} has not finished; if it was interrupted, run `folkring restore` again",
+            self.path.display()
+        );
+        Ok(())
     }
 
     pub(crate) fn check_unused(&self, map: &ClusterMap) -> Result<()> {
@@ -252,6 +273,7 @@ impl ClusterDirectory {
     }
 
     fn check_existence(&self) -> Result<()> {
+        self.check_no_interrupted_restore()?;
         ensure!(
             self.get_bundle().exists(),
             "no cluster in {}; run `folkring cluster start`, or name a cluster with --directory or --endpoint",

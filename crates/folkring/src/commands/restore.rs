@@ -99,11 +99,13 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             progress.set_position(loaded_count);
         };
         let result = execute_restore(&archive, &catalog, revision, begin_restore, report_progress).await;
+        let result = result.and_then(|RestoreOutcome { staging, digest, snapshot_errors }| {
+            staging.create_cluster().map(|()| (digest, snapshot_errors))
+        });
         if result.is_err() {
             reservation.cancel_reservation(&archive).await;
         }
-        let RestoreOutcome { staging, digest, snapshot_errors } = result?;
-        staging.create_cluster()?;
+        let (digest, snapshot_errors) = result?;
         Ok((revision, map, digest, snapshot_errors))
     })?;
 
