@@ -2,11 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::Archive;
+use crate::end::{END_NAME, is_damage};
+use crate::{Archive, Manifest};
 
 const MANIFEST_PREFIX: &str = "manifests";
 pub(crate) const LOG_PREFIX: &str = "log";
@@ -84,7 +85,7 @@ pub enum Coverage {
     Restorable,
     /// The archive has the log of these revisions, but no unbroken log connects it to a snapshot.
     Disconnected,
-    /// The archive has earlier and later revisions, but not these.
+    /// The archive has or had later revisions, but lacks these.
     Missing,
 }
 
@@ -93,10 +94,23 @@ pub enum Coverage {
 pub struct Catalog {
     pub(crate) snapshots: Vec<SnapshotId>,
     pub(crate) log_ranges: Vec<LogRange>,
+    /// The archive has had this revision. `None` if the record of that is lost.
+    recorded_end: Option<Revision>,
+}
+
+async fn requires_end_record(archive: &Archive, newest_snapshot: Option<&SnapshotId>) -> Result<bool> {
+    let Some(snapshot) = newest_snapshot else { return Ok(false) };
+    match archive.read_json::<Manifest>(&snapshot.format_manifest_name()).await {
+        Ok(manifest) => Ok(manifest.has_end_record),
+        Err(error) if is_damage(&error) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
+        // The record is read first, because a running backup writes it last.
+        let mut recorded_end = archive.read_end().await?;
         let (manifest_names, log_names) =
             (archive.list_names(MANIFEST_PREFIX).await?, archive.list_names(LOG_PREFIX).await?);
         let mut snapshots: Vec<_> =
@@ -104,7 +118,27 @@ impl Catalog {
         let mut log_ranges: Vec<_> = log_names.iter().filter_map(|name| LogRange::parse_name(name)).collect();
         snapshots.sort_unstable();
         log_ranges.sort_unstable();
-        Ok(Self { snapshots, log_ranges })
+        if recorded_end.is_none() && !requires_end_record(archive, snapshots.last()).await? {
+            recorded_end = Some(Revision(0));
+        }
+        Ok(Self { snapshots, log_ranges, recorded_end })
+    }
+
+    /// Adds log objects that were written after the archive was listed.
+    pub(crate) fn add_log_range(&mut self, range: LogRange) {
+        if range.after_revision < range.last_revision {
+            self.log_ranges.insert(self.log_ranges.partition_point(|other| *other < range), range);
+        }
+    }
+
+    /// Fails if the archive cannot show whether it has lost its last objects.
+    pub fn check_end_record(&self) -> Result<()> {
+        ensure!(
+            self.recorded_end.is_some(),
+            "{END_NAME} is missing or damaged, so the archive may also have lost the objects after revision {}",
+            self.get_newest_revision()
+        );
+        Ok(())
     }
 
     /// Divides the revisions from the archive's oldest to its newest into ascending ranges.
@@ -136,6 +170,11 @@ impl Catalog {
                 }
             }
         }
+        if let Some((_, last_range)) = ranges.last()
+            && let Some(end) = self.recorded_end.filter(|end| end > last_range.end())
+        {
+            ranges.push((Coverage::Missing, last_range.end().next()..=end));
+        }
         ranges
     }
 
@@ -144,7 +183,7 @@ impl Catalog {
         self.list_coverage().into_iter().filter(|entry| entry.0 == coverage).map(|entry| entry.1).collect()
     }
 
-    /// The newest revision of any object, whether or not it can be restored.
+    /// The newest revision that the archive has had, whether or not it can be restored.
     pub fn get_newest_revision(&self) -> Revision {
         self.list_coverage().last().map_or(Revision(0), |(_, range)| *range.end())
     }
@@ -162,6 +201,11 @@ impl Catalog {
             );
         };
         if revision <= safe_revision {
+            if requested_revision.is_none()
+                && let Err(error) = self.check_end_record()
+            {
+                bail!("{error}; --revision {revision} restores the last archived state");
+            }
             return Ok(revision);
         }
         match self.list_ranges(Coverage::Missing).iter().find(|gap| *gap.start() > safe_revision) {
@@ -187,7 +231,7 @@ mod tests {
             .map(|(after, last)| LogRange { after_revision: Revision(after), last_revision: Revision(last) });
         let revisions = snapshot_revisions.iter().copied().map(Revision);
         let snapshots = revisions.map(|revision| SnapshotId { revision, start_revision: revision }).collect();
-        Catalog { snapshots, log_ranges: log_ranges.into() }
+        Catalog { snapshots, log_ranges: log_ranges.into(), recorded_end: Some(Revision(0)) }
     }
 
     #[test]

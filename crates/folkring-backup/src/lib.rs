@@ -5,6 +5,7 @@
 
 mod archive;
 mod catalog;
+mod end;
 mod epochs;
 mod follow;
 mod log;

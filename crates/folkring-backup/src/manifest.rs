@@ -23,6 +23,9 @@ pub struct Manifest {
     /// The snapshot's own log objects, which lead from the earliest segment to `revision`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) log_ranges: Vec<LogRange>,
+    /// The archive had its end record when this was written. Earlier releases wrote none.
+    #[serde(default)]
+    pub(crate) has_end_record: bool,
 }
 
 /// Consecutive slots that were copied at one revision.

@@ -82,7 +82,10 @@ pub async fn write_snapshot(
             log_handle.await.context("cannot copy the log that connects the snapshot's revisions")?;
     }
     let id = SnapshotId { revision: manifest.revision, start_revision: start.revision };
+    // The manifest states that the record exists.
+    archive.record_end(Revision(0)).await?;
     archive.write_bytes(&id.format_manifest_name(), serde_json::to_vec_pretty(&manifest)?.into()).await?;
+    archive.record_end(manifest.revision).await?;
     source.report_completion(start_time).await;
     Ok(manifest)
 }
@@ -90,7 +93,7 @@ pub async fn write_snapshot(
 fn build_manifest(mut segments: Vec<WrittenSegment>) -> Manifest {
     segments.sort_by_key(|written| written.segment.revision);
     let revision = segments.last().expect("every slot is in a segment").segment.revision;
-    let mut manifest = Manifest { revision, ..Manifest::default() };
+    let mut manifest = Manifest { revision, has_end_record: true, ..Manifest::default() };
     for WrittenSegment { segment, digest, byte_count } in segments {
         manifest.digest.merge(digest);
         manifest.byte_count += byte_count;

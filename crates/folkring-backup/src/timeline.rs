@@ -18,7 +18,7 @@ use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::shard::restore::find_export_times;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
-use crate::store::StoreError;
+use crate::end::is_damage;
 use crate::{Archive, Catalog, Manifest};
 
 /// A revision and its time.
@@ -35,10 +35,7 @@ enum Damage {
 
 impl Damage {
     fn attach_to<T>(self, result: Result<T>) -> Result<T> {
-        result.map_err(|error| match error.downcast_ref::<StoreError>() {
-            Some(store_error) if !store_error.is_not_found() => error,
-            _ => error.context(self),
-        })
+        result.map_err(|error| if is_damage(&error) { error.context(self) } else { error })
     }
 }
 

@@ -145,7 +145,7 @@ impl Bundle {
         self.path.join(format!("machine-{machine_id}.pem"))
     }
 
-    fn config_file(&self) -> PathBuf {
+    pub fn config_file(&self) -> PathBuf {
         self.path.join("cluster.json")
     }
 }

@@ -37,6 +37,11 @@ impl ShardState {
             self.metadata.horizons.record_time_boundary(self.metadata.position.revision);
         }
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
+        // A restored horizon that is later than the log time came from wrong clocks, and would delete every new fill. The
+        // first entries of a log have time 0.
+        if (1..self.metadata.horizons.fill_time).contains(&batch.log_time) {
+            self.metadata.horizons.fill_time = 0;
+        }
         match self.is_history_stored {
             true => self.history.skip_to_revision(batch.position.revision.0),
             false => self.history.mark_revision(batch.position.revision.0),
@@ -47,11 +52,6 @@ impl ShardState {
         self.recent_positions.push_back(batch.position);
         match &batch.control {
             Some(Control::Map(map)) => {
-                // A restored log starts with a map, and the log time is set back only with one. A restored horizon that
-                // is later came from wrong clocks, and would delete every new fill.
-                if self.metadata.horizons.fill_time > batch.log_time {
-                    self.metadata.horizons.fill_time = 0;
-                }
                 let dropped_slots = self.metadata.slots.apply_map(map, self.shard_id);
                 if !dropped_slots.is_empty() {
                     self.history.request_rewrite();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use folkring_book::{Revision, Slot};
 use folkring_protocol::batch::{Control, Position};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_protocol::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::shard::backup::wrap_chunk_in_format_2;
 use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_times};
 use folkring_protocol::validation::{Answer, Check};
@@ -319,4 +319,28 @@ fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
         );
         target.assert_scrubs_succeed();
     }
+}
+
+#[test]
+fn pinned_revision_has_expired_in_the_slots_that_were_copied_later() {
+    let mut cluster = Cluster::with_history(8, create_settings());
+    let (revision, replica) = (cluster.get_revision(), cluster.map.shards[1].replicas[0]);
+    let query_slot = |cluster: &mut Cluster, slot| {
+        let cursor = ScanCursor { slot: Slot(slot), key: (0, 0) };
+        let scan = Scan { cursor, end_slot: Slot(slot + 1), ..Scan::new(ScanTable::Backup, 1) };
+        cluster.query_replica(replica, revision, ShardQuery::Scan(scan))
+    };
+    assert!(matches!(query_slot(&mut cluster, 4_095), ShardReply::Scan { .. }));
+    assert_eq!(query_slot(&mut cluster, 300), ShardReply::Unavailable);
+    cluster.commit_transactions(100);
+    cluster.run_for(3 * RETENTION_MS);
+    // The sources have no pin, so the copy starts after `revision`.
+    begin_move(&mut cluster, ShardId(1));
+    finish_move(&mut cluster);
+    assert!(matches!(query_slot(&mut cluster, 4_095), ShardReply::Scan { .. }));
+    let reply = query_slot(&mut cluster, 300);
+    assert!(
+        matches!(reply, ShardReply::RevisionExpired { oldest_revision } if oldest_revision > revision),
+        "{reply:?}"
+    );
 }

@@ -189,7 +189,7 @@ fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() 
     }
     // A log time before the horizon removes it, so that a replica returns every record that is still on its disk.
     cluster.generator.log_time = find_fill_horizon(&cluster) - 1_000;
-    cluster.commit_batch(0, Some(Control::Map(cluster.map.clone())));
+    cluster.commit_batch(0, None);
     cluster.run_for(1_000);
     cluster.restart_all();
     for rank in 0..3 {

@@ -16,10 +16,10 @@ use crate::support::*;
 use crate::workload::Workload;
 
 /// Kills the archiver when the test ends.
-struct Archiver(std::process::Child);
+pub struct Archiver(std::process::Child);
 
 impl Archiver {
-    fn start(cluster: &LocalCluster, location: &str) -> Self {
+    pub fn start(cluster: &LocalCluster, location: &str) -> Self {
         let mut command = build_command(&format!("backup {location} --follow --interval-ms 100 --directory"));
         Self(command.arg(cluster.directory().path()).stderr(Stdio::null()).spawn().unwrap())
     }
@@ -32,7 +32,7 @@ impl Drop for Archiver {
 }
 
 /// Returns the restorable ranges once they include the cluster's current revision.
-fn wait_until_archived(cluster: &LocalCluster, location: &str) -> Vec<Value> {
+pub fn wait_until_archived(cluster: &LocalCluster, location: &str) -> Vec<Value> {
     let (revision, mut ranges) = (Api::for_gateway(cluster, 0).get_revision(), Vec::new());
     wait_until(|| {
         let result =
@@ -178,7 +178,7 @@ fn list_sorted_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// Restores into a temporary directory, without starting the cluster.
-fn run_restore(arguments: &str) -> Result<Value, String> {
+pub fn run_restore(arguments: &str) -> Result<Value, String> {
     let target = tempfile::tempdir().unwrap();
     run_command(&ClusterDirectory::new(target.path().join("new")), &format!("restore {arguments} --shards 2"))
 }

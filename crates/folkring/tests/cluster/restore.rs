@@ -1,0 +1,187 @@
+//! Backups and restores that meet expired history, a newer map, lost objects or an interruption.
+
+use std::path::Path;
+use std::process::Command;
+
+use folkring_backup::{Archive, Source, write_snapshot};
+use folkring_book::Revision;
+use folkring_client::{Client, ClientOptions, v1};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::local::LocalCluster;
+use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::codec::{decode_value, encode_value};
+use folkring_protocol::shard::backup::BackupRequest;
+use serde_json::{Value, json};
+
+use crate::api::{Api, parse_u64, wait_until};
+use crate::backup::{Archiver, destroy_cluster, run_restore, wait_until_archived};
+use crate::support::*;
+
+async fn connect_client(api: &Api) -> Client {
+    Client::connect(ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None)).await.unwrap()
+}
+
+fn list_field(cluster: &LocalCluster, path: &str, field: &str) -> Value {
+    Api::for_gateway(cluster, 0).get(path).expect_success()[field].take()
+}
+
+fn start_restored_cluster(cluster: &LocalCluster, location: &str) {
+    destroy_cluster(cluster);
+    run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
+    run_command(cluster.directory(), "cluster start").unwrap();
+}
+
+#[test]
+fn log_for_a_backup_of_release_0_1_0_has_no_map() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    api.post_offer(json!({}));
+    run_command(cluster.directory(), "token revoke --subject fleet").unwrap();
+    api.post_offer(json!({}));
+    let request = encode_value(&BackupRequest::Log { after_revision: Revision(0) });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(connect_client(&api));
+    // A follower answers with what it has applied.
+    wait_until(|| {
+        let request = v1::ReadBackupRequest { request: request.clone() };
+        let call = client.call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await });
+        let batches: Vec<CommittedBatch> = decode_value(&runtime.block_on(call).unwrap().data);
+        assert!(batches.iter().all(|batch| batch.control.is_none()), "a batch has a control");
+        batches.last().is_some_and(|batch| batch.position.revision == Revision(2))
+    });
+}
+
+#[test]
+fn restore_keeps_expired_offers_hidden_whether_a_snapshot_or_the_log_has_the_horizon() {
+    let cluster = start_custom_cluster(3, &["fill_retention_ms=2000", "revision_retention_ms=4000", "max_pin_ms=4000"]);
+    let (api, temporary) = (Api::for_gateway(&cluster, 0), tempfile::tempdir().unwrap());
+    let [log_archive, snapshot_archive] = ["a", "b"].map(|name| format!("{}/{name}", temporary.path().display()));
+    let archiver = Archiver::start(&cluster, &log_archive);
+    wait_until_archived(&cluster, &log_archive);
+    let offer = api.post_offer(json!({}));
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    let path = format!("/v1/offers?offer_ids={}", parse_u64(&offer["offer_id"]));
+    wait_until(|| (0..3).all(|index| Api::for_gateway(&cluster, index).get(&path).body["offers"] == json!([])));
+    api.post_offer(json!({}));
+    wait_until_archived(&cluster, &log_archive);
+    drop(archiver);
+    run_command(cluster.directory(), &format!("backup {snapshot_archive}")).unwrap();
+    for location in [log_archive, snapshot_archive] {
+        start_restored_cluster(&cluster, &location);
+        assert_eq!(list_field(&cluster, &path, "offers"), json!([]), "{location}");
+    }
+}
+
+#[test]
+fn time_of_a_snapshot_without_the_log_after_it_is_refused() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, location) = (Api::for_gateway(&cluster, 0), archive.path().to_str().unwrap());
+    let ring = api.post_ring(3, json!({}));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let source = Source::new(connect_client(&api).await).await.unwrap();
+        let archive = Archive::open_for_cluster(location, &source.cluster_id).await.unwrap();
+        let start = source.start_snapshot().await.unwrap();
+        // The snapshot lacks this loop, although it is copied later.
+        api.clear_loop(&ring, 40);
+        write_snapshot(&source, &archive, &start, |_| ()).await.unwrap()
+    });
+    let listing = run_command(cluster.directory(), &format!("backup {location} --list")).unwrap();
+    let time = listing["ranges"][0]["last_time"].as_str().unwrap();
+    let message = run_restore(&format!("{location} --time {time}")).unwrap_err();
+    assert!(message.contains("--revision 3 "), "{message}");
+}
+
+/// Runs `restore`, and kills it before its rename number `rename_number` outside the staging directory. Returns whether
+/// it ended before that.
+fn run_restore_until_rename(directory: &ClusterDirectory, location: &str, library: &Path, rename_number: u32) -> bool {
+    let mut command = build_command(&format!("restore {location} --shards 1 --directory"));
+    command.arg(directory.path()).env("LD_PRELOAD", library).env("KILL_AT_RENAME", rename_number.to_string());
+    let output = command.output().unwrap();
+    assert!(output.status.code().is_none_or(|code| code == 0), "{output:?}");
+    output.status.success()
+}
+
+#[test]
+fn killed_restore_leaves_no_cluster_and_can_be_repeated() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (location, library) = (format!("{}/archive", temporary.path().display()), temporary.path().join("kill.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/kill_at_rename.c");
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status().unwrap().success());
+    let (directory, offer) = (cluster.directory(), Api::for_gateway(&cluster, 0).post_offer(json!({})));
+    run_command(directory, &format!("backup {location}")).unwrap();
+    destroy_cluster(&cluster);
+    let mut rename_number = 1;
+    while !run_restore_until_rename(directory, &location, &library, rename_number) {
+        if rename_number > 1 {
+            assert_command_fails(directory, "cluster start", "run `folkring restore` again");
+        }
+        rename_number += 1;
+    }
+    assert!(rename_number > 3, "the 3 replicas moved in fewer than {rename_number} renames");
+    assert_command_fails(directory, &format!("restore {location}"), "already contains a cluster");
+    run_command(directory, "cluster start").unwrap();
+    assert_eq!(Api::for_gateway(&cluster, 0).get_offer(&offer), offer);
+}
+
+#[test]
+fn refused_restore_uses_no_epoch() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = archive.path().to_str().unwrap();
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    assert!(run_restore(&format!("{location} --set request_timeout_ms=1")).unwrap_err().contains("cannot work"));
+    // This restore fails only when it writes the new cluster's keys.
+    let target = tempfile::tempdir().unwrap();
+    std::fs::write(target.path().join("secrets"), "").unwrap();
+    assert_command_fails(&ClusterDirectory::new(target.path()), &format!("restore {location} --shards 1"), "secrets");
+    assert_eq!(run_restore(location).unwrap()["epoch"], 1);
+}
+
+#[test]
+fn restore_notices_the_loss_of_the_last_snapshot_or_of_the_end_record() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = archive.path().to_str().unwrap();
+    for _ in 0..2 {
+        Api::for_gateway(&cluster, 0).post_offer(json!({}));
+        run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    }
+    for (name, expected_cause) in [(format!("manifests/{:020}.json", 2), "revisions 2 to 2"), ("end.json".to_owned(), "end.json")] {
+        std::fs::remove_file(archive.path().join(name)).unwrap();
+        let message = run_restore(location).unwrap_err();
+        assert!(message.contains(expected_cause) && message.contains("--revision 1 "), "{message}");
+    }
+    assert_eq!(run_restore(&format!("{location} --revision 1")).unwrap()["offer_count"], 1);
+}
+
+#[test]
+fn restore_notices_the_loss_of_the_last_log_object_and_a_follower_replaces_it() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = archive.path().to_str().unwrap();
+    let archiver = Archiver::start(&cluster, location);
+    // The archiver has finished with an object when it writes the next one.
+    for _ in 0..3 {
+        wait_until_archived(&cluster, location);
+        Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    }
+    wait_until_archived(&cluster, location);
+    drop(archiver);
+    for revision in [2, 3] {
+        std::fs::remove_file(archive.path().join(format!("log/{:020}-{revision:020}", revision - 1))).unwrap();
+    }
+    let message = run_restore(location).unwrap_err();
+    assert!(message.contains("revisions 2 to ") && message.contains("--revision 1 "), "{message}");
+    let _archiver = Archiver::start(&cluster, location);
+    wait_until_archived(&cluster, location);
+    assert_eq!(run_restore(location).unwrap()["offer_count"], 3);
+}
+
+/// Nothing connects two copies of an archive, so only the random start within the epoch separates their restores.
+#[test]
+#[should_panic(expected = "the restores of two copies have the same epoch")]
+fn known_issue_restores_of_two_copies_of_an_archive_get_different_epochs() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [archive, copy] = ["archive", "copy"].map(|name| temporary.path().join(name));
+    run_command(cluster.directory(), &format!("backup {}", archive.display())).unwrap();
+    copy_directory(&archive, &copy);
+    let [first, second] = [archive, copy].map(|path| run_restore(path.to_str().unwrap()).unwrap()["epoch"].take());
+    assert_ne!(first, second, "the restores of two copies have the same epoch");
+}
