@@ -2,14 +2,14 @@
 //! revision, a new snapshot starts another restorable range.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
 
 use crate::archive::ArchiveAbsent;
-use crate::catalog::LOG_PREFIX;
+use crate::catalog::{LOG_PREFIX, LogRange};
 use crate::log::LogBuffer;
 use crate::source::is_expired;
 use crate::store::StoreError;
@@ -54,7 +54,10 @@ async fn resume_archiving(
 ) -> Result<Infallible> {
     // If this process began before the file system was mounted, the location now has another archive, with another end.
     let archive = &archive.reopen_location().await?;
-    if let Some(range) = Catalog::read(archive).await?.list_ranges(Coverage::Restorable).pop() {
+    let catalog = read_catalog_while_copying(source, archive, interval, report_event).await?;
+    if let Some(range) = catalog.list_ranges(Coverage::Restorable).pop() {
+        // The last process may have ended between an object and its record.
+        archive.record_end(*range.end()).await?;
         let Err(error) =
             copy_log(source, archive, *range.end(), &AtomicBool::new(true), interval, report_event).await;
         if !is_expired(&error) {
@@ -79,6 +82,40 @@ async fn resume_archiving(
     .map(|(never, ())| never)
 }
 
+/// Listing a large archive can take longer than the cluster retains its log, so the log after the recorded end is copied
+/// meanwhile. The result includes that log.
+async fn read_catalog_while_copying(
+    source: &Source,
+    archive: &Archive,
+    interval: Duration,
+    report_event: &impl Fn(FollowEvent),
+) -> Result<Catalog> {
+    let Some(after_revision) = archive.read_end().await? else { return Catalog::read(archive).await };
+    let last_revision = AtomicU64::new(after_revision.0);
+    let get_last_revision = || Revision(last_revision.load(Relaxed));
+    let record_event = |event| {
+        if let FollowEvent::LogWritten(revision) = event {
+            last_revision.store(revision.0, Relaxed);
+        }
+        report_event(event);
+    };
+    let copy_with_retries = async {
+        loop {
+            tokio::time::sleep(interval).await;
+            // An error that lasts recurs after the listing, and is handled then.
+            let has_snapshot = AtomicBool::new(false);
+            let _ =
+                copy_log(source, archive, get_last_revision(), &has_snapshot, interval, &record_event).await;
+        }
+    };
+    let mut catalog = tokio::select! {
+        catalog = Catalog::read(archive) => catalog?,
+        never = copy_with_retries => never,
+    };
+    catalog.add_log_range(LogRange { after_revision, last_revision: get_last_revision() });
+    Ok(catalog)
+}
+
 async fn copy_log(
     source: &Source,
     archive: &Archive,
@@ -99,6 +136,7 @@ async fn copy_log(
         while buffer.last_revision() < commit_revision {
             buffer.read_batches(source, commit_revision).await?;
             buffer.write_object(archive, LOG_PREFIX).await?;
+            archive.record_end(buffer.last_revision()).await?;
             report_event(FollowEvent::LogWritten(buffer.last_revision()));
         }
         // The log alone restores nothing.

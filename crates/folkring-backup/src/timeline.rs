@@ -74,7 +74,9 @@ impl Timeline<'_> {
             };
             match (error.downcast_ref(), &first_damage) {
                 (Some(Damage::Log(damaged)), _) => catalog.log_ranges.retain(|range| range != damaged),
-                (Some(Damage::Snapshot(damaged)), _) => catalog.snapshots.retain(|snapshot| snapshot != damaged),
+                (Some(Damage::Snapshot(damaged)), _) => {
+                    catalog.snapshots.retain(|snapshot| snapshot != damaged)
+                }
                 (None, Some(damage)) => bail!("{damage:#}; {error:#}"),
                 (None, None) => return Err(error),
             }
@@ -307,12 +309,18 @@ mod tests {
         let archive = write_log(&directory, &[(1, 10), (2, 20), (3, 30), (4, 40), (5, 50)]).await;
         let mut catalog = Catalog::read(&archive).await.unwrap();
         catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
-        archive.write_bytes(&catalog.log_ranges[2].format_name(LOG_PREFIX), "damaged contents".into()).await.unwrap();
+        archive
+            .write_bytes(&catalog.log_ranges[2].format_name(LOG_PREFIX), "damaged contents".into())
+            .await
+            .unwrap();
         let timeline = Timeline { archive: &archive, catalog: &catalog };
         assert_eq!(timeline.find_revision(15).await.unwrap(), Revision(1));
         for time in [25, 35, 55] {
             let message = timeline.find_revision(time).await.unwrap_err().to_string();
-            assert!(message.contains("checksum") && message.contains("--revision 2 "), "time {time}: {message}");
+            assert!(
+                message.contains("checksum") && message.contains("--revision 2 "),
+                "time {time}: {message}"
+            );
         }
     }
 }

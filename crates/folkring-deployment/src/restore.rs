@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use folkring_host::bundle::ClusterConfig;
-use folkring_host::files::{create_private_directory, read_json, remove_directory, remove_file, sync_parent_directory, write_json};
+use folkring_host::files::{
+    create_private_directory, read_json, remove_directory, remove_file, sync_parent_directory, write_json,
+};
 use folkring_protocol::shard::restore::ClusterRestore;
 use folkring_protocol::{ClusterMap, MachineId, NodeId};
 use folkring_storage::{FileSystem, RealFileSystem};

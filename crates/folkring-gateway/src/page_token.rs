@@ -34,8 +34,10 @@ impl PageToken {
             .and_then(|(content, _)| postcard::from_bytes::<Self>(content).ok())
             .filter(|token| {
                 // The first page selects the horizon of a listing of all fills.
-                let are_fills = matches!((token.table, scan.table), (ScanTable::Fills { .. }, ScanTable::Fills { .. }));
-                (are_fills || token.table == scan.table) && (scan.cursor.slot..scan.end_slot).contains(&token.cursor.slot)
+                let are_fills =
+                    matches!((token.table, scan.table), (ScanTable::Fills { .. }, ScanTable::Fills { .. }));
+                (are_fills || token.table == scan.table)
+                    && (scan.cursor.slot..scan.end_slot).contains(&token.cursor.slot)
             })
             .ok_or_else(|| {
                 ApiError::invalid_argument(format!(

@@ -151,5 +151,7 @@ pub enum ShardReply {
     /// The query needs archived history, which the replica could not read for this reason.
     ArchiveUnavailable(String),
     /// The replica's `fill_horizon` is later than that of a [`ScanTable::Fills`].
-    FillsExpired { fill_horizon: UnixMillis },
+    FillsExpired {
+        fill_horizon: UnixMillis,
+    },
 }

@@ -73,7 +73,10 @@ impl Service {
         let mut fills = take_fills(page.items);
         let references = self.read_references(Some(page.revision), &fills).await?;
         fills.retain(|record| references.contains_key(&record.fill.offer_id));
-        Ok(v1::FillPage { fills: self.encode_fills(fills, references).await?, next_page_token: page.next_page_token })
+        Ok(v1::FillPage {
+            fills: self.encode_fills(fills, references).await?,
+            next_page_token: page.next_page_token,
+        })
     }
 
     pub async fn list_fills(
@@ -92,7 +95,10 @@ impl Service {
             // If the fill horizon has advanced since the scan, another scan notices it. Omitting only the fills without
             // an offer would split their loops.
             if is_last_attempt || find_last_expired_fill(&fills, &references).is_none() {
-                return Ok(v1::FillPage { fills: self.encode_fills(fills, references).await?, next_page_token });
+                return Ok(v1::FillPage {
+                    fills: self.encode_fills(fills, references).await?,
+                    next_page_token,
+                });
             }
             is_last_attempt = true;
         }
@@ -125,7 +131,11 @@ impl Service {
     }
 
     /// Returns the references that the offers of `fills` have at `recent_revision`, by default the current one.
-    async fn read_references(&self, recent_revision: Option<Revision>, fills: &[MemberFill]) -> ApiResult<References> {
+    async fn read_references(
+        &self,
+        recent_revision: Option<Revision>,
+        fills: &[MemberFill],
+    ) -> ApiResult<References> {
         let revision = match recent_revision {
             None if !fills.is_empty() => Some(self.read_revision().await?),
             revision => revision,
@@ -145,7 +155,11 @@ impl Service {
         Ok(References::from_iter(references.try_concat().await?))
     }
 
-    async fn encode_fills(&self, fills: Vec<MemberFill>, references: References) -> ApiResult<Vec<v1::FillRecord>> {
+    async fn encode_fills(
+        &self,
+        fills: Vec<MemberFill>,
+        references: References,
+    ) -> ApiResult<Vec<v1::FillRecord>> {
         let encode_fill = move |record: MemberFill| v1::FillRecord {
             client_reference: references.get(&record.fill.offer_id).cloned().unwrap_or_default(),
             ..(&record).into()

@@ -34,7 +34,9 @@ impl ShardState {
         let oldest_revision = self.offers.oldest_revision();
         // Fills and receipts never change, so they can be read at any revision.
         let reads_offers = match query {
-            ShardQuery::Scan(scan) => !matches!(scan.table, ScanTable::Fills { .. } | ScanTable::MemberFills(_)),
+            ShardQuery::Scan(scan) => {
+                !matches!(scan.table, ScanTable::Fills { .. } | ScanTable::MemberFills(_))
+            }
             ShardQuery::Offers(_) => true,
             ShardQuery::Receipts { .. } => false,
         };
@@ -81,7 +83,9 @@ impl ShardState {
     /// such a query would never succeed.
     fn refuse_query(&self, revision: Revision, slots: impl Iterator<Item = Slot>) -> QueryPlan {
         QueryPlan::Reply(match slots.filter_map(|slot| self.slots().find_first_revision(slot)).max() {
-            Some(oldest_revision) if revision < oldest_revision => ShardReply::RevisionExpired { oldest_revision },
+            Some(oldest_revision) if revision < oldest_revision => {
+                ShardReply::RevisionExpired { oldest_revision }
+            }
             _ => ShardReply::Unavailable,
         })
     }

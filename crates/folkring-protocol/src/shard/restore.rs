@@ -208,7 +208,8 @@ impl ClusterRestore {
     pub fn write_checkpoints(self, revision: Revision) -> Result<(), RestoreError> {
         self.check_archive()?;
         // The source's shards were copied at different times, and each may have deleted what precedes its horizon.
-        let fill_horizon = self.shards.iter().map(|(state, _)| state.ledger.deletion_horizon).max().unwrap_or(0);
+        let fill_horizon =
+            self.shards.iter().map(|(state, _)| state.ledger.deletion_horizon).max().unwrap_or(0);
         for (mut state, file_system) in self.shards {
             (state.metadata.horizons.fill_time, state.ledger.deletion_horizon) = (fill_horizon, fill_horizon);
             state.metadata.horizons.record_epoch_change(revision, self.map.epoch);

@@ -299,7 +299,8 @@ fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
     source.commit_batch(0, Some(Control::FillHorizon(fill_horizon)));
     source.wait_until_durable();
     let chunks = export_chunks(&mut source, revision).0;
-    for (log_time, expected_horizon) in [(fill_horizon + 5_000, fill_horizon), (fill_horizon - 60_000, 1_000)] {
+    for (log_time, expected_horizon) in [(fill_horizon + 5_000, fill_horizon), (fill_horizon - 60_000, 1_000)]
+    {
         let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
         for replica in target.map.shards[0].replicas {
             let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];

@@ -82,7 +82,9 @@ impl Cluster {
         let (mut offers, mut fills) = (Vec::new(), Vec::new());
         for table in [
             member_id.map_or(ScanTable::Offers, |member_id| ScanTable::MemberOffers(member_id.into())),
-            member_id.map_or(ScanTable::Fills { fill_horizon: 0 }, |member_id| ScanTable::MemberFills(member_id.into())),
+            member_id.map_or(ScanTable::Fills { fill_horizon: 0 }, |member_id| {
+                ScanTable::MemberFills(member_id.into())
+            }),
         ] {
             for page in self.scan_table(rank, revision, table) {
                 match page {
@@ -292,9 +294,12 @@ fn answers_match_the_model_across_flushes_compactions_and_checkpoints() {
 #[test]
 fn arbitrary_cursor_advances_the_scan() {
     let mut cluster = Cluster::with_history(2, create_settings());
-    for table in
-        [ScanTable::Offers, ScanTable::Fills { fill_horizon: 0 }, ScanTable::Backup, ScanTable::MemberFills(MemberId(3).into())]
-    {
+    for table in [
+        ScanTable::Offers,
+        ScanTable::Fills { fill_horizon: 0 },
+        ScanTable::Backup,
+        ScanTable::MemberFills(MemberId(3).into()),
+    ] {
         for key in [(0, u64::MAX), (u64::MAX, 0), (u64::MAX, u64::MAX)] {
             let cursor = ScanCursor { slot: MemberId(3).slot(), key };
             let query = ShardQuery::Scan(Scan { cursor, ..Scan::new(table, 0) });

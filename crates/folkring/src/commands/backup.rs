@@ -92,7 +92,7 @@ async fn print_ranges(archive: &Archive, globals: &Globals) -> Result<()> {
                     object[field] = json!(time.as_ref().ok());
                     times.push(time.unwrap_or_else(|error| format!("an unknown time ({error:#})")));
                 }
-                (&mut ranges, format!("can be restored: from {}", times.join(" to ")))
+                (&mut ranges, format!("can be restored, and are dated {}", times.join(" to ")))
             }
             Coverage::Disconnected => {
                 (&mut disconnected_ranges, "are in the log, but no snapshot connects to them".to_owned())
@@ -105,6 +105,8 @@ async fn print_ranges(archive: &Archive, globals: &Globals) -> Result<()> {
     if ranges.is_empty() {
         text += "The archive has no complete snapshot.";
     }
-    let result = json!({ "ranges": ranges, "disconnected_ranges": disconnected_ranges, "gaps": gaps });
+    let end_error = catalog.check_end_record().err().map(|error| error.to_string());
+    text.extend(end_error.as_ref().map(|error| format!("{error}.")));
+    let result = json!({ "ranges": ranges, "disconnected_ranges": disconnected_ranges, "gaps": gaps, "end_error": end_error });
     globals.print_result(&result, || text)
 }

@@ -253,13 +253,20 @@ fn restores_the_state_at_a_time() {
     for (time, expected) in [
         (&range["first_time"], &range["first_revision"]),
         (&receipts[1]["committed_at"], &receipts[1]["revision"]),
-        (&range["last_time"], &receipts[3]["revision"]),
+        (&receipts[2]["committed_at"], &receipts[2]["revision"]),
     ] {
         assert_eq!(&restore_time(time).unwrap()["revision"], expected, "{time}");
     }
     assert!(restore_time(&json!("2001-01-01")).unwrap_err().contains("before the archive's oldest"));
-    let message = restore_time(&json!("2999-01-01")).unwrap_err();
-    assert!(message.contains(&format!("--revision {} ", parse_u64(&range["last_revision"]))), "{message}");
+    // A transaction that is not in the archive can have the time of the last one that is.
+    assert_eq!(range["last_time"], receipts[3]["committed_at"]);
+    for time in [&range["last_time"], &json!("2999-01-01")] {
+        let message = restore_time(time).unwrap_err();
+        assert!(
+            message.contains(&format!("--revision {} ", parse_u64(&receipts[3]["revision"]))),
+            "{message}"
+        );
+    }
 }
 
 #[test]

@@ -22,7 +22,8 @@ fn no_listing_has_a_part_of_an_expired_loop_or_a_fill_without_its_reference() {
     for path in ["/v1/fills", &member_path] {
         assert_eq!(api.get(path).expect_success()["fills"], json!([]), "{path}");
     }
-    let next_page = api.get(&format!("/v1/fills?page_token={}", first_page["next_page_token"].as_str().unwrap()));
+    let next_page =
+        api.get(&format!("/v1/fills?page_token={}", first_page["next_page_token"].as_str().unwrap()));
     next_page.expect_error(410, "REVISION_EXPIRED", "fill_retention_ms");
     let oldest_revision = format!("the oldest revision is {}", parse_u64(&receipt["revision"]));
     api.get("/v1/fills/stream?after_revision=0").expect_error(410, "REVISION_EXPIRED", &oldest_revision);

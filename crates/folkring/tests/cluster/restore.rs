@@ -44,7 +44,8 @@ fn log_for_a_backup_of_release_0_1_0_has_no_map() {
     // A follower answers with what it has applied.
     wait_until(|| {
         let request = v1::ReadBackupRequest { request: request.clone() };
-        let call = client.call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await });
+        let call = client
+            .call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await });
         let batches: Vec<CommittedBatch> = decode_value(&runtime.block_on(call).unwrap().data);
         assert!(batches.iter().all(|batch| batch.control.is_none()), "a batch has a control");
         batches.last().is_some_and(|batch| batch.position.revision == Revision(2))
@@ -53,15 +54,19 @@ fn log_for_a_backup_of_release_0_1_0_has_no_map() {
 
 #[test]
 fn restore_keeps_expired_offers_hidden_whether_a_snapshot_or_the_log_has_the_horizon() {
-    let cluster = start_custom_cluster(3, &["fill_retention_ms=2000", "revision_retention_ms=4000", "max_pin_ms=4000"]);
+    let cluster =
+        start_custom_cluster(3, &["fill_retention_ms=2000", "revision_retention_ms=4000", "max_pin_ms=4000"]);
     let (api, temporary) = (Api::for_gateway(&cluster, 0), tempfile::tempdir().unwrap());
-    let [log_archive, snapshot_archive] = ["a", "b"].map(|name| format!("{}/{name}", temporary.path().display()));
+    let [log_archive, snapshot_archive] =
+        ["a", "b"].map(|name| format!("{}/{name}", temporary.path().display()));
     let archiver = Archiver::start(&cluster, &log_archive);
     wait_until_archived(&cluster, &log_archive);
     let offer = api.post_offer(json!({}));
     api.change_offer(&offer, "cancel", json!({})).expect_success();
     let path = format!("/v1/offers?offer_ids={}", parse_u64(&offer["offer_id"]));
-    wait_until(|| (0..3).all(|index| Api::for_gateway(&cluster, index).get(&path).body["offers"] == json!([])));
+    wait_until(|| {
+        (0..3).all(|index| Api::for_gateway(&cluster, index).get(&path).body["offers"] == json!([]))
+    });
     api.post_offer(json!({}));
     wait_until_archived(&cluster, &log_archive);
     drop(archiver);
@@ -93,7 +98,12 @@ fn time_of_a_snapshot_without_the_log_after_it_is_refused() {
 
 /// Runs `restore`, and kills it before its rename number `rename_number` outside the staging directory. Returns whether
 /// it ended before that.
-fn run_restore_until_rename(directory: &ClusterDirectory, location: &str, library: &Path, rename_number: u32) -> bool {
+fn run_restore_until_rename(
+    directory: &ClusterDirectory,
+    location: &str,
+    library: &Path,
+    rename_number: u32,
+) -> bool {
     let mut command = build_command(&format!("restore {location} --shards 1 --directory"));
     command.arg(directory.path()).env("LD_PRELOAD", library).env("KILL_AT_RENAME", rename_number.to_string());
     let output = command.output().unwrap();
@@ -104,9 +114,17 @@ fn run_restore_until_rename(directory: &ClusterDirectory, location: &str, librar
 #[test]
 fn killed_restore_leaves_no_cluster_and_can_be_repeated() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
-    let (location, library) = (format!("{}/archive", temporary.path().display()), temporary.path().join("kill.so"));
+    let (location, library) =
+        (format!("{}/archive", temporary.path().display()), temporary.path().join("kill.so"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/kill_at_rename.c");
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status().unwrap().success());
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", source, "-ldl", "-o"])
+            .arg(&library)
+            .status()
+            .unwrap()
+            .success()
+    );
     let (directory, offer) = (cluster.directory(), Api::for_gateway(&cluster, 0).post_offer(json!({})));
     run_command(directory, &format!("backup {location}")).unwrap();
     destroy_cluster(&cluster);
@@ -128,11 +146,17 @@ fn refused_restore_uses_no_epoch() {
     let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
     let location = archive.path().to_str().unwrap();
     run_command(cluster.directory(), &format!("backup {location}")).unwrap();
-    assert!(run_restore(&format!("{location} --set request_timeout_ms=1")).unwrap_err().contains("cannot work"));
+    assert!(
+        run_restore(&format!("{location} --set request_timeout_ms=1")).unwrap_err().contains("cannot work")
+    );
     // This restore fails only when it writes the new cluster's keys.
     let target = tempfile::tempdir().unwrap();
     std::fs::write(target.path().join("secrets"), "").unwrap();
-    assert_command_fails(&ClusterDirectory::new(target.path()), &format!("restore {location} --shards 1"), "secrets");
+    assert_command_fails(
+        &ClusterDirectory::new(target.path()),
+        &format!("restore {location} --shards 1"),
+        "secrets",
+    );
     assert_eq!(run_restore(location).unwrap()["epoch"], 1);
 }
 
@@ -144,7 +168,9 @@ fn restore_notices_the_loss_of_the_last_snapshot_or_of_the_end_record() {
         Api::for_gateway(&cluster, 0).post_offer(json!({}));
         run_command(cluster.directory(), &format!("backup {location}")).unwrap();
     }
-    for (name, expected_cause) in [(format!("manifests/{:020}.json", 2), "revisions 2 to 2"), ("end.json".to_owned(), "end.json")] {
+    for (name, expected_cause) in
+        [(format!("manifests/{:020}.json", 2), "revisions 2 to 2"), ("end.json".to_owned(), "end.json")]
+    {
         std::fs::remove_file(archive.path().join(name)).unwrap();
         let message = run_restore(location).unwrap_err();
         assert!(message.contains(expected_cause) && message.contains("--revision 1 "), "{message}");
@@ -165,7 +191,8 @@ fn restore_notices_the_loss_of_the_last_log_object_and_a_follower_replaces_it() 
     wait_until_archived(&cluster, location);
     drop(archiver);
     for revision in [2, 3] {
-        std::fs::remove_file(archive.path().join(format!("log/{:020}-{revision:020}", revision - 1))).unwrap();
+        std::fs::remove_file(archive.path().join(format!("log/{:020}-{revision:020}", revision - 1)))
+            .unwrap();
     }
     let message = run_restore(location).unwrap_err();
     assert!(message.contains("revisions 2 to ") && message.contains("--revision 1 "), "{message}");
@@ -182,6 +209,7 @@ fn known_issue_restores_of_two_copies_of_an_archive_get_different_epochs() {
     let [archive, copy] = ["archive", "copy"].map(|name| temporary.path().join(name));
     run_command(cluster.directory(), &format!("backup {}", archive.display())).unwrap();
     copy_directory(&archive, &copy);
-    let [first, second] = [archive, copy].map(|path| run_restore(path.to_str().unwrap()).unwrap()["epoch"].take());
+    let [first, second] =
+        [archive, copy].map(|path| run_restore(path.to_str().unwrap()).unwrap()["epoch"].take());
     assert_ne!(first, second, "the restores of two copies have the same epoch");
 }

@@ -214,14 +214,16 @@ fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize, sta
 fn read_after_revision(mut reader: EntryReader, revision: Revision, stable_revision: Revision, max_bytes: usize) -> Result<Vec<CommittedBatch>> {
     let (mut batches, mut byte_count) = (Vec::new(), 0);
     while byte_count < max_bytes
-        && let Some((entry, mut batch)) = reader.read_entry()?
+        && let Some((entry, batch)) = reader.read_entry()?
         && batch.position.revision <= stable_revision
     {
         if batch.position.revision > revision {
-            batch.remove_dependencies();
             byte_count += entry.count_bytes();
             let horizon = reader.state.fill_horizon;
-            batches.push(CommittedBatch { control: (horizon > 0).then_some(Control::FillHorizon(horizon)), ..batch });
+            batches.push(CommittedBatch {
+                control: (horizon > 0).then_some(Control::FillHorizon(horizon)),
+                ..batch
+            });
         }
     }
     Ok(batches)

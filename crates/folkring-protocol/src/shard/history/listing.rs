@@ -60,7 +60,12 @@ fn may_have_evicted_fills(history: &HistoryReader, slot: Slot) -> bool {
 
 /// Lists a slot by member and then revision. That order needs all files of the slot for each page, so a slot that has
 /// left the local disk is listed by revision and then member instead.
-pub fn read_all_fills(history: &HistoryReader, revision: Revision, mut scan: Scan, fill_horizon: UnixMillis) -> ReadResult<ShardReply> {
+pub fn read_all_fills(
+    history: &HistoryReader,
+    revision: Revision,
+    mut scan: Scan,
+    fill_horizon: UnixMillis,
+) -> ReadResult<ShardReply> {
     let (mut fills, mut window_count, mut was_by_member) = (Vec::new(), 0, false);
     while scan.limit > 0 && scan.cursor.slot < scan.end_slot && window_count < MAX_WINDOW_COUNT {
         let ScanCursor { slot, key } = scan.cursor;
