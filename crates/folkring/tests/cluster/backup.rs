@@ -16,7 +16,7 @@ use crate::support::*;
 use crate::workload::Workload;
 
 /// Kills the archiver when the test ends.
-pub struct Archiver(std::process::Child);
+pub struct Archiver(pub std::process::Child);
 
 impl Archiver {
     pub fn start(cluster: &LocalCluster, location: &str) -> Self {

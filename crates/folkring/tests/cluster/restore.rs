@@ -1,7 +1,7 @@
 //! Backups and restores that meet expired history, a newer map, lost objects or an interruption.
 
-use std::path::Path;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 
 use folkring_backup::{Archive, Source, write_snapshot};
 use folkring_book::Revision;
@@ -96,6 +96,33 @@ fn time_of_a_snapshot_without_the_log_after_it_is_refused() {
     assert!(message.contains("--revision 3 "), "{message}");
 }
 
+fn compile_preload_library(name: &str, output_directory: &Path) -> PathBuf {
+    let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = output_directory.join(format!("{name}.so"));
+    let mut command = Command::new("cc");
+    assert!(command.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&library).status().unwrap().success());
+    library
+}
+
+#[test]
+fn follower_copies_the_log_while_it_lists_the_archive() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, location) = (Api::for_gateway(&cluster, 0), format!("{}/archive", temporary.path().display()));
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    let block_file = temporary.path().join("block");
+    std::fs::write(&block_file, "").unwrap();
+    let mut command = build_command(&format!("backup {location} --follow --interval-ms 100 --directory"));
+    command.arg(cluster.directory().path()).env("BLOCK_FILE", &block_file).stderr(Stdio::null());
+    command.env("LD_PRELOAD", compile_preload_library("block_listing", temporary.path()));
+    let _archiver = Archiver(command.spawn().unwrap());
+    api.post_offer(json!({}));
+    wait_until_archived(&cluster, &location);
+    std::fs::remove_file(block_file).unwrap();
+    api.post_offer(json!({}));
+    assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
+    assert_eq!(list_files(&temporary.path().join("archive/manifests")).len(), 1);
+}
+
 /// Runs `restore`, and kills it before its rename number `rename_number` outside the staging directory. Returns whether
 /// it ended before that.
 fn run_restore_until_rename(
@@ -114,17 +141,8 @@ fn run_restore_until_rename(
 #[test]
 fn killed_restore_leaves_no_cluster_and_can_be_repeated() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
-    let (location, library) =
-        (format!("{}/archive", temporary.path().display()), temporary.path().join("kill.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/kill_at_rename.c");
-    assert!(
-        Command::new("cc")
-            .args(["-shared", "-fPIC", source, "-ldl", "-o"])
-            .arg(&library)
-            .status()
-            .unwrap()
-            .success()
-    );
+    let location = format!("{}/archive", temporary.path().display());
+    let library = compile_preload_library("kill_at_rename", temporary.path());
     let (directory, offer) = (cluster.directory(), Api::for_gateway(&cluster, 0).post_offer(json!({})));
     run_command(directory, &format!("backup {location}")).unwrap();
     destroy_cluster(&cluster);
