@@ -12,6 +12,7 @@ use folkring_protocol::{ClusterMap, ShardId};
 use folkring_storage::FileSystem;
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
+use crate::scrub::create_scrub_settings;
 
 pub fn begin_move(cluster: &mut Cluster, destination: ShardId) {
     cluster.commit_map(|map| map.slot_moves.extend((300..1_000).map(|slot| (Slot(slot), destination))));
@@ -301,7 +302,7 @@ fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
     let chunks = export_chunks(&mut source, revision).0;
     for (log_time, expected_horizon) in [(fill_horizon + 5_000, fill_horizon), (fill_horizon - 60_000, 1_000)]
     {
-        let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
+        let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_scrub_settings());
         for replica in target.map.shards[0].replicas {
             let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
             let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();

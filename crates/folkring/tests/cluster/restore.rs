@@ -100,7 +100,9 @@ fn compile_preload_library(name: &str, output_directory: &Path) -> PathBuf {
     let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
     let library = output_directory.join(format!("{name}.so"));
     let mut command = Command::new("cc");
-    assert!(command.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&library).status().unwrap().success());
+    assert!(
+        command.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&library).status().unwrap().success()
+    );
     library
 }
 
