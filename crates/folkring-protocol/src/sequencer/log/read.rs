@@ -194,7 +194,12 @@ impl EntryLog {
     }
 }
 
-fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize, stable_revision: Revision) -> Result<FetchReply> {
+fn read_reply(
+    reader: EntryReader,
+    request: &FetchRequest,
+    max_bytes: usize,
+    stable_revision: Revision,
+) -> Result<FetchReply> {
     Ok(match request {
         FetchRequest::AfterIndex { index, slice } => {
             let (_, batches) = reader.read_entries(|batch| batch.position.index > *index, max_bytes)?;
@@ -211,7 +216,12 @@ fn read_reply(reader: EntryReader, request: &FetchRequest, max_bytes: usize, sta
 
 /// Replaces the control of each batch by the fill horizon. A backup needs that, but keeps no batch without transactions,
 /// and the `backup` of release 0.1.0 cannot decode a newer map.
-fn read_after_revision(mut reader: EntryReader, revision: Revision, stable_revision: Revision, max_bytes: usize) -> Result<Vec<CommittedBatch>> {
+fn read_after_revision(
+    mut reader: EntryReader,
+    revision: Revision,
+    stable_revision: Revision,
+    max_bytes: usize,
+) -> Result<Vec<CommittedBatch>> {
     let (mut batches, mut byte_count) = (Vec::new(), 0);
     while byte_count < max_bytes
         && let Some((entry, batch)) = reader.read_entry()?
