@@ -76,6 +76,8 @@ pub enum Control {
     /// Copies of the unstable transactions that created the versions which this entry spends. Only a recovery of the
     /// sequencers' log reads them.
     Dependencies(Arc<Vec<EntryExcerpt>>),
+    /// This entry is the first of a Raft term. A recovery of a lost log learns from it which entries that term replaced.
+    TermStart(u64),
 }
 
 /// Some transactions of one log entry.

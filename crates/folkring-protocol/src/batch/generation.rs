@@ -43,8 +43,11 @@ impl LogGeneration {
         self.0 << COUNTER_BITS
     }
 
-    /// The revision that precedes a new generation's transactions, if `last_revision` is the last that survived.
-    pub fn compute_start_revision(last_revision: Revision) -> Revision {
-        Revision((last_revision.0 + MIN_REVISION_GAP).next_multiple_of(MIN_REVISION_GAP))
+    /// The revision that precedes this generation's transactions, if `last_revision` of `last_generation` is the last
+    /// that survived. Each generation between the two may have started, up to two gaps after its predecessor, and
+    /// issued revisions that no surviving disk has.
+    pub fn compute_start_revision(self, last_generation: Self, last_revision: Revision) -> Revision {
+        let gap_count = 2 * (self.0 - last_generation.0) - 1;
+        Revision((last_revision.0 + gap_count * MIN_REVISION_GAP).next_multiple_of(MIN_REVISION_GAP))
     }
 }

@@ -104,7 +104,9 @@ impl AppliedState {
             revision: previous.revision.max(header.revision),
             hash: xxh3_64_with_seed(&entry.transactions, header_hash),
         };
-        self.term = entry.term;
+        // The first entry of a term has an empty header.
+        let is_first = std::mem::replace(&mut self.term, entry.term) != entry.term;
+        let term_start = is_first.then_some(Control::TermStart(entry.term));
         if header.log_time > 0 {
             self.log_time = header.log_time;
         }
@@ -119,7 +121,7 @@ impl AppliedState {
             previous,
             position: self.position,
             log_time: self.log_time,
-            control: header.control,
+            control: header.control.or(term_start),
             transactions: entry.transactions.clone(),
         }
     }
@@ -129,7 +131,7 @@ impl AppliedState {
             Some(Control::Map(map)) => self.apply_map(map),
             Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
             Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
-            Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}
+            Some(Control::CompareHashes | Control::Dependencies(_) | Control::TermStart(_)) | None => {}
         }
     }
 

@@ -16,6 +16,8 @@ use crate::map::SlotSet;
 const PREFETCH_GROUP_SIZE: usize = 16;
 /// About half a second of the busiest log.
 const RECENT_POSITION_COUNT: usize = 1_024;
+/// A log recovery can classify the entries of a machine log that has missed fewer elections than this.
+const MAX_TERM_START_COUNT: usize = 4_096;
 
 fn build_record(
     revision: Revision,
@@ -67,6 +69,10 @@ impl ShardState {
                 // The leader of a restored cluster does not know the horizon of the backup.
                 self.metadata.horizons.fill_time = self.metadata.horizons.fill_time.max(*horizon);
                 self.ledger.deletion_horizon = self.ledger.deletion_horizon.max(*horizon);
+            }
+            Some(Control::TermStart(term)) => {
+                self.term_starts.drain(..self.term_starts.len().saturating_sub(MAX_TERM_START_COUNT - 1));
+                self.term_starts.push((batch.position.index, *term));
             }
             Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}
         }

@@ -30,6 +30,8 @@ const LEDGER_RECORD: u8 = 3;
 const COPIED_REVISIONS_RECORD: u8 = 4;
 /// Present only after a copy of archived slots, from storage format 4 on. It follows the ledger.
 const SLOT_EVICTIONS_RECORD: u8 = 5;
+/// Absent before storage format 4.
+const TERM_STARTS_RECORD: u8 = 6;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -45,6 +47,8 @@ pub struct CheckpointSummary {
     pub ledger: Ledger,
     #[serde(skip)]
     pub copied_revisions: CopiedRevisions,
+    #[serde(skip)]
+    pub term_starts: Vec<(u64, u64)>,
     /// The checkpoint has no ledger, and `manifest` lists runs of release 0.1.0.
     #[serde(skip)]
     pub needs_history_upgrade: bool,
@@ -54,7 +58,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
     let (mut deleted_ids, mut ledger, mut slot_evictions) = (None, None, None);
-    let (mut copied_revisions, mut buffer) = Default::default();
+    let (mut copied_revisions, mut term_starts, mut buffer) = Default::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
             Some((&OFFERS_RECORD, mut data)) => {
@@ -85,6 +89,11 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the slots' evictions do not decode")
                 })?)
             }
+            Some((&TERM_STARTS_RECORD, data)) => {
+                term_starts = postcard::from_bytes(data).map_err(|_| {
+                    StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the term starts do not decode")
+                })?
+            }
             Some((&SUMMARY_RECORD, data)) => {
                 let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
@@ -93,6 +102,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                 summary.metadata.deleted_ids =
                     deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
                 summary.copied_revisions = copied_revisions;
+                summary.term_starts = term_starts;
                 summary.needs_history_upgrade = ledger.is_none();
                 summary.ledger = ledger.unwrap_or_default();
                 summary.ledger.coverage.slot_evictions = slot_evictions;
@@ -122,6 +132,7 @@ impl CheckpointScan {
             log_position,
             ledger: state.ledger.clone(),
             copied_revisions: state.copied_revisions.clone(),
+            term_starts: state.term_starts.clone(),
             needs_history_upgrade: false,
         };
         Self { summary, next_id: Some(OfferId(0)) }
@@ -195,6 +206,7 @@ impl CheckpointFile {
         if !summary.copied_revisions.is_empty() {
             self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.copied_revisions)))?;
         }
+        self.write_record(&encode_value(&(TERM_STARTS_RECORD, &summary.term_starts)))?;
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()
     }

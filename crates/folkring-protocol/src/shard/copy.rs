@@ -37,6 +37,7 @@ pub struct CopySource {
     pub(super) flushed_revision_end: u64,
     /// The copied entries are not hashed. A scrub later compares them with these hashes.
     pub(super) ledger: Ledger,
+    pub(super) term_starts: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The files in which a replica keeps the [hints](crate::hints) of other shards. A rebuild of the replica leaves them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
@@ -31,12 +31,15 @@ fn read_file(file_system: &Arc<dyn FileSystem>, number: u64) -> Result<Vec<Hint>
     }
 }
 
-pub(super) fn read_hints(file_system: &Arc<dyn FileSystem>) -> Result<Vec<Hint>> {
-    let mut hints = Vec::new();
-    for number in list_file_numbers(file_system)? {
-        hints.extend(read_file(file_system, number)?);
-    }
-    Ok(hints)
+/// Reads the first file from `first_number` on. Also returns the number of the next one.
+pub(super) fn read_hints(
+    file_system: &Arc<dyn FileSystem>,
+    first_number: u64,
+) -> Result<(Vec<Hint>, Option<u64>)> {
+    let numbers = BTreeSet::from_iter(list_file_numbers(file_system)?);
+    let mut numbers = numbers.range(first_number..).copied();
+    let hints = numbers.next().map(|number| read_file(file_system, number)).transpose()?;
+    Ok((hints.unwrap_or_default(), numbers.next()))
 }
 
 /// Its methods do I/O.

@@ -11,9 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkring_book::UnixMillis;
-use folkring_storage::{
-    FileSystem, Log, LogPosition, Result, StorageError, read_atomic_file, write_atomic_file,
-};
+use folkring_storage::{FileSystem, Log, LogPosition, Result, read_atomic_file, write_atomic_file};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
@@ -24,22 +22,25 @@ use crate::codec::{decode_value, encode_value};
 use crate::hints::Hint;
 use crate::machine_log::Suffix;
 use crate::map::SlotSet;
+use crate::stream::CommittedTerms;
 use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeConfig, NodeId};
 
 const GENERATION_NAME: &str = "log-generation";
 const ORIGINAL_DISK_NAME: &str = "original-disk";
 /// A pause ends after this many `health_timeout`s without a request.
 const PAUSE_TIMEOUT_COUNT: u32 = 4;
-/// An excerpt must fit in one message.
-const MAX_EXCERPT_BYTES: usize = 24 << 20;
+/// A page of an excerpt has `fetch_bytes`, but at least this size.
+const MIN_PAGE_BYTES: usize = 4 << 10;
 
 /// Every request can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InspectionRequest {
     /// Stops applying the log, and gives `State` once the position is durable.
     Pause { map_version: u64 },
-    /// Durably reserves `generation` for this attempt, and gives `Excerpt`.
-    Read { generation: LogGeneration, filter: Arc<ExcerptFilter> },
+    /// Gives the `Excerpt` that starts at `cursor`.
+    Read { filter: Arc<ExcerptFilter>, cursor: ExcerptCursor },
+    /// Durably reserves `generation` for this attempt, and gives `Reserved`.
+    Reserve { generation: LogGeneration },
     /// Applies the log again.
     Resume,
     /// Likewise, but of the generations before `generation` only up to `last_index`.
@@ -53,7 +54,13 @@ pub enum InspectionReply {
         state: Box<ReplicaState>,
         newer_map: Option<Arc<ClusterMap>>,
     },
-    Excerpt(LogExcerpt),
+    /// `next_cursor` is absent in the last page.
+    Excerpt {
+        cursor: ExcerptCursor,
+        page: LogExcerpt,
+        next_cursor: Option<ExcerptCursor>,
+    },
+    Reserved,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +68,8 @@ pub struct ReplicaState {
     pub position: Position,
     /// Earlier committed positions, possibly with gaps.
     pub recent_positions: Vec<Position>,
+    /// Up to `position`. Empty until the first election under storage format 4.
+    pub terms: CommittedTerms,
     pub map_version: u64,
     pub log_time: UnixMillis,
     pub id_horizon: UnixMillis,
@@ -74,6 +83,8 @@ pub struct ReplicaState {
     pub has_lost_data: bool,
     /// The replica has had this disk since the creation of the cluster, and has stored no entry yet.
     pub is_unused: bool,
+    /// The replica has had this disk since the creation of the cluster, so every map has listed it.
+    pub has_original_disk: bool,
     pub reserved_generation: LogGeneration,
     /// The unconfirmed entries after `position`.
     pub suffix: Suffix,
@@ -110,6 +121,20 @@ impl ExcerptFilter {
     }
 }
 
+/// The start of a page of an excerpt. A replica reads its log, and then its hints.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExcerptCursor {
+    /// `None` after the end of the log.
+    log_position: Option<LogPosition>,
+    hint_file_number: u64,
+}
+
+impl Default for ExcerptCursor {
+    fn default() -> Self {
+        Self { log_position: Some(LogPosition::default()), hint_file_number: 0 }
+    }
+}
+
 /// Every requested transaction that one node stores of the entries `after_index + 1..=last_index`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogExcerpt {
@@ -123,9 +148,9 @@ pub struct LogExcerpt {
 }
 
 impl LogExcerpt {
-    /// After a gap, or beyond the size limit, the excerpt starts again.
+    /// After a gap, the excerpt starts again.
     pub fn append_batch(&mut self, filter: &ExcerptFilter, batch: &CommittedBatch) {
-        if batch.previous.index != self.last_index || self.byte_count > MAX_EXCERPT_BYTES {
+        if batch.previous.index != self.last_index {
             *self = Self {
                 after_index: batch.previous.index,
                 hints: std::mem::take(&mut self.hints),
@@ -140,6 +165,18 @@ impl LogExcerpt {
             self.byte_count += slice.count_bytes() + encode_value(&slice.control).len();
             self.slices.push(slice);
         }
+    }
+
+    /// Has the effect of [`Self::append_batch`] for each batch from which `page` was built.
+    pub fn append_page(&mut self, page: Self) {
+        if page.after_index == self.last_index {
+            self.last_index = page.last_index;
+            self.slices.extend(page.slices);
+        } else if page.last_index > 0 {
+            (self.after_index, self.last_index, self.slices) =
+                (page.after_index, page.last_index, page.slices);
+        }
+        self.hints.extend(page.hints);
     }
 }
 
@@ -260,23 +297,22 @@ impl Shard {
                     context.send_message(from, Message::Inspected { attempt_id, reply });
                 }
             }
-            InspectionRequest::Read { generation, filter } => {
-                if *is_reading || generation <= reservation.0 && *reservation != (generation, attempt_id) {
+            InspectionRequest::Read { .. } | InspectionRequest::Reserve { .. } if *is_reading => {}
+            InspectionRequest::Read { filter, cursor } => {
+                let (log, file_system) = (self.replica.log_writer.log.clone(), self.directory.0.clone());
+                let max_bytes = context.settings.fetch_bytes.max(MIN_PAGE_BYTES);
+                let job = move || read_excerpt(&log, &file_system, &filter, cursor, max_bytes);
+                self.start_inspection_job(context, from, attempt_id, job);
+            }
+            InspectionRequest::Reserve { generation } => {
+                if generation <= reservation.0 && *reservation != (generation, attempt_id) {
                     return;
                 }
-                (*is_reading, *reservation) = (true, (generation, attempt_id));
-                let contents = encode_value(reservation);
-                let (file_system, log) = (self.directory.0.clone(), self.replica.log_writer.log.clone());
-                self.replica.run_job(context, DiskLane::Background, move || {
-                    let excerpt =
-                        write_atomic_file(&file_system, GENERATION_NAME, &contents).and_then(|()| {
-                            Ok(LogExcerpt {
-                                hints: read_hints(&file_system)?,
-                                ..read_excerpt(&log, &filter)?
-                            })
-                        });
-                    let reply = excerpt.map(InspectionReply::Excerpt);
-                    JobOutcome::Inspected(from, reply.map(|reply| Message::Inspected { attempt_id, reply }))
+                *reservation = (generation, attempt_id);
+                let (file_system, contents) = (self.directory.0.clone(), encode_value(reservation));
+                self.start_inspection_job(context, from, attempt_id, move || {
+                    write_atomic_file(&file_system, GENERATION_NAME, &contents)?;
+                    Ok(InspectionReply::Reserved)
                 });
             }
             InspectionRequest::Resume => pause.is_over = true,
@@ -284,6 +320,19 @@ impl Shard {
                 pause.limit = Some((generation, last_index))
             }
         }
+    }
+
+    fn start_inspection_job(
+        &mut self,
+        context: &mut Context,
+        sequencer: NodeId,
+        attempt_id: u64,
+        job: impl FnOnce() -> Result<InspectionReply> + Send + 'static,
+    ) {
+        self.inspection.is_reading = true;
+        self.replica.run_job(context, DiskLane::Background, move || {
+            JobOutcome::Inspected(sequencer, job().map(|reply| Message::Inspected { attempt_id, reply }))
+        });
     }
 
     /// Returns `None` while committed entries are being applied or synced.
@@ -301,6 +350,7 @@ impl Shard {
         Some(ReplicaState {
             position: state.position(),
             recent_positions: state.recent_positions.iter().copied().collect(),
+            terms: CommittedTerms { starts: state.term_starts.clone(), last_index: state.position().index },
             map_version: state.slots().map_version,
             log_time: state.metadata.log_time,
             id_horizon: state.metadata.horizons.id_time,
@@ -313,6 +363,7 @@ impl Shard {
                 && self.replica.generation == Generation::default()
                 && state.position().index == 0
                 && !self.integrity.is_quarantined(),
+            has_original_disk: self.inspection.has_original_disk,
             reserved_generation: self.inspection.reservation.0,
             suffix,
             reserving_attempt_id: self.inspection.reservation.1,
@@ -320,14 +371,29 @@ impl Shard {
     }
 }
 
-fn read_excerpt(log: &Log, filter: &ExcerptFilter) -> Result<LogExcerpt> {
-    let mut excerpt = LogExcerpt::default();
-    for record in log.read_from(LogPosition::default()) {
-        // Another replica may have the rest.
-        if record.as_ref().is_err_and(StorageError::is_corruption) {
-            break;
+fn read_excerpt(
+    log: &Log,
+    file_system: &Arc<dyn FileSystem>,
+    filter: &ExcerptFilter,
+    cursor: ExcerptCursor,
+    max_bytes: usize,
+) -> Result<InspectionReply> {
+    let mut page = LogExcerpt::default();
+    let records = cursor.log_position.into_iter().flat_map(|position| log.read_from(position));
+    for record in records {
+        let record = match record {
+            // Another replica may have the rest.
+            Err(error) if error.is_corruption() => break,
+            result => result?,
+        };
+        if page.byte_count >= max_bytes {
+            let next_cursor = Some(ExcerptCursor { log_position: Some(record.position), ..cursor });
+            return Ok(InspectionReply::Excerpt { cursor, page, next_cursor });
         }
-        excerpt.append_batch(filter, &decode_value(&record?.payload));
+        page.append_batch(filter, &decode_value(&record.payload));
     }
-    Ok(excerpt)
+    let (hints, next_number) = read_hints(file_system, cursor.hint_file_number)?;
+    let next_cursor =
+        next_number.map(|hint_file_number| ExcerptCursor { log_position: None, hint_file_number });
+    Ok(InspectionReply::Excerpt { cursor, page: LogExcerpt { hints, ..page }, next_cursor })
 }

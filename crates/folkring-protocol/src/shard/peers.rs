@@ -39,6 +39,7 @@ impl Shard {
                     oldest_revision: state.offers.oldest_revision(),
                     flushed_revision_end: state.get_flushed_revision_end(),
                     ledger: state.ledger.clone_hashes(),
+                    term_starts: state.term_starts.clone(),
                 };
                 context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
             }

@@ -69,10 +69,16 @@ impl Rebuild {
         (peer, source): (NodeId, CopySource),
     ) -> Self {
         context.count_event("shard_rebuilds_started");
-        let CopySource { mut metadata, oldest_revision, ledger, .. } = source;
+        let CopySource { mut metadata, oldest_revision, ledger, term_starts, .. } = source;
         let (initial_slots, source_index) =
             (std::mem::take(&mut metadata.slots.held), metadata.position.index);
-        let summary = CheckpointSummary { metadata, oldest_revision, ledger, ..CheckpointSummary::default() };
+        let summary = CheckpointSummary {
+            metadata,
+            oldest_revision,
+            ledger,
+            term_starts,
+            ..CheckpointSummary::default()
+        };
         let (settings, file_system) = (context.settings.clone(), directory.open_generation(generation));
         generation.run_job(context, DiskLane::Background, move || {
             let replica =

@@ -137,6 +137,7 @@ pub fn open_replica(
     offers.expire_before(summary.oldest_revision);
     let mut state = ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger);
     state.copied_revisions = summary.copied_revisions;
+    state.term_starts = summary.term_starts;
     if summary.needs_history_upgrade {
         recompute_hashes(&mut state)?;
     }

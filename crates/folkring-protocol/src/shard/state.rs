@@ -116,6 +116,8 @@ pub struct ShardState {
     pub imported_log_time: UnixMillis,
     /// Of the last slices that were applied or replayed. They show a log recovery which entries have committed.
     pub recent_positions: VecDeque<Position>,
+    /// The first index and the number of each of the last terms, in ascending order.
+    pub term_starts: Vec<(u64, u64)>,
 }
 
 impl ShardState {
@@ -138,6 +140,7 @@ impl ShardState {
             copied_revisions: CopiedRevisions::new(),
             added_permanent_id_count: 0,
             recent_positions: VecDeque::new(),
+            term_starts: Vec::new(),
             loader: HistoryLoader::default(),
             has_dropped_slots: false,
             is_history_stored: false,

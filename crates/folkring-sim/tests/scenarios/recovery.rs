@@ -1,5 +1,6 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
+mod lost_logs;
 mod rebuilds;
 mod simulator;
 

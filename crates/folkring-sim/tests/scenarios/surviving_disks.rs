@@ -511,23 +511,16 @@ fn retained_slice_of_a_restarted_sequencer_proves_that_an_unconfirmed_write_has_
 }
 
 #[test]
-fn command_is_refused_if_a_later_term_may_have_replaced_an_unconfirmed_write() {
+fn unconfirmed_write_is_kept_after_every_replica_has_forgotten_its_position() {
     run_scenario(|fixture| {
         let sequencers = fixture.list_sequencers();
-        cancel_without_confirmation(fixture);
+        let expected = cancel_without_confirmation(fixture);
         // Each read adds an entry, until no replica remembers the position of the cancel.
         for _ in 0..1_100 {
             fixture.execute_read(ReadRequest::Revision, None).unwrap();
         }
-        let disks: Vec<_> =
-            sequencers.iter().map(|id| fixture.cluster.hosts[id].disk.take_snapshot()).collect();
         lose_log(fixture, &sequencers);
-        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
-        assert!(reason.contains("no disk shows whether it was committed"), "{reason}");
-
-        fixture.cycle_power(sequencers.clone());
-        for (&node_id, disk) in sequencers.iter().zip(&disks) {
-            fixture.cluster.get_damaged_disk(node_id).restore_snapshot(disk);
-        }
+        recover_from_shards(fixture);
+        assert_eq!(fixture.cancel_first_offer(), expected);
     });
 }

@@ -14,6 +14,7 @@ mod forwarding;
 mod peers;
 mod recovery;
 mod replication;
+mod snapshot_download;
 mod storage;
 mod superseded_id;
 mod timers;
@@ -37,6 +38,7 @@ use self::durable_mark::MarkQueue;
 use self::forwarding::ChainSwitch;
 use self::peers::Peer;
 use self::recovery::Recovery;
+use self::snapshot_download::SnapshotDownload;
 use self::storage::{RaftStorage, build_tracker};
 use self::timers::{ELECTION_TICKS, Timers};
 pub use self::wire::SequencerMessage;
@@ -74,6 +76,7 @@ pub(super) struct Consensus {
     chain_switch: ChainSwitch,
     delays: Delays,
     deposition: Deposition,
+    snapshot_download: Option<SnapshotDownload>,
     held_messages: VecDeque<HeldMessage>,
     /// The response to the message that is being handled may wait for the next tick.
     may_delay_response: bool,
@@ -110,6 +113,7 @@ impl Consensus {
             chain_switch: ChainSwitch::default(),
             delays: Delays::default(),
             deposition: Deposition::default(),
+            snapshot_download: None,
             held_messages: VecDeque::new(),
             may_delay_response: false,
             delayed_response: None,
@@ -225,6 +229,7 @@ impl Consensus {
             self.count_objections(context);
         }
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
+        let Some(body) = self.download_snapshot(context, sender, body) else { return };
         match body {
             Body::Raft(message) => {
                 if let Some(message) =
@@ -240,7 +245,10 @@ impl Consensus {
             Body::RequestLeadership => _ = self.begin_handover(context, sender.raft_id),
             Body::Hello => self.report_superseded_id(context, sender),
             Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),
-            Body::AcceptDisk => {}
+            Body::ReadSlices { snapshot_index, offset } => {
+                self.send_slices(context, from, snapshot_index, offset)
+            }
+            Body::AcceptDisk | Body::Slices(_) => {}
         }
     }
 

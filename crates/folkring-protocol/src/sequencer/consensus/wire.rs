@@ -5,6 +5,7 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::snapshot_download::SlicePage;
 use super::storage::convert_snapshot;
 use crate::codec::decode_value;
 use crate::sequencer::entry::LogEntry;
@@ -61,6 +62,7 @@ impl SequencerMessage {
     pub fn channel(&self) -> crate::Channel {
         match &self.body {
             Body::Raft(message) if message.snapshot.is_some() => crate::Channel::Bulk,
+            Body::Slices(_) => crate::Channel::Bulk,
             _ => crate::Channel::Clearing,
         }
     }
@@ -97,6 +99,12 @@ pub(super) enum Body {
         index: u64,
         membership: Arc<Membership>,
     },
+    /// Requests the slices of the first snapshot of a generation, except the first `offset`.
+    ReadSlices {
+        snapshot_index: u64,
+        offset: usize,
+    },
+    Slices(SlicePage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,7 +119,7 @@ pub(super) struct RaftMessage {
     reject_hint: Option<u64>,
     is_leader_transfer: bool,
     entries: Vec<LogEntry>,
-    snapshot: Option<Box<Snapshot>>,
+    pub snapshot: Option<Box<Snapshot>>,
 }
 
 impl RaftMessage {

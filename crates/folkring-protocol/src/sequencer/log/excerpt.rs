@@ -23,6 +23,11 @@ impl EntryLog {
         self.slices.get(&shard_id).map_or(&[], Vec::as_slice)
     }
 
+    /// The retained slices of all shards, in the order of their ids.
+    pub fn list_retained_slices(&self) -> impl Iterator<Item = (ShardId, &CommittedBatch)> {
+        self.slices.iter().flat_map(|(&shard_id, slices)| slices.iter().map(move |slice| (shard_id, slice)))
+    }
+
     /// After a restart, these are the only known positions before the retained log.
     pub fn list_retained_positions(&self) -> impl Iterator<Item = Position> {
         self.slices.values().flatten().map(|slice| slice.position)

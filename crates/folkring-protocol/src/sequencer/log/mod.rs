@@ -187,9 +187,12 @@ impl EntryLog {
         Some(self.cache.iter().skip(self.get_cache_offset(first_index)?).map(|cached| &cached.entry))
     }
 
-    /// The snapshot at the start of the log, so that its recipient also receives every retained entry.
+    /// The snapshot at the start of the log, so that its recipient also receives every retained entry. The first
+    /// snapshot of a generation omits its slices, which the recipient reads in pages.
     pub fn build_base_snapshot(&self) -> Snapshot {
-        Snapshot { state: self.index_points[0].state.clone(), slices: self.slices.clone() }
+        let state = self.index_points[0].state.clone();
+        let slices = if state.is_awaiting_first_leader() { Arc::default() } else { self.slices.clone() };
+        Snapshot { state, slices }
     }
 
     pub fn set_vote(&mut self, vote: Vote) {

@@ -19,8 +19,10 @@ use crate::sequencer::entry::AppliedState;
 use crate::{ClusterMap, Context, DiskLane, Instant, Pacer, ShardId};
 
 pub(super) const CHECKPOINT_NAME: &str = "sequencer.checkpoint";
-/// A snapshot must fit in one message. The log is not truncated while the slices would exceed this size.
+/// A checkpoint's snapshot must fit in one message. The log is not truncated while the slices would exceed this size.
 const MAX_CHECKPOINT_BYTES: usize = 24 << 20;
+/// The first snapshot of a generation is sent in pages, but stored as one record.
+const MAX_FIRST_SNAPSHOT_BYTES: usize = 1 << 30;
 
 /// Consecutive slices that end where the log starts. No list is empty.
 pub(super) type RetainedSlices = BTreeMap<ShardId, Vec<CommittedBatch>>;
@@ -51,10 +53,18 @@ pub(super) struct Retention {
 }
 
 impl Snapshot {
-    /// Returns `None` if the snapshot would not fit in one message.
+    /// Returns `None` if the snapshot would not fit in one record.
     pub fn new(state: AppliedState, slices: RetainedSlices) -> Option<Self> {
         let snapshot = Self { state, slices: Arc::new(slices) };
-        (encode_value(&snapshot).len() <= MAX_CHECKPOINT_BYTES).then_some(snapshot)
+        (encode_value(&snapshot).len() <= MAX_FIRST_SNAPSHOT_BYTES).then_some(snapshot)
+    }
+
+    pub fn count_slices(&self) -> usize {
+        self.slices.values().map(Vec::len).sum()
+    }
+
+    pub fn append_slice(&mut self, shard_id: ShardId, slice: CommittedBatch) {
+        Arc::make_mut(&mut self.slices).entry(shard_id).or_default().push(slice);
     }
 }
 

@@ -72,7 +72,9 @@ pub(super) fn build_snapshot(
         revision: position.revision,
         hash: xxh3_64_with_seed(&position.hash.to_le_bytes(), generation.0),
     };
-    let revision = LogGeneration::compute_start_revision(last.revision.max(log.applied().position.revision));
+    let own_end = log.applied().position;
+    let last_generation = LogGeneration::from_index(last.index.max(own_end.index));
+    let revision = generation.compute_start_revision(last_generation, last.revision.max(own_end.revision));
     if revision.epoch() != last.revision.epoch() {
         return Err(format!("too few revisions remain in the epoch of revision {}; {ADVICE}", last.revision));
     }
@@ -142,9 +144,11 @@ fn find_covered_start(
         }
         covered_index >= last.index
     };
-    for (&other_id, other) in survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision) {
-        // A shard that was just added has a position without a log.
-        let was_empty = other.map_version == map_version && other.slots.iter().next().is_none();
+    // A shard that was just added has no slots, and can be anywhere in the log.
+    let has_slots = |extent: &ShardExtent| extent.slots.iter().next().is_some();
+    let later_shards = survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision);
+    for (&other_id, other) in later_shards.filter(|_| has_slots(&survey.shards[&shard_id])) {
+        let was_empty = other.map_version == map_version && !has_slots(other);
         if !was_empty && !is_covered(other_id, end, other.end) {
             return Err(format!(
                 "shard {shard_id} ends at revision {} and shard {other_id} at {}, and no log still lists the \
@@ -153,9 +157,8 @@ fn find_covered_start(
             ));
         }
     }
-    ([start, applied_end].into_iter().find(|&position| is_covered(shard_id, position, end))).ok_or_else(
-        || format!("the machine logs of shard {shard_id} are too far ahead of its replicas; {ADVICE}"),
-    )
+    // The excerpt of the replica that reaches `end` includes its whole suffix.
+    Ok(if is_covered(shard_id, start, end) { start } else { applied_end })
 }
 
 fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {

@@ -9,30 +9,30 @@
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
 mod merge;
+mod reading;
 mod suffixes;
 mod survey;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::merge::Excerpts;
+use self::reading::Reading;
 use self::survey::{ReplicaStates, Survey};
 use super::consensus::Consensus;
+use super::log::Snapshot;
 use crate::admin::AdminResult;
 use crate::batch::LogGeneration;
-use crate::shard::inspection::{ExcerptFilter, InspectionReply, InspectionRequest, LogExcerpt};
+use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt};
 use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
 
 /// The command fails if it has no result after this time.
 pub const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
-struct Reading {
-    survey: Survey,
-    generation: LogGeneration,
-    filter: Arc<ExcerptFilter>,
-    /// From each surveyed replica, and from this sequencer.
-    excerpts: Excerpts,
+/// A generation skips the revisions of all earlier ones, so only an attempt that has its snapshot reserves one.
+struct Reservation {
+    snapshot: Snapshot,
+    /// The surveyed replicas that have not confirmed it yet.
+    pending_replicas: BTreeSet<NodeId>,
 }
 
 /// One attempt. Pass it the replies, and call [`Self::poll`] until that returns true.
@@ -45,6 +45,7 @@ pub(super) struct LogRecovery {
     states: ReplicaStates,
     reply_times: BTreeMap<NodeId, Instant>,
     reading: Option<Reading>,
+    reservation: Option<Reservation>,
 }
 
 fn list_replicas(context: &Context) -> Vec<(NodeId, ShardId)> {
@@ -65,6 +66,7 @@ impl LogRecovery {
             states: ReplicaStates::new(),
             reply_times: BTreeMap::new(),
             reading: None,
+            reservation: None,
         }
     }
 
@@ -76,22 +78,29 @@ impl LogRecovery {
         reply: InspectionReply,
     ) {
         match reply {
-            InspectionReply::State { state, newer_map } if attempt_id == self.attempt_id => {
+            _ if attempt_id != self.attempt_id => {}
+            InspectionReply::State { state, newer_map } => {
                 newer_map.iter().for_each(|map| context.update_map(map));
                 self.states.insert(from, *state);
                 self.reply_times.insert(from, context.now);
             }
-            InspectionReply::State { .. } => {}
-            InspectionReply::Excerpt(excerpt) => self.add_excerpt(from, attempt_id, excerpt),
+            InspectionReply::Excerpt { cursor, page, next_cursor } => {
+                if let Some(reading) = &mut self.reading {
+                    reading.add_page(from, cursor, page, next_cursor);
+                }
+            }
+            InspectionReply::Reserved => {
+                if let Some(reservation) = &mut self.reservation {
+                    reservation.pending_replicas.remove(&from);
+                }
+            }
         }
     }
 
-    pub fn add_excerpt(&mut self, source: NodeId, attempt_id: u64, mut excerpt: LogExcerpt) {
+    /// Adds the excerpt of this sequencer's own log.
+    pub fn add_excerpt(&mut self, sequencer: NodeId, attempt_id: u64, excerpt: LogExcerpt) {
         if let Some(reading) = self.reading.as_mut().filter(|_| attempt_id == self.attempt_id) {
-            let suffix =
-                reading.survey.states.get(&source).into_iter().flat_map(|state| &state.suffix.entries);
-            suffix.for_each(|entry| excerpt.append_batch(&reading.filter, &entry.batch));
-            reading.excerpts.insert(source, excerpt);
+            reading.excerpts.insert(sequencer, excerpt);
         }
     }
 
@@ -123,8 +132,8 @@ impl LogRecovery {
         if !consensus.has_surviving_majority() {
             consensus.plan_new_membership(context)?;
         }
-        if let Some(reading) = &self.reading {
-            return self.finish_reading(context, consensus, reading);
+        if self.reading.is_some() {
+            return self.finish_reading(context, consensus);
         }
         let is_complete = list_replicas(context).iter().all(|(replica, _)| self.states.contains_key(replica));
         if !is_complete && context.now < self.started_at + context.settings.health_timeout() {
@@ -136,53 +145,70 @@ impl LogRecovery {
             return Ok(Some(context.map().version.max(consensus.applied().map.version)));
         }
         let last_generation = survey.find_last_generation().max(consensus.find_last_generation());
-        let (generation, filter) = (LogGeneration(last_generation.0 + 1), Arc::new(survey.build_filter()?));
-        consensus.log().start_excerpt(context, self.attempt_id, filter.clone());
-        self.reading = Some(Reading { survey, generation, filter, excerpts: Excerpts::new() });
-        self.request_pacer = Pacer::default();
+        let reading = Reading::new(survey, LogGeneration(last_generation.0 + 1))?;
+        consensus.log().start_excerpt(context, self.attempt_id, reading.filter.clone());
+        self.reading = Some(reading);
         Ok(None)
     }
 
     fn finish_reading(
-        &self,
+        &mut self,
         context: &mut Context,
         consensus: &mut Consensus,
-        Reading { survey, generation, filter, excerpts }: &Reading,
     ) -> Result<Option<u64>, String> {
+        let Reading { survey, generation, filter, excerpts, .. } =
+            self.reading.as_ref().expect("the caller has checked reading");
         for (replica, state) in &survey.states {
             let newest = &self.states[replica];
             if newest.reserved_generation >= *generation && newest.reserving_attempt_id != self.attempt_id {
                 return Err("another sequencer has also executed the command; repeat it".to_owned());
             }
             let is_silent = context.now > self.reply_times[replica] + context.settings.health_timeout() * 2;
-            if self.states[replica].position != state.position || is_silent && !excerpts.contains_key(replica)
-            {
+            let is_awaited = match &self.reservation {
+                Some(reservation) => reservation.pending_replicas.contains(replica),
+                None => !excerpts.contains_key(replica),
+            };
+            if newest.position != state.position || is_silent && is_awaited {
                 return Err(format!("replica node {replica} has stopped or restarted; repeat the command"));
             }
         }
-        if !survey.states.keys().chain([&context.node_id]).all(|source| excerpts.contains_key(source)) {
-            return Ok(None);
+        if let Some(Reservation { snapshot, pending_replicas }) = &self.reservation {
+            if !pending_replicas.is_empty() {
+                return Ok(None);
+            }
+            if *snapshot.state.membership != consensus.plan_new_membership(context)? {
+                return Err("a sequencer has started or stopped; repeat the command".to_owned());
+            }
+            consensus.start_generation(context, snapshot);
+            return Ok(Some(snapshot.state.map.version));
         }
-        let membership = consensus.plan_new_membership(context)?;
-        let snapshot =
-            merge::build_snapshot(survey, filter, excerpts, consensus.log(), *generation, membership)?;
-        consensus.start_generation(context, &snapshot);
-        Ok(Some(snapshot.state.map.version))
+        if survey.states.keys().chain([&context.node_id]).all(|source| excerpts.contains_key(source)) {
+            let membership = consensus.plan_new_membership(context)?;
+            let snapshot =
+                merge::build_snapshot(survey, filter, excerpts, consensus.log(), *generation, membership)?;
+            let pending_replicas = survey.states.keys().copied().collect();
+            self.reservation = Some(Reservation { snapshot, pending_replicas });
+            self.request_pacer = Pacer::default();
+        }
+        Ok(None)
     }
 
     fn send_requests(&mut self, context: &mut Context) {
-        if !self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
-            return;
+        let mut requests = Vec::new();
+        if self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
+            let pause = InspectionRequest::Pause { map_version: context.map().version };
+            requests.extend(list_replicas(context).into_iter().map(|(replica, _)| (replica, pause.clone())));
+            if let Some((reading, reservation)) = self.reading.as_ref().zip(self.reservation.as_ref()) {
+                let reserve = InspectionRequest::Reserve { generation: reading.generation };
+                requests
+                    .extend(reservation.pending_replicas.iter().map(|&replica| (replica, reserve.clone())));
+            }
         }
-        let (attempt_id, map_version) = (self.attempt_id, context.map().version);
-        for (replica, _) in list_replicas(context) {
-            let request = InspectionRequest::Pause { map_version };
-            context.send_message(replica, Message::Inspect { attempt_id, request });
+        if let Some(reading) = &mut self.reading {
+            requests.extend(reading.take_due_requests(context));
         }
-        let Some(Reading { survey, generation, filter, excerpts }) = &self.reading else { return };
-        for &replica in survey.states.keys().filter(|replica| !excerpts.contains_key(replica)) {
-            let request = InspectionRequest::Read { generation: *generation, filter: filter.clone() };
-            context.send_message(replica, Message::Inspect { attempt_id, request });
+        for (replica, request) in requests {
+            context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });
         }
     }
 

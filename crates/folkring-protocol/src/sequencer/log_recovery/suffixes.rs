@@ -8,6 +8,7 @@
 //! a machine log      12 and 13 of term 2: kept        14 and 15 of term 2: dropped
 //! ```
 //!
+//! Each replica stores where the terms up to its position start, so the furthest one decides all entries up to there.
 //! An entry of the last known term is kept even if it never committed, which is one of its possible outcomes.
 
 use std::collections::BTreeMap;
@@ -24,12 +25,12 @@ pub(super) fn remove_replaced_entries(
     log: &EntryLog,
     generation: LogGeneration,
 ) -> Vec<(crate::NodeId, u64)> {
-    let all_terms =
-        states.values().map(|state| state.suffix.terms.clone()).chain([log.get_committed_terms()]);
-    let terms = all_terms
-        .filter(|terms| LogGeneration::from_index(terms.last_index) == generation)
-        .max_by_key(|terms| (terms.last_index, terms.starts.len()))
-        .unwrap_or_default();
+    let all_terms: Vec<_> = (states.values().flat_map(|state| [&state.terms, &state.suffix.terms]).cloned())
+        .chain([log.get_committed_terms()])
+        .filter(|terms| !terms.starts.is_empty() && LogGeneration::from_index(terms.last_index) == generation)
+        .collect();
+    let terms = all_terms.iter().max_by_key(|terms| (terms.last_index, terms.starts.len()));
+    let terms = terms.cloned().unwrap_or_default();
     let positions = states.values().flat_map(|state| state.recent_positions.iter().chain([&state.position]));
     let committed: BTreeMap<_, _> = (positions.copied().chain(log.list_retained_positions()))
         .filter(|position| LogGeneration::from_index(position.index) == generation)
@@ -50,7 +51,9 @@ pub(super) fn remove_replaced_entries(
         if let Some(position) = find_committed(index) {
             return Some(position == batch.position);
         }
-        let has_same_term = Some(terms.get_term(index)?) == *unconfirmed_term;
+        let later_terms = all_terms.iter().filter(|terms| index <= terms.last_index).chain([&terms]);
+        let has_same_term =
+            Some(later_terms.filter_map(|terms| terms.get_term(index)).next()?) == *unconfirmed_term;
         (!has_same_term || index <= known_index || is_last_term_known).then_some(has_same_term)
     };
     let mut undecided = Vec::new();

@@ -147,8 +147,17 @@ fn list_unused_majorities(map: &ClusterMap, states: &ReplicaStates) -> Vec<NodeI
 
 fn check_quorum(map: &ClusterMap, states: &ReplicaStates, shard_id: ShardId) -> Result<(), String> {
     let replicas = map.get_replicas(shard_id);
-    let answers = replicas.iter().filter_map(|replica| states.get(replica));
-    let intact_count = answers.filter(|state| state.has_data && !state.has_lost_data).count();
+    let answers = replicas.iter().filter_map(|replica| Some((replica, states.get(replica)?)));
+    // The newest replica may have replaced another one in a map that the shard has not applied. It can then lack a write
+    // that was acknowledged with its predecessor's disk.
+    let is_map_applied = answers.clone().any(|(_, state)| state.has_data && state.map_version == map.version);
+    let possible_successor = replicas.iter().max().filter(|_| !is_map_applied);
+    let is_intact = |&(replica, state): &(&NodeId, &ReplicaState)| {
+        state.has_data
+            && !state.has_lost_data
+            && (state.has_original_disk || Some(replica) != possible_successor)
+    };
+    let intact_count = answers.filter(is_intact).count();
     let silent: Vec<_> = replicas.iter().filter(|id| !states.contains_key(id)).map(|id| id.0).collect();
     if silent.is_empty() || intact_count > REPLICA_COUNT / 2 {
         return Ok(());

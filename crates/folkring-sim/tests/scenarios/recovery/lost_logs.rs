@@ -1,0 +1,319 @@
+//! `accept-surviving-disks` succeeds whenever the storage disks are intact, whatever the shards lack.
+
+use folkring_book::{
+    Effect, Good, MemberId, OfferTerms, Operation, Want,
+    limits::{MAX_QUANTITY, MAX_WANT_COUNT},
+};
+use folkring_protocol::{
+    Message, NodeId, Role,
+    admin::AdminCommand,
+    codec::encode_value,
+    gateway::ReadRequest,
+    stream::{FetchRequest, PublisherMessage},
+};
+use folkring_sim::{
+    Cluster, CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload,
+    create_machine_address,
+};
+
+use crate::fixture::{
+    Fixture, carries_candidates, carries_log, expect_commit, run_configured_scenario, run_scenario,
+};
+
+/// Empties the disks of all sequencers and the relays' buffers, and ends the faults of the network.
+fn lose_all_logs(fixture: &mut Fixture) {
+    let mut nodes = fixture.cluster.map.nodes.clone();
+    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_)));
+    fixture.cycle_power(nodes.into_keys());
+    for node_id in fixture.cluster.list_nodes(Role::Sequencer) {
+        fixture.cluster.get_damaged_disk(node_id).wipe_disk();
+    }
+    fixture.cluster.network.clear_faults();
+    fixture.run_for(2 * SECOND);
+}
+
+#[track_caller]
+fn recover_from_shards(fixture: &mut Fixture) {
+    fixture.execute_disk_acceptance().unwrap().unwrap();
+    fixture.cluster.clear_faults();
+    fixture.wait_until_healthy();
+}
+
+fn block_log(fixture: &mut Fixture, node_ids: Vec<NodeId>) {
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        carries_log(&envelope.message) && node_ids.contains(&envelope.to)
+    });
+}
+
+fn list_replicas(fixture: &Fixture) -> Vec<NodeId> {
+    fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas).collect()
+}
+
+fn build_large_post(member_id: MemberId) -> Operation {
+    let create_want = |index: usize| Want {
+        good: Good(index as u32 + 1),
+        limit_give: MAX_QUANTITY - index as u64,
+        limit_receive: MAX_QUANTITY - index as u64 - 1,
+    };
+    let wants = (0..MAX_WANT_COUNT).map(create_want).collect();
+    Operation::Post(OfferTerms { wants, ..Workload::create_terms(member_id, 1) })
+}
+
+/// Commits posts with more than 25 MiB of log on the shard of the second offer.
+fn post_large_offers(fixture: &mut Fixture) {
+    const MIN_WANT_BYTES: usize = 19;
+    let post_count = (25_usize << 20).div_ceil(MIN_WANT_BYTES * MAX_WANT_COUNT);
+    for group in vec![fixture.offers[1].member_id; post_count].chunks(100) {
+        let submit_post = |&member_id| {
+            let request = fixture.workload.create_request(build_large_post(member_id));
+            fixture.submit_write(&request, None)
+        };
+        for request_index in Vec::from_iter(group.iter().map(submit_post)) {
+            expect_commit(fixture.wait_for_result(request_index));
+        }
+    }
+}
+
+/// The first seed, with UUIDv7 ids so that a lagging shard need not validate them.
+fn create_fixture() -> Fixture {
+    let mut config = SimulationConfig::new(0, 3, 3);
+    let settings = &mut config.settings;
+    (settings.window_entries, settings.stream_window_bytes, settings.stream_buffer_bytes) =
+        (1 << 14, 1 << 27, 1 << 27);
+    let mut fixture = Fixture::new(config);
+    fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+    fixture.run_for(SECOND);
+    fixture
+}
+
+/// The posts are acknowledged while they are only unconfirmed entries of the machine logs.
+#[test]
+fn machine_logs_that_are_25_mib_ahead_of_their_replicas_are_recovered() {
+    let fixture = &mut create_fixture();
+    let (replicas, machine_logs) = (list_replicas(fixture), fixture.list_machine_logs());
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| match envelope.message {
+        Message::FromPublisher(PublisherMessage::Tail { .. }) => false,
+        ref message => {
+            carries_log(message) && (replicas.contains(&envelope.to) || machine_logs.contains(&envelope.to))
+        }
+    });
+    post_large_offers(fixture);
+    lose_all_logs(fixture);
+    recover_from_shards(fixture);
+    assert_eq!(fixture.cluster.log.dropped_revisions().len(), 0);
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn excerpt_and_first_snapshot_of_25_mib_are_sent_in_pages() {
+    let fixture = &mut create_fixture();
+    let shards = fixture.cluster.map.shards.clone();
+    fixture.stall_machine_logs();
+    // The excerpts also have what the one lagging replica of each other shard lacks.
+    block_log(
+        fixture,
+        [&shards[0].replicas[..], &shards[1].replicas[..1], &shards[2].replicas[..1]].concat(),
+    );
+    fixture.submit_proposal(None);
+    fixture.run_for(100 * MILLISECOND);
+    let revision = fixture.cluster.log.get_last_revision();
+    assert!(fixture.cluster.log.find_transaction(revision).unwrap().receipt.is_some());
+    post_large_offers(fixture);
+    lose_all_logs(fixture);
+    fixture.intercept_messages(MessageFate::Drop, |envelope| {
+        matches!(envelope.message, Message::Sequencer(_) | Message::Inspected { .. })
+            && encode_value(&envelope.message).len() > 4 << 20
+    });
+    fixture.execute_disk_acceptance().unwrap().unwrap();
+    assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
+    fixture.recover_and_verify();
+}
+
+/// Restarts the replicas of the other shards from checkpoints, after which they no longer know earlier positions.
+fn forget_positions(fixture: &mut Fixture) {
+    let lagging = fixture.get_replicas();
+    let replicas = Vec::from_iter(list_replicas(fixture).into_iter().filter(|id| !lagging.contains(id)));
+    let count_checkpoints = |fixture: &Fixture| {
+        Vec::from_iter(
+            replicas.iter().map(|&id| fixture.cluster.get_process_counter(id, "shard_checkpoints")),
+        )
+    };
+    // The first checkpoint may have begun earlier.
+    let initial_counts = count_checkpoints(fixture);
+    while count_checkpoints(fixture).iter().zip(&initial_counts).any(|(&count, initial)| count < initial + 2)
+    {
+        for member_id in [fixture.offers[1].member_id, fixture.offers[2].member_id] {
+            let Effect::Offer(offer) = fixture.commit_operation(build_large_post(member_id)) else {
+                unreachable!()
+            };
+            fixture.commit_operation(Operation::Cancel { member_id, offer_id: offer.offer_id });
+        }
+    }
+    fixture.cycle_power(replicas);
+}
+
+fn checkpoint_often(config: &mut SimulationConfig) {
+    (config.settings.shard_checkpoint_log_bytes, config.settings.revision_retention_ms) = (1, 500);
+}
+
+#[test]
+fn unconfirmed_write_is_kept_when_only_the_terms_of_other_shards_show_its_commit() {
+    for changes_leader in [false, true] {
+        run_configured_scenario(checkpoint_often, |fixture| {
+            fixture.run_for(SECOND);
+            let replicas = fixture.get_replicas();
+            block_log(fixture, replicas.into());
+            let expected = fixture.cancel_first_offer();
+            fixture.stall_machine_logs();
+            if changes_leader {
+                fixture.change_leader();
+            }
+            forget_positions(fixture);
+            lose_all_logs(fixture);
+            recover_from_shards(fixture);
+            assert_eq!(fixture.cancel_first_offer(), expected);
+        });
+    }
+}
+
+#[test]
+fn unconfirmed_write_is_dropped_when_only_the_terms_of_other_shards_show_its_replacement() {
+    run_configured_scenario(checkpoint_often, |fixture| {
+        let (replicas, leader) = (fixture.get_replicas(), fixture.list_sequencers()[0]);
+        fixture.run_for(SECOND);
+        // The machine logs sync a cancel that no follower receives.
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Sequencer(_))
+        });
+        let (operation, gateway) = (fixture.build_cancel(), fixture.gateways[0]);
+        let cancel = fixture.workload.create_request(operation);
+        fixture.submit_write(&cancel, Some(gateway));
+        fixture.run_for(50 * MILLISECOND);
+        fixture.stall_machine_logs();
+        fixture.cluster.crash_node(leader, CrashKind::PowerLoss);
+        let frontends = [fixture.cluster.list_nodes(Role::Proxy), fixture.gateways.clone()].concat();
+        fixture.cycle_power(frontends);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && replicas.contains(&envelope.to) || carries_candidates(envelope)
+        });
+        fixture.wait_until("a leader is elected", |simulation| simulation.cluster.find_leader().is_some());
+        block_log(fixture, replicas.into());
+        forget_positions(fixture);
+        fixture.cluster.restart_node(leader);
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn new_shard_that_is_far_behind_needs_no_loops() {
+    run_configured_scenario(
+        |config| {
+            (config.machine_count, config.topology.shard_count) = (9, Some(1));
+            config.topology.core_counts = vec![4; 9];
+            config.topology.plan.storage_group_count = Some(2);
+            checkpoint_often(config);
+            let settings = &mut config.settings;
+            (settings.shard_segment_bytes, settings.stream_buffer_bytes, settings.fetch_bytes) =
+                (500, 500, 500);
+        },
+        |fixture| {
+            let old_replicas = fixture.get_replicas();
+            for _ in 0..10 {
+                fixture.post_offers(10);
+                fixture.run_for(300 * MILLISECOND);
+            }
+            // The new replicas read the log from its start, and receive only its first entries.
+            fixture.intercept_messages(MessageFate::Drop, |envelope| {
+                matches!(
+                    envelope.message,
+                    Message::FetchLog { request: FetchRequest::AfterIndex { index: 1.., .. }, .. }
+                )
+            });
+            let addresses = (9..12).map(create_machine_address).collect();
+            let command = AdminCommand::AddMachines { addresses, core_counts: Vec::new() };
+            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+            fixture.wait_until("a shard is added", |simulation| simulation.cluster.map.shards.len() > 1);
+            fixture.run_for(3 * SECOND);
+            let get_revision = |node_id| fixture.cluster.get_status(node_id).unwrap().revision;
+            assert!(get_revision(fixture.cluster.map.shards[1].replicas[0]) < get_revision(old_replicas[0]));
+            lose_all_logs(fixture);
+            recover_from_shards(fixture);
+            fixture.assert_loop_cleared_once();
+        },
+    );
+}
+
+#[test]
+fn generation_that_reached_no_shard_keeps_its_revisions() {
+    run_scenario(|fixture| {
+        let mut start_revisions = Vec::new();
+        for _ in 0..3 {
+            lose_all_logs(fixture);
+            let replicas = list_replicas(fixture);
+            block_log(fixture, replicas);
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            fixture
+                .wait_until("a leader is elected", |simulation| simulation.cluster.find_leader().is_some());
+            start_revisions
+                .push(fixture.cluster.get_status(fixture.list_sequencers()[0]).unwrap().revision.0);
+        }
+        assert!(
+            start_revisions.is_sorted_by(|earlier, later| earlier + (1 << 32) <= *later),
+            "{start_revisions:?}"
+        );
+    });
+}
+
+#[test]
+fn successor_does_not_stand_in_for_a_silent_replica_before_its_shard_has_applied_the_map() {
+    run_configured_scenario(
+        |config| config.machine_count = 4,
+        |fixture| {
+            let (shard_id, [predecessor, lagging, silent]) = (
+                fixture.cluster.map.get_slot_owner(fixture.offers[0].offer_id.slot()),
+                fixture.get_replicas(),
+            );
+            let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(predecessor) };
+            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+            let find_successor = |cluster: &Cluster| cluster.map.list_nodes(Role::Shard(shard_id)).nth(3);
+            fixture
+                .wait_until("a successor joins", |simulation| find_successor(&simulation.cluster).is_some());
+            let successor = find_successor(&fixture.cluster).unwrap();
+            // The controller completes the replacement only when it has the successor's health report.
+            let is_new_report = move |envelope: &Envelope| {
+                envelope.from == successor && matches!(envelope.message, Message::Health { .. })
+            };
+            fixture.intercept_messages(MessageFate::Hold, is_new_report);
+            fixture.wait_until("the successor is current", |simulation| {
+                simulation.cluster.get_status(successor).is_some_and(|status| status.is_healthy)
+            });
+            fixture.run_for(SECOND);
+            fixture.post_offers(3);
+            fixture.run_for(600 * MILLISECOND);
+            fixture.stall_machine_logs();
+            let is_blocked = move |envelope: &Envelope| {
+                carries_log(&envelope.message) && [lagging, successor].contains(&envelope.to)
+            };
+            fixture.cluster.network.set_filter(move |envelope| match envelope {
+                _ if is_blocked(envelope) => MessageFate::Drop,
+                _ if is_new_report(envelope) => MessageFate::Hold,
+                _ => MessageFate::Deliver,
+            });
+            let expected = fixture.cancel_first_offer();
+            fixture.cluster.release_held_messages();
+            fixture.intercept_messages(MessageFate::Drop, is_blocked);
+            fixture.wait_until("the successor is a replica", |simulation| {
+                simulation.cluster.map.get_replicas(shard_id).contains(&successor)
+            });
+            fixture.cluster.crash_node(silent, CrashKind::PowerLoss);
+            lose_all_logs(fixture);
+            let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+            assert!(reason.contains(&format!("replica nodes [{silent}]")), "{reason}");
+            fixture.cluster.restart_node(silent);
+            recover_from_shards(fixture);
+            assert_eq!(fixture.cancel_first_offer(), expected);
+        },
+    );
+}
