@@ -135,3 +135,68 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |
 | [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
 | [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
+
+## Bugs of release 0.2.0
+
+Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it showed, its cause, the fix or the attempts, and its test.
+
+| Entry | Bug |
+|---|---|
+| [activity-after-retention](activity-after-retention.md) | `/v1/activity` failed after the fill retention |
+| [added-failure-domain](added-failure-domain.md) | Replicas did not move to an added failure domain |
+| [backup-during-slot-move](backup-during-slot-move.md) | A slot move ended a long backup |
+| [book-outage](book-outage.md) | A book that answered throughout an outage |
+| [cancel-all-after-result](cancel-all-after-result.md) | A cancel-all closed an offer after its result |
+| [concurrent-imports](concurrent-imports.md) | Concurrent imports |
+| [dry-run-shard](dry-run-shard.md) | A dry run needed an unrelated shard |
+| [epochs-of-separate-archives](epochs-of-separate-archives.md) | Restores from two archives can share revisions |
+| [expired-fills-in-listings](expired-fills-in-listings.md) | Listings showed parts of expired loops |
+| [expiry-with-one-fast-clock](expiry-with-one-fast-clock.md) | One fast clock slowed a mass expiry |
+| [finder-old-book](finder-old-book.md) | A loop finder that searched an old book |
+| [finder-reservations](finder-reservations.md) | Reservations lost with a new snapshot |
+| [follower-resume](follower-resume.md) | Listing the archive could outlast the cluster's log |
+| [full-shard-last-slots](full-shard-last-slots.md) | A full shard kept its last slots |
+| [gateway-discovery](gateway-discovery.md) | Gateways that closed before clients knew the others |
+| [hinted-handoff](hinted-handoff.md) | A shard that lags when the log is lost |
+| [idle-write-stream](idle-write-stream.md) | An idle write stream outlived its token |
+| [import-changed-references](import-changed-references.md) | References that a spreadsheet changes |
+| [import-empty-offer-id](import-empty-offer-id.md) | An alternative without its `offer_id` |
+| [import-line-endings](import-line-endings.md) | CR CR LF line endings |
+| [import-shared-references](import-shared-references.md) | Imports of offers that share a reference |
+| [import-updated-remainder](import-updated-remainder.md) | A corrected remainder was posted again |
+| [interrupted-restore](interrupted-restore.md) | A killed restore left a directory that could not be used |
+| [invented-offer-ids](invented-offer-ids.md) | An invented offer id read the whole archive |
+| [joining-proxy-memory](joining-proxy-memory.md) | A joining proxy took a gateway's memory |
+| [lost-final-objects](lost-final-objects.md) | A restore did not notice the loss of the last objects |
+| [missing-log-segments](missing-log-segments.md) | A replica that had lost its log segments ignored its new ones |
+| [old-backup-and-new-maps](old-backup-and-new-maps.md) | The backup of release 0.1.0 exited at a map change |
+| [oversized-log-entry](oversized-log-entry.md) | One batch of edits made a log entry too large to replicate |
+| [python-wrong-types](python-wrong-types.md) | Python values that changed their meaning in JSON |
+| [rebuild-space](rebuild-space.md) | A rebuild needed space for two copies |
+| [receipts-without-majority](receipts-without-majority.md) | `folkring receipts` waited without limit |
+| [recovery-new-shard](recovery-new-shard.md) | A new shard that blocked a recovery |
+| [recovery-newer-map](recovery-newer-map.md) | A saved map that no shard had applied |
+| [recovery-size-limits](recovery-size-limits.md) | Recoveries that were refused above 24 MiB |
+| [recovery-start-revision](recovery-start-revision.md) | Two recoveries with one first revision |
+| [recovery-term-starts](recovery-term-starts.md) | A machine log's write that no disk could classify |
+| [reference-log-projections](reference-log-projections.md) | Five seeds in which a version went backward |
+| [refused-restore-epoch](refused-restore-epoch.md) | A refused restore used up an epoch |
+| [restore-time-and-damage](restore-time-and-damage.md) | A damaged object stopped every restore by time |
+| [restore-time-at-the-end](restore-time-at-the-end.md) | A restore by time omitted acknowledged loops |
+| [restored-fill-horizon](restored-fill-horizon.md) | A restore brought back expired offers |
+| [resubscription-livelock](resubscription-livelock.md) | A slow log entry was resent forever |
+| [retry-burst-on-slow-shards](retry-burst-on-slow-shards.md) | Seeds in which a burst of retries gets no result in time |
+| [sequencers-that-start-with-fast-clocks](sequencers-that-start-with-fast-clocks.md) | Sequencers that start with fast clocks expire offers |
+| [simulated-bandwidth-limit](simulated-bandwidth-limit.md) | A bandwidth limit that outlasted its end |
+| [simultaneous-rebuilds](simultaneous-rebuilds.md) | Two damaged replicas quarantined themselves together |
+| [slot-evictions](slot-evictions.md) | A moved slot hid the destination's local history |
+| [stable-revision](stable-revision.md) | Showing and spending only what survives the loss of the log |
+| [stale-archive-failures](stale-archive-failures.md) | A failed load outlived the archive's outage |
+| [status-without-shard-majority](status-without-shard-majority.md) | The status missed an idle shard without a majority |
+| [token-expiry-by-a-slow-clock](token-expiry-by-a-slow-clock.md) | A slow clock kept expired tokens valid |
+| [unmounted-backup](unmounted-backup.md) | A backup's log written beneath a mount point |
+| [unmounted-history-archive](unmounted-history-archive.md) | History uploaded beneath a mount point |
+| [unread-responses](unread-responses.md) | Unread responses exhausted a gateway's memory |
+| [unreadable-sectors](unreadable-sectors.md) | An unreadable sector caused endless restarts |
+| [watch-json](watch-json.md) | Wrong fields in `watch --json` |
+| [write-stream-token](write-stream-token.md) | Writes kept a replaced token |

@@ -7,7 +7,8 @@ token was revoked.
 
 **Cause.** Requests and the results of write streams had limits, but unary responses had neither a limit nor a timeout.
 
-**Fix.** A response reserves its size whenever it may wait: between the steps of a lookup, for a thread that converts or encodes it, and for the socket. A
+**Fix.** A response reserves its size whenever it may wait: for a thread that converts or encodes it, and for the socket. The
+steps of a lookup reserve nothing yet. A
 reservation fails if the other responses exceed 128 MiB for the subject or 512 MiB for the gateway. Only the others count, so the largest valid response still succeeds.
 Members have a token each, so the second limit is needed. It spares subjects that hold under 128 KiB, or four tokens could stop all reads. A write is checked
 before it executes, because its result cannot be refused.
