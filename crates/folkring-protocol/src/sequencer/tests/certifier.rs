@@ -9,7 +9,7 @@ use super::candidates::{build_offer, build_request, encode_cancel, encode_candid
 use crate::ShardId;
 use crate::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
 use crate::certification::{
-    CandidateKind, Durability, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts,
+    CandidateKind, CandidateWriter, Durability, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts,
 };
 use crate::sequencer::certifier::{Certifier, Conditions, Output};
 
@@ -227,9 +227,19 @@ fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
 #[test]
 fn inherited_terms_do_not_multiply_the_size_of_a_batch() {
     let mut fixture = Fixture::new(1 << 19);
-    let small_edits = (2..3_000).flat_map(|id| encode_edit(id, 1, b"", false));
+    let mut small_edits = CandidateWriter::default();
+    for id in 2..3_000 {
+        let kind = CandidateKind::Edit {
+            identity: b"",
+            wants: b"",
+            replaces_identity: false,
+            replaces_wants: false,
+        };
+        let offer = build_offer(1, START, StateOperation::Edit(StateEdit::default()));
+        small_edits.append_candidate(build_request(id, 0, START), kind, [offer]);
+    }
     fixture.commit_candidate(&encode_edit(1, 1, &[0; 23_000], true));
-    fixture.commit_candidate(&Vec::from_iter(small_edits));
+    fixture.commit_candidate(&small_edits.take_bytes());
     assert!(fixture.transactions.as_bytes().len() + fixture.verdicts.len() < 1 << 20);
     assert_eq!(
         decode_verdicts(&fixture.verdicts).last(),
@@ -242,7 +252,17 @@ fn loop_waits_for_an_unstable_version_that_the_leader_cannot_copy() {
     let mut fixture = Fixture::new(1_024);
     fixture.stable_revision = START;
     fixture.commit_candidate(&encode_loop(1, [1, 2, 3], VersionCheck::SameTerms));
-    let second_loop = encode_loop(2, [1, 2, 3], VersionCheck::SameTerms);
+    let offers = [1, 2, 3].map(|version| {
+        let spend = StateOperation::Spend {
+            version: Revision(version),
+            version_check: VersionCheck::SameTerms,
+            quantity: 4,
+        };
+        build_offer(version, START, spend)
+    });
+    // The id is in another slot than the offers.
+    let second_loop =
+        encode_candidate(build_request(2, 1, START), CandidateKind::Loop { body: b"body" }, &offers);
     assert!(matches!(
         fixture.certify_candidate(&second_loop),
         Verdict::AwaitVersion { version: Revision(101), .. }
