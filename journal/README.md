@@ -197,6 +197,6 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [unmounted-backup](unmounted-backup.md) | A backup's log written beneath a mount point |
 | [unmounted-history-archive](unmounted-history-archive.md) | History uploaded beneath a mount point |
 | [unread-responses](unread-responses.md) | Unread responses exhausted a gateway's memory |
-| [unreadable-sectors](unreadable-sectors.md) | An unreadable sector caused endless restarts |
+| [unreadable-sectors](unreadable-sectors.md) | An unreadable sector causes endless restarts |
 | [watch-json](watch-json.md) | Wrong fields in `watch --json` |
 | [write-stream-token](write-stream-token.md) | Writes kept a replaced token |

@@ -2,8 +2,6 @@
 
 use std::io;
 
-use rustix::io::Errno;
-
 pub type Result<T> = std::result::Result<T, StorageError>;
 
 #[derive(Debug, thiserror::Error)]
@@ -25,17 +23,6 @@ pub enum StorageError {
 impl StorageError {
     pub fn new_corrupt(file_name: &str, offset: u64, reason: &'static str) -> Self {
         Self::Corrupt { file_name: file_name.to_owned(), offset, reason }
-    }
-
-    /// Synced data that the disk cannot return is lost, and a restart would only fail at the same read.
-    pub(crate) fn from_failed_read(file_name: &str, offset: u64, error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::UnexpectedEof {
-            Self::new_corrupt(file_name, offset, "the file is truncated")
-        } else if Errno::from_io_error(&error) == Some(Errno::IO) {
-            Self::new_corrupt(file_name, offset, "the disk cannot read it (EIO)")
-        } else {
-            error.into()
-        }
     }
 
     pub fn is_corruption(&self) -> bool {

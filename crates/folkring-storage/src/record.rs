@@ -73,7 +73,7 @@ impl RecordFile {
             return Err(StorageError::new_corrupt(name, 0, "the file header is truncated"));
         }
         let mut header = [0; FILE_HEADER_BYTES as usize];
-        file.read_at(0, &mut header).map_err(|error| StorageError::from_failed_read(name, 0, error))?;
+        file.read_at(0, &mut header)?;
         let mut fields = &header[magic.len()..];
         let (version, salt, checksum) = (fields.get_u32_le(), fields.get_u64_le(), fields.get_u64_le());
         if !header.starts_with(&magic) || checksum != xxh3_64(&header[..16]) {
@@ -198,8 +198,12 @@ impl RecordReader {
         data[..buffered_length].copy_from_slice(&self.buffer);
         let (offset, unread) = (self.offset + buffered_length as u64, &mut data[buffered_length..]);
         let read_at = if self.is_cached { File::read_at } else { File::read_uncached_at };
-        read_at(&*self.file.file, offset, unread)
-            .map_err(|error| StorageError::from_failed_read(&self.file.name, self.offset, error))?;
+        match read_at(&*self.file.file, offset, unread) {
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
+                return Err(self.report_corruption("the file is truncated"));
+            }
+            result => result?,
+        }
         self.buffer = data.into();
         self.read_ahead_bytes = (self.read_ahead_bytes * 2).min(MAXIMUM_READ_AHEAD_BYTES);
         Ok(())

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{FIRST_RECORD_OFFSET, LogPosition, MAGIC, Segment, parse_segment_name};
 use crate::{
-    FileSystem, Result, StorageError,
+    FileSystem, Result,
     record::{FILE_HEADER_BYTES, RECORD_ALIGNMENT, RecordFile, RecordReader, compute_record_length},
 };
 
@@ -52,9 +52,7 @@ fn read_link(file: &Arc<RecordFile>) -> Result<LogPosition> {
 /// Makes the valid records of the newest segment durable, and returns the offset of their end.
 fn recover_tail(file: &RecordFile, file_length: u64) -> Result<u64> {
     let mut contents = vec![0; file_length as usize];
-    file.file
-        .read_at(0, &mut contents)
-        .map_err(|error| StorageError::from_failed_read(&file.name, 0, error))?;
+    file.file.read_at(0, &mut contents)?;
     let verify_record_at = |offset: usize| file.verify_record(&contents[offset..], offset as u64);
     let mut end_offset = FILE_HEADER_BYTES as usize;
     let mut last_group_offset = end_offset;
