@@ -10,6 +10,9 @@ would lock every client out.
 **Fix.** The gateway uses the later of its clock and the last log time, but ignores a log time that has stood still between two entries for half a second. A log time
 advances only if a majority of the sequencers' clocks have reached it.
 
+The first version took a gateway's first log time for an advancing one. The tester of the fix (a model) showed that a starting gateway then refused valid tokens for a
+second. A log time now counts only after the gateway has seen it change.
+
 **Cost.** While a majority of the sequencers have accepted a time in the future, tokens expire early on every gateway, as offers do.
 
 **Tests.** `gateway_whose_clock_is_a_day_slow_refuses_an_expired_token`, `log_time_that_is_ahead_counts_only_while_it_advances`

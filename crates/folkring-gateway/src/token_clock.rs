@@ -17,15 +17,18 @@ const STANDSTILL_DURATION: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct TokenClock {
     minimum_time: AtomicU64,
-    /// The last log time, and when it first arrived.
-    last_change: Mutex<Option<(UnixMillis, Instant)>>,
+    /// The last log time, and when it replaced another one.
+    last_change: Mutex<Option<(UnixMillis, Option<Instant>)>>,
 }
 
 impl TokenClock {
     pub fn observe_log_time(&self, log_time: UnixMillis, now: Instant) {
         let mut last_change = self.last_change.lock();
-        last_change.take_if(|(previous_time, _)| *previous_time != log_time);
-        let is_advancing = now < last_change.get_or_insert((log_time, now)).1 + STANDSTILL_DURATION;
+        let (previous_time, changed_at) = last_change.get_or_insert((log_time, None));
+        if std::mem::replace(previous_time, log_time) != log_time {
+            *changed_at = Some(now);
+        }
+        let is_advancing = changed_at.is_some_and(|time| now < time + STANDSTILL_DURATION);
         self.minimum_time.store(if is_advancing { log_time } else { 0 }, Relaxed);
     }
 
@@ -43,8 +46,10 @@ mod tests {
         const FUTURE: UnixMillis = 1 << 50;
         let (clock, start) = (TokenClock::default(), Instant::now());
         for (elapsed_ms, log_time, is_expected) in [
-            (0, FUTURE, true),
-            (1, FUTURE, true),
+            (0, FUTURE - 1, false),
+            (1, FUTURE - 1, false),
+            (2, FUTURE, true),
+            (3, FUTURE, true),
             (1_000, FUTURE, false),
             (2_000, FUTURE + 1, true),
             (3_000, 1, false),
