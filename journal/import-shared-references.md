@@ -24,3 +24,7 @@ fits both a closed offer and an open one with other terms, is now an error inste
 **Tests** in `crates/folkring/tests/cluster/import.rs`: `export_of_cancelled_offers_with_one_reference_and_equal_remainders_posts_nothing`,
 `identical_rows_get_one_offer_each_whoever_posted_the_earlier_ones` and `row_edits_no_other_offer_than_the_one_that_its_offer_id_names`.
 The unit test of the pairing had expected the second shortcut for two identical rows and one offer, and now expects one of them to be paired.
+
+The tester of this fix (a model) raised the prices 1, 2 and 3 of three such offers by one. Two rows then had a sibling's terms, and the third edited the offer that was
+left over. Ids now decide if every row of a reference names an offer, and a row whose offer another row has taken is an error. The test is
+`row_corrects_the_offer_that_it_names_although_it_has_the_terms_of_a_sibling`.

@@ -240,14 +240,18 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
         let hash = pairing.offers[offer_index].1;
         hash == pairing.row_hashes[row_index] || Some(hash) == pairing.hash_total_terms(row_index)
     });
-    // An export of another cluster can have this cluster's ids by coincidence, so a row with an offer's terms precedes
-    // the row with its id.
+    // An export of another cluster can have some of this cluster's ids by coincidence. Unless all rows of a reference name
+    // an offer, a row with an offer's terms therefore precedes the row with its id.
+    let rows_without_offer = rows.iter().zip(&named_offers).filter(|(_, offer_index)| offer_index.is_none());
+    let foreign_keys: HashSet<_> = rows_without_offer.map(|(row, _)| get_key(row)).collect();
     let stated_terms: HashSet<_> = (pairing.list_unpaired_rows().into_iter())
         .map(|index| (rows[index].terms.member_id, pairing.row_hashes[index]))
         .collect();
     pairing.pair_by_id(&named_offers, |pairing, _, offer_index| {
         let (offer, hash) = pairing.offers[offer_index];
-        offer.status == OfferStatus::Open && !stated_terms.contains(&(offer.member_id, hash))
+        offer.status == OfferStatus::Open
+            && !(foreign_keys.contains(&get_offer_key(offer))
+                && stated_terms.contains(&(offer.member_id, hash)))
     });
     pairing.pair_by_terms(true);
     pairing
@@ -270,6 +274,8 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
             matches[index] = Match::Respelled(offer);
         } else if let Some((offers, indexes)) = groups.get_mut(&get_key(&rows[index])) {
             match named_offers[index].filter(|&offer_index| !pairing.is_paired[offer_index]) {
+                // Another row has the terms of the offer that this row names.
+                None if named_offers[index].is_some() => matches[index] = Match::Ambiguous(offers[0]),
                 None => indexes.push(index),
                 // The row names a closed offer, which only a later post can have replaced.
                 Some(closed_index)
@@ -323,5 +329,24 @@ mod tests {
         assert_eq!(match_rows(&[(7, 10), (8, 10)], 1), [Equal(&offers[0]), Absent]);
         assert_eq!(match_rows(&[(7, 11), (8, 12)], 1), [Ambiguous(&offers[0]); 2]);
         assert!(matches!(match_rows(&[(0, 11)], 2)[..], [Ambiguous(_)]));
+    }
+
+    #[test]
+    fn row_corrects_the_offer_that_it_names_although_it_has_the_terms_of_a_sibling() {
+        let build_offer = |(id, quantity)| Offer { offer_id: OfferId(id), quantity, ..Offer::default() };
+        let offers = [(1, 10), (2, 11), (3, 12)].map(build_offer);
+        let match_rows = |rows: [(u64, u64); 3]| {
+            let build_row = |row: (u64, u64)| Row {
+                number: 0,
+                offer_id: row.0,
+                filled_quantity: 0,
+                terms: extract_terms(&build_offer(row)),
+            };
+            match_offers(&rows.map(build_row), &offers)
+        };
+        let expected = offers.each_ref().map(Different);
+        assert_eq!(match_rows([(1, 11), (2, 12), (3, 13)]), expected);
+        assert_eq!(match_rows([(1, 11), (2, 12), (3, 10)]), expected);
+        assert_eq!(match_rows([(1, 10), (9, 12), (3, 13)])[2], Ambiguous(&offers[1]));
     }
 }
