@@ -41,6 +41,10 @@ Waiting remains for the two cases in which the leader cannot copy: just after an
 The first administrative wait counted its timeout from each command. The gateway repeats a command after 400 ms and forgets the earlier attempt, so no reply
 was ever in time. The timeout now counts from the commit of the map.
 
+The tester of the fix (a model) still lost an acknowledged revocation. The reply waited for the map in the replicas' logs, but after a restart the recovery read only
+the map that the machine saves in the background. Each replica now stores the map before it syncs that entry; the test is
+`replica_restarts_with_the_map_that_it_reported_although_its_machine_has_not_saved_it`.
+
 ## Cost
 
 The wire version is 5 and the storage format 4. Under load the feed, a read and a rejection by the leader can arrive a tick later. While no shard has a

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use folkring_storage::{File, FileSystem, Result, read_atomic_file, write_atomic_file};
 
 use super::replica::Generation;
+use crate::ClusterMap;
 use crate::codec::{decode_value, encode_value};
 
 const ACTIVE_GENERATION_NAME: &str = "active-generation";
+const MAP_NAME: &str = "cluster-map";
 
 /// The files whose names begin with `gNUMBER.`.
 #[derive(Debug)]
@@ -78,6 +80,22 @@ impl Directory {
 
     pub fn activate_generation(&self, generation: Generation) -> Result<()> {
         write_atomic_file(&self.0, ACTIVE_GENERATION_NAME, &encode_value(&generation.0))
+    }
+
+    /// A corrupt file counts as absent, because the machine and the other replicas have the map too.
+    pub fn read_map(&self) -> Result<Option<Arc<ClusterMap>>> {
+        match read_atomic_file(&self.0, MAP_NAME) {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => Ok(result?.map(|contents| decode_value(&contents))),
+        }
+    }
+
+    /// A full disk is no error, because the replica must keep applying cancels and the maps that move its slots away.
+    pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
+        match write_atomic_file(&self.0, MAP_NAME, &encode_value(map)) {
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result,
+        }
     }
 
     pub fn find_last_generation(&self) -> Result<Generation> {

@@ -125,6 +125,7 @@ impl Shard {
         let directory = Directory(config.file_system.clone());
         let (replica, quarantine_reason) = recovery::recover_replica(context, &directory, shard_id)?;
         context.add_to_counter("shard_replayed_entries", replica.state.history.insert_count());
+        directory.read_map()?.inspect(|map| context.update_map(map));
         let last_generation = directory.find_last_generation()?;
         let mut shard = Self {
             inspection: Inspection::open(&config.file_system, replica.state.position())?,
@@ -253,6 +254,13 @@ impl Shard {
         }
         if matches!(batch.control, Some(Control::CompareHashes)) {
             self.integrity.publish_hash(context, &self.replica);
+        }
+        // Nothing waits for the machine to save the map, and a recovery of the sequencers' log needs each map that was reported
+        // as durable. The lane runs this job before the sync of the slice.
+        if let Some(Control::Map(map)) = &batch.control {
+            let (directory, map) = (self.directory.clone(), map.clone());
+            self.replica
+                .run_job(context, DiskLane::Log, move || JobOutcome::Finished(directory.write_map(&map)));
         }
         self.replica.log_writer.append_batch(context, batch);
         Ok(transaction_count)

@@ -300,3 +300,15 @@ fn outvoted_replica_stays_quarantined_until_it_has_copied_a_peer() {
     cluster.assert_all_current();
     assert_eq!(cluster.count_events("shard_rebuilds"), 1);
 }
+
+#[test]
+fn replica_restarts_with_the_map_that_it_reported_although_its_machine_has_not_saved_it() {
+    let mut cluster = Cluster::with_history(1, create_settings());
+    let (replica, saved_map) = (cluster.get_first_replica(), cluster.map.clone());
+    cluster.commit_map(|_| {});
+    cluster.wait_until_durable();
+    cluster.cut_power(replica);
+    let expected = std::mem::replace(&mut cluster.map, saved_map);
+    cluster.start_replica(replica);
+    assert_eq!(cluster.processes[&replica].node.context.map().version, expected.version);
+}
