@@ -16,6 +16,7 @@ mod fixed_seeds;
 mod fixture;
 mod fuzzing;
 mod gray_faults;
+mod known_issues;
 mod log_distribution;
 mod log_time;
 mod machine_log;
