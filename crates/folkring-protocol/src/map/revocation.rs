@@ -235,6 +235,18 @@ mod tests {
         assert_eq!(map.revocations.tokens.len(), 1);
     }
 
+    /// Entries of subjects never expire, so a full table refuses every further subject permanently.
+    #[test]
+    #[should_panic(expected = "the limit of 50000 revoked subjects is reached")]
+    fn known_issue_subject_revocation_fails_after_50_000_subjects() {
+        let mut map = ClusterMap::default();
+        for index in 0..=50_000 {
+            assert_eq!(map.revoke_subject_by_version(index.to_string().into(), 0), Ok(()));
+            map.version += 1;
+        }
+        assert!(map.is_token_revoked(TokenIdentity { subject: "50000", ..TOKEN }));
+    }
+
     #[test]
     fn fast_clock_makes_no_revoked_token_valid_and_no_later_token_invalid() {
         let mut map = ClusterMap::default();

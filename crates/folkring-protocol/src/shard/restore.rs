@@ -235,3 +235,68 @@ fn flush_full_memtable(state: &mut ShardState, file_system: &dyn FileSystem) -> 
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::{MemberId, OfferId, OfferIdentity, OfferStatus, Want};
+    use folkring_storage::MemoryFileSystem;
+
+    use super::*;
+    use crate::batch::tests::build_batch;
+    use crate::batch::{Change, Detail, LoggedTerms, Transaction};
+    use crate::codec::encode_value;
+    use crate::topology::{TopologyOptions, plan_cluster};
+
+    /// `apply_batch` never collects garbage, so memory grows with the log and not with the open offers.
+    #[test]
+    #[should_panic(expected = "closed offers remain in memory")]
+    fn known_issue_restore_retains_every_closed_offer_in_memory() {
+        const OFFER_COUNT: u64 = 10_000;
+        let options = TopologyOptions { shard_count: Some(1), ..Default::default() };
+        let map = ClusterMap { epoch: 1, ..plan_cluster(vec![Default::default(); 3], &options).unwrap() };
+        let directory = Arc::new(MemoryFileSystem::new(0));
+        let mut restore = ClusterRestore::new(map.into(), &Settings::default(), vec![directory]).unwrap();
+        let member_id = MemberId(1);
+        let identity = encode_value(&OfferIdentity { member_id, ..Default::default() });
+        let wants =
+            encode_value(&vec![Want { good: folkring_book::Good(1), limit_give: 1, limit_receive: 1 }]);
+        let terms = LoggedTerms {
+            lot_size: 1,
+            minimum_fill: 0,
+            expires_at: None,
+            identity: &identity,
+            wants: &wants,
+        };
+        let offer_ids = Vec::from_iter(
+            (0..OFFER_COUNT).map(|index| OfferId::new(Revision(2 * index + 1), member_id.slot())),
+        );
+        // Each batch posts and cancels one offer, one second after the previous batch.
+        for (&offer_id, time_s) in offer_ids.iter().zip(1..) {
+            let revision = offer_id.post_revision();
+            let build_transaction = |revision, previous_version, status, detail| {
+                let change = Change {
+                    offer_id,
+                    previous_version,
+                    quantity: 1,
+                    filled_quantity: 0,
+                    fill_quantity: 0,
+                    status,
+                };
+                Transaction { revision, request: None, changes: [change][..].into(), detail }
+            };
+            let transactions = [
+                build_transaction(revision, Revision(0), OfferStatus::Open, Detail::Terms(terms)),
+                build_transaction(revision.next(), revision, OfferStatus::Cancelled, Detail::CloseOffers),
+            ];
+            let batch = CommittedBatch { log_time: time_s * 1_000, ..build_batch(&transactions, time_s) };
+            restore.apply_batch(&batch, Revision(0), revision.next()).unwrap();
+        }
+        assert_eq!(restore.compute_digest().offer_count, 0);
+        let offers = &restore.shards[0].0.offers;
+        let retained_count = offer_ids.iter().filter_map(|&offer_id| offers.get_offer(offer_id)).count();
+        assert!(
+            retained_count <= offer_ids.len() / 10,
+            "{retained_count} of {OFFER_COUNT} closed offers remain in memory"
+        );
+    }
+}
