@@ -45,6 +45,9 @@ The tester of the fix (a model) still lost an acknowledged revocation. The reply
 the map that the machine saves in the background. Each replica now stores the map before it syncs that entry; the test is
 `replica_restarts_with_the_map_that_it_reported_although_its_machine_has_not_saved_it`.
 
+That tester also found that no administrative command worked while a write was pending and no shard had a majority. The gateway confirmed the caller's token with a
+read of the revision, which now waited. It uses a read of only the revocation version instead, and so does the check of a joined retry.
+
 ## Cost
 
 The wire version is 5 and the storage format 4. Under load the feed, a read and a rejection by the leader can arrive a tick later. While no shard has a

@@ -64,7 +64,11 @@ impl Service {
 
     /// Checks the token against every revocation that has been acknowledged so far.
     pub async fn confirm_caller(&self, caller: &Caller) -> ApiResult<()> {
-        self.authenticator.authorize_result(caller, self.read_revision()).await.map(drop)
+        let read_revocations = async {
+            read_core!(let ReadResponse::Revision(_) = self, ReadRequest::Revocations);
+            Ok(())
+        };
+        self.authenticator.authorize_result(caller, read_revocations).await
     }
 
     pub async fn get_proposal(

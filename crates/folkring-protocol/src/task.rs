@@ -44,6 +44,8 @@ pub enum Task {
     LookUpResult(RequestKey),
     ReadRevision,
     Expire(Vec<OfferId>),
+    /// Like `ReadRevision`, but it needs no shard, because it returns the stable revision without waiting.
+    ReadRevocationVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

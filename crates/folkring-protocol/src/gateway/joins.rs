@@ -113,7 +113,7 @@ impl Joins {
         super::proxy_link::shrink_sparse_map(&mut self.retries);
     }
 
-    /// Returns the id of a check that the caller must start now, as a `Task::ReadRevision`.
+    /// Returns the id of a check that the caller must start now, as a `Task::ReadRevocationVersion`.
     pub(super) fn poll_check(&mut self, context: &mut Context) -> Option<u64> {
         (self.needs_check && self.check_pacer.try_acquire(context, context.get_tick_length())).then(|| {
             (self.needs_check, self.started_check_id) = (false, self.started_check_id + 1);

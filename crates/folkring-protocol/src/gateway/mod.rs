@@ -354,7 +354,11 @@ impl RoleMachine for Gateway {
         self.admit_queued_writes(context);
         self.proxy_link.queued_weight = self.admission.get_queued_weight();
         if let Some(check_id) = self.joins.poll_check(context) {
-            self.proxy_link.submit_task(context, Caller::JoinCheck { check_id }, &Task::ReadRevision);
+            self.proxy_link.submit_task(
+                context,
+                Caller::JoinCheck { check_id },
+                &Task::ReadRevocationVersion,
+            );
         }
         self.joins.release_results(context, &mut self.outputs);
         if self.proxy_link.send_due_batch(context) {

@@ -65,6 +65,7 @@ impl Reads {
             ReadRequest::Proposal { subject, proposal_id } => {
                 return Some((read_id, Task::LookUpResult(RequestKey::new(subject, None, proposal_id))));
             }
+            ReadRequest::Revocations => return Some((read_id, Task::ReadRevocationVersion)),
             ReadRequest::ClusterStatus => self.calls.start_call(context, read_id, CallRequest::Status),
             ReadRequest::Admin(command) => {
                 self.calls.start_call(context, read_id, CallRequest::Admin(command.clone()))
@@ -88,6 +89,9 @@ impl Reads {
             {
                 context.count_event("gateway_reads_deferred_for_revocations");
                 return drop(self.deferred_responses.insert(read_id, response));
+            }
+            (Response::Revision { commit_revision, .. }, ReadRequest::Revocations) => {
+                Ok(ReadResponse::Revision(commit_revision))
             }
             (Response::Revision { commit_revision, durable_revision, .. }, request) => {
                 self.commit_revision = self.commit_revision.max(commit_revision);

@@ -12,6 +12,8 @@ use crate::status::ClusterStatus;
 #[derive(Clone, Debug, PartialEq)]
 pub enum ReadRequest {
     Revision,
+    /// Completes when the gateway's map has every acknowledged revocation. It gives a `Revision` that may be old.
+    Revocations,
     Offers {
         offer_ids: Vec<OfferId>,
         revision: Option<Revision>,

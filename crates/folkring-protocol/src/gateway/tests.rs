@@ -184,7 +184,7 @@ fn retry_joins_only_an_equal_write_that_is_no_dry_run() {
         gateway.submit_write(context, ticket, write.clone());
     }
     let tasks = poll_submits(gateway, context, 0).into_iter().map(|(_, (_, task))| task);
-    assert!(tasks.eq(distinct_writes.into_iter().map(Task::Write).chain([Task::ReadRevision])));
+    assert!(tasks.eq(distinct_writes.into_iter().map(Task::Write).chain([Task::ReadRevocationVersion])));
 }
 
 #[test]

@@ -179,7 +179,9 @@ impl CandidateEncoder {
                 });
                 return self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
-            Task::LookUpResult(_) | Task::ReadRevision => unreachable!("a read has no candidate"),
+            Task::LookUpResult(_) | Task::ReadRevision | Task::ReadRevocationVersion => {
+                unreachable!("a read has no candidate")
+            }
         };
         let id = id.map(|(id, validated_at)| match request.names_validated_versions(&write.operation) {
             true => (id.omit_implied_hashes(&write.operation), validated_at),

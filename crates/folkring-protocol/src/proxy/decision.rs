@@ -70,7 +70,9 @@ pub(super) fn decide_next_step(request: &RequestState, commit_revision: Revision
             _ => Decision::Respond(Response::ResultNotFound),
         },
         Task::Expire(_) => Decision::Certify,
-        Task::ReadRevision => unreachable!("Task::ReadRevision is never validated"),
+        Task::ReadRevision | Task::ReadRevocationVersion => {
+            unreachable!("a read of a revision is never validated")
+        }
     }
 }
 

@@ -130,7 +130,7 @@ impl Task {
                 Operation::Propose(proposal) => proposal.dry_run,
                 _ => false,
             },
-            Self::LookUpResult(_) | Self::ReadRevision => true,
+            Self::LookUpResult(_) | Self::ReadRevision | Self::ReadRevocationVersion => true,
             Self::Expire(_) => false,
         }
     }
@@ -162,7 +162,7 @@ impl Task {
             Self::Write(write) => write,
             Self::LookUpResult(key) => return visit(Check::Id(*key)),
             Self::Expire(offer_ids) => return offer_ids.iter().copied().map(Check::Offer).for_each(visit),
-            Self::ReadRevision => return,
+            Self::ReadRevision | Self::ReadRevocationVersion => return,
         };
         visit(match &write.request.operation {
             // A dry run has no id to check. Its first leg fills index 0, so that it needs no further shard.

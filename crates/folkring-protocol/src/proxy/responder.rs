@@ -23,7 +23,7 @@ pub(super) struct Responder {
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
     /// One slot of each shard that owns any in that map.
     representative_slots: Vec<Slot>,
-    stable_revision: Revision,
+    pub(super) stable_revision: Revision,
     held: Vec<(Request, Response)>,
     /// Requests that are validated again when this version of this offer is stable.
     deferred: Vec<(Request, OfferId, Revision)>,
@@ -112,7 +112,9 @@ impl Responder {
         let id_slot = match task {
             Task::Write(write) => write.digest.key.slot,
             Task::LookUpResult(key) => key.slot,
-            Task::ReadRevision | Task::Expire(_) => unreachable!("only a request with an id has a commit"),
+            Task::ReadRevision | Task::ReadRevocationVersion | Task::Expire(_) => {
+                unreachable!("only a request with an id has a commit")
+            }
         };
         // A trader's offers are in the slot of the request id.
         let fills = if let Effect::Receipt(receipt) = &commit.effect { &receipt.fills[..] } else { &[] };

@@ -60,7 +60,12 @@ impl Proxy {
         }
         let revocation_version = batch.map.get_revocation_version();
         for mut request in batch.readers {
-            if request.task == Task::ReadRevision {
+            if matches!(request.task, Task::ReadRevision | Task::ReadRevocationVersion) {
+                let commit_revision = if request.task == Task::ReadRevision {
+                    commit_revision
+                } else {
+                    self.responder.stable_revision
+                };
                 self.responder.respond(
                     context,
                     request,

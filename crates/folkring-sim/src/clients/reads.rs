@@ -113,7 +113,7 @@ fn convert_read(read: &PendingRead, response: &ReadResponse, now: Microseconds) 
             event.snapshot = Some(event::SnapshotPage { snapshot_id: read.read_id, is_last: true });
             (*requested, revision, &offers[..])
         }
-        (_, ReadResponse::Revision(revision)) => (None, revision, &[][..]),
+        (ReadRequest::Revision, ReadResponse::Revision(revision)) => (None, revision, &[][..]),
         _ => return None,
     };
     assert!(

@@ -198,8 +198,18 @@ fn machines_can_be_changed_while_no_shard_has_a_majority() {
     run_configured_scenario(
         |config| config.machine_count = 4,
         |fixture| {
+            // The proxies' caches can then validate the fill.
+            fixture.run_for(SECOND);
+            fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
             let replicas = Vec::from_iter(fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas));
             replicas.iter().for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::Kill));
+            let operation = fixture.build_fill(1);
+            let fill = fixture.workload.create_request(operation);
+            fixture.stall_machine_logs();
+            fixture.submit_write(&fill, None);
+            fixture.run_for(100 * MILLISECOND);
+            // The front end confirms the caller's token first.
+            fixture.execute_read(ReadRequest::Revocations, None).unwrap();
             let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(replicas[0]) };
             fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
         },
