@@ -48,6 +48,9 @@ the map that the machine saves in the background. Each replica now stores the ma
 That tester also found that no administrative command worked while a write was pending and no shard had a majority. The gateway confirmed the caller's token with a
 read of the revision, which now waited. It uses a read of only the revocation version instead, and so does the check of a joined retry.
 
+It found one more refusal. A slot that moves is on two shards, so a write to it could survive on the destination without its predecessor from before the move. Such a
+predecessor is now copied too.
+
 ## Cost
 
 The wire version is 5 and the storage format 4. Under load the feed, a read and a rejection by the leader can arrive a tick later. While no shard has a

@@ -3,7 +3,7 @@
 
 use folkring_book::{Effect, Offer, Operation, Proposal, Revision, VersionCheck, WriteResult};
 use folkring_protocol::{
-    Message, NodeId, Role,
+    Message, NodeId, Role, ShardId,
     admin::AdminCommand,
     gateway::{ReadRequest, ReadResponse},
     map::TokenIdentity,
@@ -249,6 +249,35 @@ fn chain_of_writes_below_a_surviving_loop_survives_the_loss_of_all_logs() {
         assert_eq!(filled.filled_quantity, 21);
         lose_all_logs_and_recover(fixture);
         assert_eq!(read_first_offer(fixture).filled_quantity, 23);
+    });
+}
+
+/// The first fill reaches no shard, and the second only the destination of the move.
+#[test]
+fn fills_before_and_after_the_start_of_a_slot_move_survive_the_loss_of_all_logs() {
+    run_scenario(|fixture| {
+        fixture.run_for(SECOND);
+        let (replicas, slot, gateway) =
+            (fixture.get_replicas(), fixture.offers[0].offer_id.slot(), fixture.gateways[0]);
+        let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            carries_log(&envelope.message) && replicas.contains(&envelope.to)
+                || matches!(envelope.message, Message::Hint(_) | Message::Shard(_))
+        });
+        fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+        let submit_fill = |fixture: &mut Fixture| {
+            let operation = fixture.build_fill(1);
+            let fill = fixture.workload.create_request(operation);
+            fixture.submit_write(&fill, Some(gateway));
+            fixture.run_for(400 * MILLISECOND);
+        };
+        submit_fill(fixture);
+        let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+        fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+        submit_fill(fixture);
+        lose_all_logs_and_recover(fixture);
+        assert_eq!(read_first_offer(fixture).filled_quantity, 2);
     });
 }
 

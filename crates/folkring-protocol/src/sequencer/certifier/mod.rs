@@ -69,6 +69,8 @@ pub struct Certifier {
     /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
     pub can_copy_dependencies: bool,
     pub unstable_versions: Vec<Revision>,
+    /// The destination of a slot move stores the slot's transactions only after this revision, so it may lack such a version.
+    pub move_start_revision: Revision,
     /// The size of the newer terms that the current batch has inherited from edits.
     merged_terms_bytes: usize,
     revision: Revision,
@@ -98,6 +100,7 @@ impl Certifier {
             is_rewind_required: false.into(),
             can_copy_dependencies: false,
             unstable_versions: Vec::new(),
+            move_start_revision: Revision(0),
             merged_terms_bytes: 0,
             slot_loads: vec![0; SLOT_COUNT],
         }
@@ -353,7 +356,7 @@ impl Certifier {
             }
             _ => Ok(()),
         })?;
-        let first_slot = slots.clone().next();
+        let (first_slot, move_start_revision) = (slots.clone().next(), self.move_start_revision);
         let has_several_slots = slots.clone().any(|slot| Some(slot) != first_slot);
         let rejected_version = match detail {
             Detail::Rejection(rejection) => {
@@ -364,7 +367,9 @@ impl Certifier {
         let dependencies = (changed_offers.clone())
             .map(|offer| (offer.candidate.offer_id, offer.previous_version))
             .chain(rejected_version)
-            .filter(|(offer_id, _)| has_several_slots || Some(offer_id.slot()) != first_slot);
+            .filter(|&(offer_id, version)| {
+                has_several_slots || Some(offer_id.slot()) != first_slot || version <= move_start_revision
+            });
         for (offer_id, version) in dependencies {
             if !conditions.durability.is_stable(conditions.slot_owners[offer_id.slot().index()], version) {
                 if !self.can_copy_dependencies {

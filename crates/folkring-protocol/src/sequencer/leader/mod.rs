@@ -71,6 +71,9 @@ impl Leader {
             }
         }
         certifier.start_at(state.position.revision);
+        if !state.map.slot_moves.is_empty() {
+            certifier.move_start_revision = state.position.revision;
+        }
         certifier.time_rewinds = state.map.extension.time_rewinds.clone();
         let mut durability = DurabilityTracker::default();
         durability.update_map(context, state);
@@ -260,6 +263,9 @@ impl Leader {
         );
         if let Some(Control::Map(map)) = &header.control {
             assert_eq!(map.version, state.map.version + 1, "a proposed map must follow the committed map");
+            if !map.slot_moves.is_empty() {
+                self.certifier.move_start_revision = header.revision;
+            }
         }
         let transactions = self.transactions.take_bytes();
         let (index, versions) =
