@@ -164,7 +164,7 @@ impl WriteQueue<'_> {
                 },
                 Match::Different(offer) => {
                     let terms = resolve_terms(&row, offer);
-                    let request_id = request_ids.allocate_id(compute_terms_key(&row.terms));
+                    let request_id = request_ids.allocate_edit_id(compute_terms_key(&terms));
                     self.submit_edit(
                         &request_id,
                         PendingEdit::new(row.number, &request_id, offer, terms).into(),

@@ -254,8 +254,10 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
                 && stated_terms.contains(&(offer.member_id, hash)))
     });
     pairing.pair_by_terms(true);
-    pairing
-        .pair_by_id(&named_offers, |pairing, _, index| pairing.offers[index].0.status == OfferStatus::Open);
+    // A row with fills states the remainder of the offer that it names, and a closed offer has none.
+    pairing.pair_by_id(&named_offers, |pairing, row_index, index| {
+        pairing.offers[index].0.status == OfferStatus::Open || rows[row_index].filled_quantity > 0
+    });
     let remaining_rows = pairing.list_unpaired_rows();
     pairing.pair_by_terms(false);
     let mut matches: Vec<_> = (0..rows.len()).map(|index| pairing.get_match(index)).collect();

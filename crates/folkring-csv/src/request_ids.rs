@@ -44,6 +44,13 @@ impl RequestIds {
         format!("csv-{hash:020x}{suffix}").as_str().into()
     }
 
+    /// An edit uses up the id under which its row would be posted, which follows those of the paired offers.
+    pub fn allocate_edit_id(&mut self, key: TermsKey) -> RequestId {
+        let IdSequence { used_count, skipped_count, paired_offer_ids } = self.0.entry(key).or_default();
+        *used_count += paired_offer_ids.len() - std::mem::replace(skipped_count, paired_offer_ids.len());
+        self.allocate_id(key)
+    }
+
     /// Returns the next id if a post's id belongs to a paired offer. `offer_id` is `None` after `ID_CONFLICT`, which names
     /// no offer. Each paired offer accounts for at most one id.
     pub fn replace_id(&mut self, key: TermsKey, offer_id: Option<OfferId>) -> Option<RequestId> {

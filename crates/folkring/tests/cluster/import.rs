@@ -244,6 +244,20 @@ fn corrected_remainder_is_not_posted_after_its_offer_has_closed_with_other_terms
     assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
 }
 
+#[test]
+fn correction_of_a_remainder_uses_the_request_id_of_the_total() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_box(&api, 100);
+    let total_text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
+    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
+    let remainder_text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
+    assert_eq!(update_from_text(&cluster, &remainder_text).unwrap()["updated_count"], 1);
+    api.change_offer(&offer, "edit", json!({ "lot_size": 2 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    assert_eq!(update_from_text(&cluster, &total_text).unwrap()["added_count"], 0);
+}
+
 /// Both imports compare the file with the cluster before either writes. Returns the number of open offers.
 async fn import_concurrently(subjects: [&str; 2]) -> usize {
     let cluster = start_cluster();
