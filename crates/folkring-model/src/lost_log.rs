@@ -266,7 +266,11 @@ impl Model for LostLogModel {
                 require(last.is_log_lost && last.recovery.is_none())?;
                 state.shards[shard][index].surveyed_index = Some(last.shards[shard][index].index);
             }
-            Action::Recover => state.recovery = last.recovery.or(self.plan_recovery(last)),
+            Action::Recover => {
+                state.recovery = Some(last.recovery.or(self.plan_recovery(last))?);
+                // Nothing reads the hints afterwards, so the states that differ only in them are one.
+                state.shards[0].iter_mut().for_each(|replica| replica.hinted_index = 0);
+            }
             Action::JoinGeneration(shard, index) => {
                 state.shards[shard][index] = self.join_generation(last, shard, last.shards[shard][index])?;
             }
