@@ -255,7 +255,9 @@ fn chain_of_writes_below_a_surviving_loop_survives_the_loss_of_all_logs() {
 /// The first fill reaches no shard, and the second only the destination of the move.
 #[test]
 fn fills_before_and_after_the_start_of_a_slot_move_survive_the_loss_of_all_logs() {
-    run_scenario(|fixture| {
+    // A move ends only after the retention.
+    let configure = |config: &mut SimulationConfig| config.settings.revision_retention_ms = 10_000;
+    run_configured_scenario(configure, |fixture| {
         fixture.run_for(SECOND);
         let (replicas, slot, gateway) =
             (fixture.get_replicas(), fixture.offers[0].offer_id.slot(), fixture.gateways[0]);
