@@ -57,6 +57,25 @@ The wire version is 5 and the storage format 4. Under load the feed, a read and 
 majority and a write is pending, reads and the feed wait, although one replica could answer. A revocation is then not acknowledged, and another administrative
 command takes 2 s. A loop on an offer that changed in the last few milliseconds makes every replica store a copy of that change.
 
+`folkring bench benchmarks/workloads/folkring.toml` ran at scale 1 for 30 s, on six loopback machines with two storage groups and one 32-core host. Commit `4081e11` and
+commit `8ec593c`, which has this fix, alternated three times. The table has the median and the range, in ms. No run had a violation or an unverified event.
+
+| Figure | `4081e11` | `8ec593c` |
+|---|---|---|
+| Cleared loop, p50 | 5.57 (5.15 to 5.92) | 5.06 (4.67 to 5.57) |
+| Cleared loop, p99 | 8.58 (7.97 to 12.22) | 7.78 (7.36 to 8.96) |
+| Rejection, p99 | 6.27 (5.76 to 7.65) | 5.66 (5.18 to 6.43) |
+| Feed lag, p50 | 9.92 (9.66 to 10.56) | 9.66 (8.77 to 10.18) |
+| Feed lag, p99 | 14.72 (14.34 to 17.79) | 14.66 (13.82 to 15.62) |
+
+The host became quieter during the runs and the old commit ran first, so the lower medians are no gain. The feed's p99 minus that of the loops rose by about 0.5 ms. The
+latency of reads, the peak throughput, and real networks were not measured.
+
+Two scenarios failed by a small margin once the schedule changed. After an election on 650 machines, 2.1% of the candidates were validated twice, against a limit of 2%.
+Proxies now validate their open batch again when a term starts. In `credits_delay_few_writes_when_the_planned_load_starts_on_machines_that_stall`, 1,221 writes waited,
+against a limit of 1,000. Over five seeds that count was 69 to 323 before the fix and 20 to 1,221 after it. The test passes again only because a later fix changed the
+schedule once more. The cause of that variation is unknown.
+
 ## Tests
 
 The model `lost_log` has the guards `CopyDependencies` and `ShowStableTransactions`, and no longer has a refusal. The scenarios are in `stable_revision.rs`,

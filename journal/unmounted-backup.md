@@ -11,3 +11,6 @@ started before the mount. A random id in `archive.json` would not have protected
 **Cost.** Two small reads for each object, and one for each interval. A command that starts in an empty location still begins an archive there.
 
 **Tests.** `follower_writes_no_log_while_its_file_system_is_unmounted` and `writes_nothing_while_its_directory_is_missing_empty_or_another_archive`.
+
+**Still open.** The tester of this fix (a model) started a follower once before the mount. In a later unmount, another follower switched to the archive that the first had
+left beneath the mount point, because `reopen_location` accepts any archive of the cluster. A follower should leave only an archive that it has created itself.

@@ -264,6 +264,7 @@ mod tests {
         let mut follower = LogFollower::new(&create_context(&map));
         for expected_mib in [24, 64] {
             let mut context = create_context(&map);
+            assert_eq!(compute_budget_bytes(&context), expected_mib << 20);
             follower.poll(&mut context, &ReplicaSelector::default());
             if follower.cache.is_none() {
                 follower.start_cache(&context, Position::default());
