@@ -48,13 +48,15 @@ fn get_offer_key(offer: &Offer) -> (MemberId, &str) {
     (offer.member_id, &offer.client_reference)
 }
 
+fn has_exported_quantity(row: &Row, offer: &Offer) -> bool {
+    offer.quantity == row.terms.quantity + row.filled_quantity && offer.filled_quantity >= row.filled_quantity
+}
+
 /// The terms with which `row` would replace those of `offer`. An export states remainders, whereas an offer has its
 /// lifetime total, so the fills are added again if `offer` is the one that was exported.
 pub(crate) fn resolve_terms(row: &Row, offer: &Offer) -> OfferTerms {
-    let is_exported = offer.quantity == row.terms.quantity + row.filled_quantity
-        && offer.filled_quantity >= row.filled_quantity;
     OfferTerms {
-        quantity: if is_exported { offer.quantity } else { row.terms.quantity },
+        quantity: if has_exported_quantity(row, offer) { offer.quantity } else { row.terms.quantity },
         ..row.terms.clone()
     }
 }
@@ -158,6 +160,26 @@ impl<'a, 'r> Pairing<'a, 'r> {
         }
     }
 
+    /// A row with fills states what remained of an offer. Nothing remains once that has closed, whatever its last terms were.
+    fn pair_closed_remainders(&mut self) {
+        let mut candidates: HashMap<_, Vec<_>> = HashMap::new();
+        for index in self.list_unpaired_offers(false) {
+            let offer = self.offers[index].0;
+            candidates.entry((get_offer_key(offer), offer.quantity)).or_default().push(index);
+        }
+        let rows = self.rows;
+        for row_index in
+            self.list_unpaired_rows().into_iter().filter(|&index| rows[index].filled_quantity > 0)
+        {
+            let row = &rows[row_index];
+            let indexes = candidates.get_mut(&(get_key(row), row.terms.quantity + row.filled_quantity));
+            let is_exported = |index: &mut usize| has_exported_quantity(row, self.offers[*index].0);
+            if let Some(index) = indexes.and_then(|indexes| indexes.extract_if(.., is_exported).next()) {
+                self.pair_row(row_index, index);
+            }
+        }
+    }
+
     fn get_match(&self, row_index: usize) -> Match<'a> {
         let Some((offer, hash)) = self.offer_indexes[row_index].map(|index| self.offers[index]) else {
             return Match::Absent;
@@ -254,12 +276,11 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
                 && stated_terms.contains(&(offer.member_id, hash)))
     });
     pairing.pair_by_terms(true);
-    // A row with fills states the remainder of the offer that it names, and a closed offer has none.
-    pairing.pair_by_id(&named_offers, |pairing, row_index, index| {
-        pairing.offers[index].0.status == OfferStatus::Open || rows[row_index].filled_quantity > 0
-    });
+    pairing
+        .pair_by_id(&named_offers, |pairing, _, index| pairing.offers[index].0.status == OfferStatus::Open);
     let remaining_rows = pairing.list_unpaired_rows();
     pairing.pair_by_terms(false);
+    pairing.pair_closed_remainders();
     let mut matches: Vec<_> = (0..rows.len()).map(|index| pairing.get_match(index)).collect();
 
     // Each remaining row may correct an open offer that no row has taken.
