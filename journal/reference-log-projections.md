@@ -23,3 +23,7 @@ to commit `4081e11`, all five seeds pass, and the trace of 90007232 is the same 
 feed did show a write that the recovery dropped, which is a separate matter.
 
 The scenario `reference_log_has_a_dropped_entry_that_only_zone_relays_received` reported "revision 3 after 3" without the fix.
+
+A later run of 150 seeds with lost logs showed the same symptom in seeds 91000084 and 91000141. The reference log ended a generation at its last observed position, although
+it had observed later transactions, and so gave several of them one revision. It now ends after the last of either, and both seeds pass every check. The test is
+`reference_log_keeps_the_last_transactions_of_a_recovered_log`.

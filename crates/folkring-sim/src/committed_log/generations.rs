@@ -52,7 +52,10 @@ impl CommittedLog {
         // A generation between the two has reached no shard.
         let end_index = LogGeneration(self.generations.current.0 + 1).first_index();
         let revisions = self.positions.range(..end_index).map(|(_, position)| position.revision);
-        let last_revision = revisions.max().unwrap_or_default();
+        // The last transactions may have been seen only in slices that the recovery has given new indexes.
+        let observed_revision =
+            self.pending.range(..start_revision).next_back().map(|(&revision, _)| revision);
+        let last_revision = revisions.chain(observed_revision).fold(self.last_revision, Ord::max);
         for revision in (self.last_revision.0 + 1..=last_revision.0).map(Revision) {
             let changes = self.projected_changes.remove(&revision).unwrap_or_default();
             let unsent = LoggedTransaction { revision, changes, ..Default::default() };

@@ -1,6 +1,6 @@
 //! Random runs with fixed seeds.
 
-use folkring_sim::{RunOptions, run_seed, run_seeds};
+use folkring_sim::{FaultKind, RunOptions, run_seed, run_seeds};
 
 const RECOVERY_BRANCHES: &[&str] = &[
     "controller_map_changes",
@@ -46,5 +46,15 @@ fn a_seed_replays_exactly() {
             run_seed(seed, &RunOptions::default()),
             "seed {seed}"
         );
+    }
+}
+
+/// In both, the reference log has transactions beyond the last position that it has seen with an index of the lost log.
+#[test]
+fn reference_log_keeps_the_last_transactions_of_a_recovered_log() {
+    let included_faults = vec![FaultKind::LostLog, FaultKind::SlotMove, FaultKind::Crash];
+    let options = RunOptions { included_faults, ..RunOptions::default() };
+    for seed in [91_000_084, 91_000_141] {
+        assert!(run_seed(seed, &options)["sequencer_log_generations_started"] > 0);
     }
 }
