@@ -1,5 +1,6 @@
 //! Restarting a cluster without an outage, which loads a new binary, bundle or settings.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -51,30 +52,35 @@ pub fn restart_machines(
         .iter()
         .try_for_each(|&machine_id| directory.get_machine(machine_id).check_membership(&map))?;
     for &machine_id in map.machines.keys().filter(|id| machine_ids.is_empty() || machine_ids.contains(id)) {
-        let operator = directory.open_operator()?.with_long_timeout();
-        let node_ids: Vec<_> = directory
-            .get_machine(machine_id)
-            .list_nodes(operator.map())
-            .map(|(node_id, _)| node_id)
-            .collect();
-        let Some(&recipient) = node_ids.first() else { continue };
-        let Some(previous) = operator.fetch_reports([recipient])?.remove(&recipient) else {
-            bail!("node {recipient} on machine {machine_id} does not answer");
-        };
-        operator.request_restart(recipient)?;
-        // The leader's view could still show the old processes as healthy, so the nodes are asked directly.
-        wait_until(timeout, || {
-            let reports = operator.fetch_reports(node_ids.iter().copied())?;
-            let is_restarted = reports
-                .get(&recipient)
-                .is_some_and(|report| report.incarnation != previous.incarnation)
-                && reports.values().filter(|report| report.status.role.is_healthy).count() == node_ids.len();
-            Ok((!is_restarted).then(|| format!("machine {machine_id} has not recovered from its restart")))
-        })?;
+        restart_machine(directory, machine_id, timeout)?;
         wait_for_cluster()?;
         report_restart(machine_id);
     }
     Ok(())
+}
+
+/// The controller can add and remove nodes meanwhile, so each poll takes them from the current map. The leader's view
+/// could still show the old processes as healthy, so the nodes are asked directly.
+fn restart_machine(directory: &ClusterDirectory, machine_id: MachineId, timeout: Duration) -> Result<()> {
+    let mut old_incarnations = BTreeSet::new();
+    wait_until(timeout, || {
+        let mut operator = directory.open_operator()?;
+        operator.refresh_map()?;
+        let operator = operator.with_long_timeout();
+        let nodes = Vec::from_iter(directory.get_machine(machine_id).list_nodes(operator.map()));
+        let reports = operator.fetch_reports(nodes.iter().map(|&(node_id, _)| node_id))?;
+        if old_incarnations.is_empty() {
+            old_incarnations.extend(reports.values().map(|report| report.incarnation));
+        }
+        let old_node = reports.iter().find(|(_, report)| old_incarnations.contains(&report.incarnation));
+        if let Some((&node_id, _)) = old_node {
+            operator.request_restart(node_id)?;
+            return Ok(Some(format!("machine {machine_id} has not restarted")));
+        }
+        let healthy_count = reports.values().filter(|report| report.status.role.is_healthy).count();
+        Ok((healthy_count < nodes.len())
+            .then(|| format!("machine {machine_id} has not recovered from its restart")))
+    })
 }
 
 /// Polls until `find_problem` finds none.
