@@ -98,6 +98,10 @@ impl Operator {
         Self { reply_timeout: LONG_REPLY_TIMEOUT, ..self }
     }
 
+    pub fn with_credentials(self, credentials: MachineCredentials) -> Self {
+        Self { credentials: Some(credentials), ..self }
+    }
+
     pub fn map(&self) -> &Arc<ClusterMap> {
         &self.map
     }
