@@ -69,10 +69,9 @@ fn add_processes(status: &mut MachineStatus, machine: &Machine) {
     for node in &mut status.nodes {
         let ProcessState { pid, failure_count, last_error } =
             processes.remove(&NodeId(node.node_id)).unwrap_or_default();
-        // Every report has counters.
-        if let Some(error) = last_error.as_ref().filter(|_| node.counters.is_empty()) {
-            node.detail += &format!("; {error}");
+        node.pid = pid;
+        if let Some(reason) = last_error {
+            node.record_exit(failure_count, reason);
         }
-        (node.pid, node.failure_count, node.last_error) = (pid, failure_count, last_error);
     }
 }

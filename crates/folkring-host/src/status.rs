@@ -111,6 +111,17 @@ pub struct NodeStatus {
     pub counters: BTreeMap<String, u64>,
 }
 
+const NO_REPORT_DETAIL: &str = "no report";
+
+impl NodeStatus {
+    pub fn record_exit(&mut self, failure_count: u32, reason: String) {
+        if self.detail.starts_with(NO_REPORT_DETAIL) {
+            self.detail = format!("{NO_REPORT_DETAIL}; {reason}");
+        }
+        (self.failure_count, self.last_error) = (failure_count, Some(reason));
+    }
+}
+
 impl ClusterStatus {
     pub fn list_nodes(&self) -> impl Iterator<Item = &NodeStatus> {
         self.machines.iter().flat_map(|machine| &machine.nodes)

@@ -213,7 +213,7 @@ impl EventLoop {
         self.next_counter_update_at = Instant::now() + context.settings.health_interval();
         self.affinity.update_core(context.map(), context.node_id);
         let report = self.node.machine_report.get_or_insert_default();
-        self.machine_monitor.update_report(report, context, &self.machine.data_directory);
+        self.machine_monitor.update_report(report, context, &self.machine);
         context.set_gauge("uptime_us", context.now.0);
         context.set_gauge("event_loop_turns", self.turn_count);
         context.set_gauge("link_writes", traffic.write_count);

@@ -1,18 +1,20 @@
-//! Measures what a node reports about its machine: release, settings, disk space and CPU load.
+//! Measures what a node reports about its machine: release, settings, disk space, CPU load and exits of nodes.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::host_usage::CpuTimes;
-use folkring_protocol::status::MachineReport;
-use folkring_protocol::{ClusterMap, Context, Settings};
+use folkring_host::machine::Machine;
+use folkring_protocol::status::{MachineReport, NodeExit};
+use folkring_protocol::{ClusterMap, Context, NodeId, Settings};
 use serde_json::json;
 
 use crate::disk_forecast::DiskForecast;
 
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// Every health report of the machine repeats the reason. The supervisor's log has all of it.
+const MAX_EXIT_REASON_CHARS: usize = 400;
 
 #[derive(Default)]
 pub struct MachineMonitor {
@@ -25,7 +27,7 @@ pub struct MachineMonitor {
 }
 
 impl MachineMonitor {
-    pub fn update_report(&mut self, report: &mut MachineReport, context: &Context, data_directory: &Path) {
+    pub fn update_report(&mut self, report: &mut MachineReport, context: &Context, machine: &Machine) {
         let uptime = Duration::from_micros(context.now.0);
         if self.map_version != context.map().version {
             self.map_version = context.map().version;
@@ -33,8 +35,9 @@ impl MachineMonitor {
             report.setting_overrides = list_overrides(&context.settings, context.map());
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;
         }
+        report.node_exits = list_node_exits(machine);
         report.wall_clock_s = folkring_host::token::get_unix_time_ms() / 1_000;
-        report.disk_free_bytes = (rustix::fs::statvfs(data_directory).ok())
+        report.disk_free_bytes = (rustix::fs::statvfs(&machine.data_directory).ok())
             .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize));
         report.disk_full_in_s = report.disk_free_bytes.and_then(|free_bytes| {
             self.forecast.add_sample(uptime, free_bytes.saturating_sub(report.disk_reserve_bytes))
@@ -48,6 +51,14 @@ impl MachineMonitor {
             report.cpu_load_percent = Some((100.0 * (1.0 - idle_share)).round() as u8);
         }
     }
+}
+
+fn list_node_exits(machine: &Machine) -> BTreeMap<NodeId, NodeExit> {
+    let exits = machine.read_processes().into_iter().filter_map(|(node_id, state)| {
+        let reason = state.last_error?.chars().take(MAX_EXIT_REASON_CHARS).collect();
+        Some((node_id, NodeExit { failure_count: state.failure_count, reason }))
+    });
+    exits.collect()
 }
 
 fn list_overrides(settings: &Settings, map: &ClusterMap) -> BTreeMap<String, String> {

@@ -58,6 +58,15 @@ pub struct MachineReport {
     pub cpu_load_percent: Option<u8>,
     /// The wall clock at the time of this report, in Unix seconds.
     pub wall_clock_s: u64,
+    /// The machine's nodes that have exited. One that keeps exiting cannot report that itself.
+    pub node_exits: BTreeMap<NodeId, NodeExit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeExit {
+    /// Consecutive exits without a stable run in between.
+    pub failure_count: u32,
+    pub reason: String,
 }
 
 impl MachineReport {

@@ -6,7 +6,7 @@ use folkring_protocol::map::NodeSpec;
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, status as protocol};
 
 use super::diagnosis::{MachineReports, add_machine_names, list_problems};
-use super::{ClusterState, ClusterStatus, MachineStatus, NodeStatus};
+use super::{ClusterState, ClusterStatus, MachineStatus, NO_REPORT_DETAIL, NodeStatus};
 use crate::addresses::list_endpoints;
 use crate::bundle::ClusterConfig;
 use crate::operator::{Operator, find_leader};
@@ -49,7 +49,7 @@ impl Observation {
         Ok(Self { views, reports, unknown_nodes })
     }
 
-    /// Leaves empty what only the cluster's directory knows: paths and processes.
+    /// Leaves empty what only the cluster's directory knows: paths and process ids.
     pub fn build_status(mut self, config: &ClusterConfig, map: &ClusterMap) -> ClusterStatus {
         let leader = find_leader(&self.views);
         let machine_reports = self.take_machine_reports(map);
@@ -101,11 +101,16 @@ impl Observation {
     ) -> Vec<MachineStatus> {
         let mut nodes_by_machine = BTreeMap::<MachineId, Vec<_>>::new();
         for (&node_id, spec) in &map.nodes {
-            let node = NodeStatus {
+            let mut node = NodeStatus {
                 job: map.describe_job(node_id).into(),
                 is_leader: leader == Some(node_id),
                 ..self.build_node(node_id, spec)
             };
+            if let Some(report) = machine_reports.get(&spec.machine_id)
+                && let Some(exit) = report.node_exits.get(&node_id)
+            {
+                node.record_exit(exit.failure_count, exit.reason.clone());
+            }
             nodes_by_machine.entry(spec.machine_id).or_default().push(node);
         }
         let machines = map.machines.iter().map(|(machine_id, spec)| {
@@ -128,7 +133,7 @@ impl Observation {
 
     fn build_node(&mut self, node_id: NodeId, spec: &NodeSpec) -> NodeStatus {
         let is_health_unknown = self.unknown_nodes.contains(&node_id);
-        let detail = if is_health_unknown { "unknown without a leader" } else { "no report" };
+        let detail = if is_health_unknown { "unknown without a leader" } else { NO_REPORT_DETAIL };
         let (status, counters) = match self.reports.remove(&node_id) {
             Some(report) => (report.role, report.counters),
             None => (protocol::RoleStatus::from_problem(Default::default(), Some(detail)), Vec::new()),

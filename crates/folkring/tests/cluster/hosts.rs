@@ -10,6 +10,7 @@ use std::process::{Child, Command, Stdio};
 
 use folkring_client::{Connector, v1};
 use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
+use folkring_host::status::{ClusterStatus, NodeStatus};
 use serde_json::{Value, json};
 
 use crate::api::{Api, TIMEOUT, allocate_id, parse_u64, wait_until};
@@ -153,6 +154,63 @@ fn restart_prints_the_upgrade_steps_if_no_sequencer_answers() {
 }
 
 #[test]
+fn restart_ends_if_nodes_leave_the_machine_meanwhile() {
+    let mut hosts = Hosts::start();
+    let directory = &hosts.directory.clone();
+    run_command(directory, &format!("cluster add-machines {}", hosts.format_host(3))).unwrap();
+    hosts.distribute_bundle();
+    hosts.start_machine(3);
+    wait_until_healthy(directory);
+    // Without its bundle, the supervisor exits during the restart.
+    std::fs::remove_dir_all(hosts.get_path("bundle", 0)).unwrap();
+    let mut restart = RunningCommand::spawn(directory, "cluster restart 0");
+    wait_until(|| hosts.supervisors[0].as_mut().unwrap().try_wait().unwrap().is_some());
+    hosts.supervisors[0] = None;
+
+    run_command(directory, "cluster drain-machine 0").unwrap();
+    wait_for_status(directory, |status| status.machines[0].nodes.iter().all(|node| node.role == "gateway"));
+    hosts.distribute_bundle();
+    hosts.start_machine(0);
+    wait_until(|| restart.process.try_wait().unwrap().is_some());
+    assert!(restart.process.wait().unwrap().success(), "{:?}", std::fs::read_to_string(&restart.output));
+}
+
+/// Replaces the directories of the selected nodes of machine 0 with files, and returns the status once its
+/// supervisor has recorded their exits and the leader no longer lists them as healthy.
+fn fail_nodes(hosts: &mut Hosts, is_selected: fn(&NodeStatus) -> bool) -> ClusterStatus {
+    let nodes = wait_until_healthy(&hosts.directory).machines.swap_remove(0).nodes;
+    hosts.stop_machine(0);
+    for node in nodes.iter().filter(|node| is_selected(node)) {
+        let node_directory = hosts.get_path("data", 0).join(format!("node-{}", node.node_id));
+        std::fs::remove_dir_all(&node_directory).unwrap();
+        std::fs::write(node_directory, "").unwrap();
+    }
+    hosts.start_machine(0);
+    let processes_file = hosts.get_path("data", 0).join("run/processes.json");
+    wait_until(|| std::fs::read_to_string(&processes_file).unwrap().contains("cannot open"));
+    wait_for_status(&hosts.directory, |status| {
+        status.has_leader() && status.machines[0].nodes.iter().all(|node| node.healthy != is_selected(node))
+    })
+}
+
+#[test]
+fn status_shows_why_a_node_exits() {
+    let mut hosts = Hosts::start();
+    fail_nodes(&mut hosts, |node| node.shard_id == Some(0));
+    let status =
+        wait_for_status(&hosts.directory, |status| status.describe_problems(20).contains("cannot open"));
+    let node = status.machines[0].nodes.iter().find(|node| node.shard_id == Some(0)).unwrap();
+    assert!(node.failure_count > 0 && node.last_error.as_ref().unwrap().contains("cannot open"), "{node:?}");
+}
+
+#[test]
+#[should_panic(expected = "the status has no exit reason")]
+fn known_issue_status_lacks_the_exit_reason_if_no_node_of_the_machine_runs() {
+    let problems = fail_nodes(&mut Hosts::start(), |_| true).describe_problems(20);
+    assert!(problems.contains("cannot open"), "the status has no exit reason: {problems}");
+}
+
+#[test]
 fn never_founds_a_cluster_from_empty_directories() {
     let mut hosts = Hosts::create();
     (0..3).for_each(|index| hosts.start_machine(index));
@@ -245,6 +303,21 @@ fn rotates_certificates_and_token_keys() {
 }
 
 #[test]
+fn rotation_step_is_refused_until_every_running_machine_has_loaded_the_previous_one() {
+    let hosts = Hosts::start();
+    run_command(&hosts.directory, "cluster rotate-keys prepare").unwrap();
+    for step in ["activate", "finish"] {
+        let command = format!("cluster rotate-keys {step}");
+        hosts.distribute_bundle();
+        run_command(&hosts.directory, "cluster restart 0 2").unwrap();
+        assert_command_fails(&hosts.directory, &command, "machine 1 has not loaded the previous step");
+        run_command(&hosts.directory, "cluster restart 1").unwrap();
+        assert!(is_accepted(&hosts.directory.read_admin_access().unwrap()));
+        run_command(&hosts.directory, &command).unwrap();
+    }
+}
+
+#[test]
 fn restored_hosts_start_one_by_one_and_fill_a_host_without_data() {
     let (source, archive) = (start_cluster(), tempfile::tempdir().unwrap());
     let offer = crate::api::Api::for_gateway(&source, 0).post_offer(json!({}));
@@ -262,8 +335,7 @@ fn restored_hosts_start_one_by_one_and_fill_a_host_without_data() {
         }
         assert!(hosts.initialize_machine(index) || index == 2);
         hosts.start_machine(index);
-        let is_reporting =
-            |node: &folkring_host::status::NodeStatus| node.role == "sequencer" && node.revision > 0;
+        let is_reporting = |node: &NodeStatus| node.role == "sequencer" && node.revision > 0;
         wait_for_status(&hosts.directory, |status| status.list_nodes().any(is_reporting));
     }
     wait_until_healthy(&hosts.directory);
