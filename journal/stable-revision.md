@@ -73,8 +73,7 @@ latency of reads, the peak throughput, and real networks were not measured.
 
 Two scenarios failed by a small margin once the schedule changed. After an election on 650 machines, 2.1% of the candidates were validated twice, against a limit of 2%.
 Proxies now validate their open batch again when a term starts. In `credits_delay_few_writes_when_the_planned_load_starts_on_machines_that_stall`, 1,221 writes waited,
-against a limit of 1,000. Over five seeds that count was 69 to 323 before the fix and 20 to 1,221 after it. The test passes again only because a later fix changed the
-schedule once more. The cause of that variation is unknown.
+against a limit of 1,000. That had [an older cause](leases-at-the-start-of-a-load.md).
 
 ## Tests
 

@@ -262,14 +262,13 @@ impl CreditController {
         // The mean lags behind a load that starts, which would otherwise wait for credits although no role is busy.
         let planned_weight_per_s =
             PLANNED_WRITE_SHARE * context.map().layout().plan.load.requests_per_s as f64;
-        let rate_factor = match limited_duration {
-            Some(_) if load_percent >= SATURATED_LOAD_PERCENT => LIMITED_RATE_FACTOR,
-            Some(_) => (planned_weight_per_s / mean_weight_per_s.max(1.0))
-                .clamp(LIMITED_RATE_FACTOR, SPARE_RATE_FACTOR),
-            None => SPARE_RATE_FACTOR,
-        };
-        let lease_s =
-            if self.is_congested { MAX_LEASE_S } else { credit_count / (rate_factor * mean_weight_per_s) };
+        let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
+        let mut leased_weight_per_s = rate_factor * mean_weight_per_s;
+        if load_percent < SATURATED_LOAD_PERCENT {
+            leased_weight_per_s =
+                leased_weight_per_s.max(planned_weight_per_s.min(SPARE_RATE_FACTOR * peak_weight_per_s));
+        }
+        let lease_s = if self.is_congested { MAX_LEASE_S } else { credit_count / leased_weight_per_s };
 
         let is_draining = self.excess_since.is_some_and(|since| since < self.sample_start)
             || limited_duration.is_some_and(|duration| {
@@ -337,6 +336,21 @@ mod tests {
             controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
         }
         assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
+    }
+
+    /// After a second without load, 20 writes per millisecond complete in 10 ms each.
+    #[test]
+    fn leases_guarantee_the_rate_of_a_planned_load_soon_after_its_start() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let mut controller = CreditController::new(context.now);
+        for now_ms in 1_000..1_200 {
+            context.now = Instant(now_ms * 1_000);
+            let demand =
+                Demand { weight: 200, completed_weight: 20, latency_sum_us: 200_000, ..Demand::default() };
+            controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
+        }
+        let grant = controller.grant().unwrap();
+        assert!(grant.credit_count * 1_000 / grant.lease_us >= 20, "{grant:?}");
     }
 
     /// The load is 100 writes per millisecond at first, with a latency of 10 ms.
