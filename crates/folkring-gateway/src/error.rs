@@ -32,8 +32,11 @@ impl ApiError {
     /// Returns `Unspecified` for an error that says nothing about a request id.
     pub fn get_outcome(&self) -> Outcome {
         match self.reason {
-            Reason::InvalidArgument | Reason::RequestTooLarge | Reason::PermissionDenied => Outcome::Rejected,
-            Reason::FutureVersion | Reason::Overloaded | Reason::Unavailable => Outcome::Refused,
+            Reason::InvalidArgument | Reason::RequestTooLarge => Outcome::Rejected,
+            // Another token of the same subject can commit the id that this one may not send.
+            Reason::PermissionDenied | Reason::FutureVersion | Reason::Overloaded | Reason::Unavailable => {
+                Outcome::Refused
+            }
             Reason::Timeout | Reason::IdExpired => Outcome::Unknown,
             _ => Outcome::Unspecified,
         }

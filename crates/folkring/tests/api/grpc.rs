@@ -130,7 +130,7 @@ async fn answers_each_write_of_batch_and_rejections_first() {
     };
     let expected = [
         (1, Outcome::Rejected, Reason::InvalidArgument),
-        (2, Outcome::Rejected, Reason::PermissionDenied),
+        (2, Outcome::Refused, Reason::PermissionDenied),
         (3, Outcome::Rejected, Reason::InvalidArgument),
         (0, Outcome::Committed, Reason::Unspecified),
     ];
