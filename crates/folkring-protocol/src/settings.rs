@@ -134,7 +134,7 @@ define_settings! {
     shard_checkpoint_log_bytes: u64 = 32 << 20;
     /// Offers that one step of a scan or checkpoint visits, and transactions that one step applies.
     shard_step_count: usize = 2_048;
-    /// With less free disk space than this, a shard accepts only cancels.
+    /// With less free disk space than this, a replica is full. A shard that depends on it accepts only cancels and expiries.
     disk_reserve_bytes: u64 = 512 << 20;
     /// A replica's memory for the Bloom filters of ids that are not UUIDv7, at 2 bytes each. With more such ids, a new one
     /// costs a disk read.
