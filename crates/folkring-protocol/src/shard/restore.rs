@@ -109,8 +109,7 @@ impl ClusterRestore {
             summary.metadata.position = Position::from_epoch(map.epoch);
             summary.metadata.slots.assign_restored_slots(&map, shard_id);
             let history = open_history(settings, &file_system, &summary)?;
-            let mut offers = OfferStore::default();
-            offers.expire_before(summary.metadata.position.revision);
+            let offers = OfferStore::default();
             shards.push((
                 ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger),
                 file_system,
@@ -162,6 +161,9 @@ impl ClusterRestore {
         for (index, ((state, file_system), (slice, _))) in self.shards.iter_mut().zip(slices).enumerate() {
             let slice = CommittedBatch { transactions: slice.into_bytes(), control: None, ..*batch };
             state.apply_transactions(&slice, self.log_slots.get(index), after_revision)?;
+            // Nothing reads an earlier revision, and the history has the closed offers.
+            state.offers.mark_revision(batch.position.revision.min(last_revision), 0);
+            while state.offers.collect_garbage(0, None) {}
             if is_time_boundary {
                 state.metadata.horizons.record_time_boundary(batch.previous.revision);
             }
@@ -213,6 +215,7 @@ impl ClusterRestore {
         for (mut state, file_system) in self.shards {
             (state.metadata.horizons.fill_time, state.ledger.deletion_horizon) = (fill_horizon, fill_horizon);
             state.metadata.horizons.record_epoch_change(revision, self.map.epoch);
+            state.offers.expire_before(state.metadata.position.revision);
             flush_history(&mut state)?;
             recompute_hashes(&mut state)?;
             let mut scan = CheckpointScan::new(&state, LogPosition::default());
@@ -247,10 +250,8 @@ mod tests {
     use crate::codec::encode_value;
     use crate::topology::{TopologyOptions, plan_cluster};
 
-    /// `apply_batch` never collects garbage, so memory grows with the log and not with the open offers.
     #[test]
-    #[should_panic(expected = "closed offers remain in memory")]
-    fn known_issue_restore_retains_every_closed_offer_in_memory() {
+    fn restore_frees_closed_offers_while_it_applies_the_log() {
         const OFFER_COUNT: u64 = 10_000;
         let options = TopologyOptions { shard_count: Some(1), ..Default::default() };
         let map = ClusterMap { epoch: 1, ..plan_cluster(vec![Default::default(); 3], &options).unwrap() };
