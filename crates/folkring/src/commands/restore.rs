@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     let mut config = ClusterConfig::default();
     config.assign_settings(&arguments.settings)?;
-    config.assign_archive(arguments.archive.resolve_location(arguments.hosts.read_hosts()?.0.is_empty())?)?;
+    config.assign_archive(arguments.archive.parse_location(arguments.hosts.read_hosts()?.0.is_empty())?)?;
     let (revision, map, digest, snapshot_errors) = crate::block_on(async {
         let archive = Archive::open_existing(&arguments.location).await?;
         let catalog = Catalog::read(&archive).await?;
@@ -100,6 +100,11 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         };
         let result = execute_restore(&archive, &catalog, revision, begin_restore, report_progress).await;
         let result = result.and_then(|RestoreOutcome { staging, digest, snapshot_errors }| {
+            // The restore has refused a location that lacks the backup's history. A marker in such a location, which may be
+            // an unmounted mount point, would make other clusters take it for their archive.
+            if let Some(location) = config.archive.as_ref().filter(|_| map.is_local) {
+                HistoryArchive::prepare_location(location)?;
+            }
             staging.create_cluster().map(|()| (digest, snapshot_errors))
         });
         if result.is_err() {

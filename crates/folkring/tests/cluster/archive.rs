@@ -166,6 +166,11 @@ impl ArchivedCluster {
         crate::backup::destroy_cluster(&self.cluster);
         let restore = format!("restore {} --shards 3", backup_directory.display());
         assert!(self.run_command(&restore).unwrap_err().contains("--archive"));
+        let mount_point = tempfile::tempdir().unwrap();
+        let error =
+            self.run_command(&format!("{restore} --archive {}", mount_point.path().display())).unwrap_err();
+        assert!(error.contains("cannot be read at the --archive location"), "{error}");
+        assert_eq!(mount_point.path().read_dir().unwrap().count(), 0, "a refused restore wrote to --archive");
         self.run_command(&format!("{restore} --archive {location}")).unwrap();
         self.run_command("cluster start").unwrap();
         self.assert_same_answers();

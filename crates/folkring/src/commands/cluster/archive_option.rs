@@ -21,6 +21,15 @@ impl ArchiveOption {
     /// Like [`Self::resolve_location`] for a cluster that has `config`. If that names an archive, nothing is created,
     /// because the location may be an unmounted mount point.
     pub fn resolve_location_for(&self, config: &ClusterConfig, is_local: bool) -> Result<Option<String>> {
+        let location = self.parse_location(is_local)?;
+        if let Some(location) = location.as_ref().filter(|_| is_local && config.archive.is_none()) {
+            HistoryArchive::prepare_location(location)?;
+        }
+        Ok(location)
+    }
+
+    /// Returns the location as the bundle stores it, without accessing it.
+    pub fn parse_location(&self, is_local: bool) -> Result<Option<String>> {
         let Some(mut location) = self.archive.clone() else { return Ok(None) };
         if is_local && !location.is_empty() && !location.contains("://") {
             location = std::path::absolute(&location)?.display().to_string();
@@ -31,9 +40,6 @@ impl ArchiveOption {
             has_bucket || location.starts_with('/'),
             "--archive {location:?} is neither an absolute path nor s3://BUCKET/PREFIX"
         );
-        if is_local && config.archive.is_none() {
-            HistoryArchive::prepare_location(&location)?;
-        }
         Ok(Some(location))
     }
 }
