@@ -1,16 +1,34 @@
 # Restores from two archives can share revisions
 
-**Found** in [restore-epochs](restore-epochs.md). Restores of two archives of one cluster, or of two copies of one archive, get the same
-epoch number. Only their random starts separate their revisions and offer ids. This is not fixed.
+**Found** in [restore-epochs](restore-epochs.md). Restores of two archives of one cluster, or of two copies of one archive, got the same
+epoch number. Only their random starts separated their revisions and offer ids, and the later restore had the lower revisions in half of the cases.
 
-**Copies.** No fix is possible. Two restores of identical copies on unconnected hosts have the same input, so each can make any choice
-that the other can. Revisions have 52 bits, which stored offer ids fix, so some choice has a probability above zero, and both can make it.
-Only an input that differs, which is `--epoch`, excludes that.
+**Cause.** The only record of used numbers was in the archive.
+
+**Fix, for one host.** `restore` also records the number in the user's state directory, under the cluster's id and a file lock. Among the numbers that
+the archive has free, it takes the least recently used one. So 32 consecutive restores of any archives and copies of an original cluster get different numbers,
+also if those archives were written by earlier releases. The record only orders the candidates, so neither nightly rehearsals nor a read-only home
+directory can make a restore fail.
+
+**Cost.** One small file for each restored cluster, outside the cluster's directory.
+
+**Test.** `concurrent_restores_of_separate_and_copied_archives_on_one_host_get_different_epochs`.
+
+## What remains
+
+**Unconnected hosts.** Two restores of identical copies have the same input, so each can make any choice that the other can. Separate archives differ, but that does
+not help. Stored offer ids fix revisions at 52 bits, which give 255 epochs that each last a cluster's life. A daily backup to a dated location makes more archives than that
+in a year, and nobody knows in advance which of them will be restored. Only `--epoch` excludes a collision.
 
 | Option | Why not |
 |---|---|
-| Start at the clock's microsecond | Restores a minute apart collide after 60 million transactions, which is far sooner than with random starts. |
-| Take a random free number | It is at most 32 times less probable, and ends the separation of the restores of related clusters. |
-| The cluster gives each new archive numbers of its own | It separates archives but not copies. It divides 32 numbers among an unknown count of archives, so a backup to a new location could fail, and it changes the stored map. |
+| The clock selects the number and the start | Over 50 years, the 2^49 possible starts advance by 360,000 revisions per second. That separates and orders restores if the earlier cluster has stopped. If it runs on at 34,000 transactions per second, it certainly reaches the revisions of a restore that came an hour later, after 11 hours. One wrong clock would also use up all epochs. |
+| A random free number | It makes a collision 32 times less probable, but gives half of all second restores of one archive lower revisions than the first. |
+| The cluster gives each new archive its own numbers | They run out after 32 archives, or sooner with several restores of each. It helps neither copies nor existing archives. |
 
-**Test.** `known_issue_restores_of_two_copies_of_an_archive_get_different_epochs` is expected to fail.
+**An earlier generation.** After a cluster in epoch 33, a restore of the original archive gets epoch 2, so its revisions are lower than some that clients have seen. It
+refuses their receipt positions and offer ids. That archive cannot know the later epochs. The host could, but taking 34 would give up the separation of the generations,
+which holds on any host, for an order that holds on one.
+
+**Tests**, expected to fail: `known_issue_restores_of_two_copies_of_an_archive_on_two_hosts_get_different_epochs` and
+`known_issue_restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one`.

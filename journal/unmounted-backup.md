@@ -12,5 +12,4 @@ started before the mount. A random id in `archive.json` would not have protected
 
 **Tests.** `follower_writes_no_log_while_its_file_system_is_unmounted` and `writes_nothing_while_its_directory_is_missing_empty_or_another_archive`.
 
-**Still open.** The tester of this fix (a model) started a follower once before the mount. In a later unmount, another follower switched to the archive that the first had
-left beneath the mount point, because `reopen_location` accepts any archive of the cluster. A follower should leave only an archive that it has created itself.
+The rule for resuming was too lax; see [covered-backup-archive](covered-backup-archive.md).

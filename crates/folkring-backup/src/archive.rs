@@ -1,7 +1,8 @@
 //! The checksummed objects of one cluster's backups.
 //!
 //! While a file system is unmounted, writes beneath its mount point still succeed. So a write counts only if the
-//! location has the same `archive.json` before and after it as when it was opened.
+//! location has the same `archive.json` before and after it as when it was opened. A command that ran before the mount
+//! leaves a second archive beneath the mount point, and only the mounts show which of the two is the real one.
 
 use std::time::SystemTime;
 
@@ -11,11 +12,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::store::{Store, StoreError};
+use crate::store::{Store, StoreError, read_mount_depth};
 
 const IDENTITY_NAME: &str = "archive.json";
-const FORMAT_VERSION: u32 = 3;
-/// An archive keeps its version, so that release 0.1.0 can still restore the snapshots from before an upgrade.
+const FORMAT_VERSION: u32 = 4;
+/// An archive keeps its version, so that the release that created it can still continue it, and restore the snapshots
+/// from before an upgrade.
 const MIN_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -28,7 +30,9 @@ struct Identity {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{IDENTITY_NAME} in {location} is missing or was replaced; is its file system mounted?")]
+#[error(
+    "{IDENTITY_NAME} in {location} is missing or was replaced; is its file system mounted? If so, restart this command"
+)]
 pub(crate) struct ArchiveAbsent {
     location: String,
 }
@@ -38,6 +42,8 @@ pub struct Archive {
     store: Store,
     location: String,
     identity: Identity,
+    /// See [`read_mount_depth`]. It is read before `identity`, so a concurrent mount makes it too low and not too high.
+    mount_depth: Option<usize>,
 }
 
 /// Returns a checksum followed by the compressed encoding of `value`.
@@ -74,11 +80,11 @@ async fn read_identity(store: &Store, location: &str) -> Result<Option<Identity>
 impl Archive {
     /// Opens an archive that a backup has written. `location` is a directory or `s3://BUCKET/PREFIX`.
     pub async fn open_existing(location: &str) -> Result<Self> {
-        let store = open_store(location, false)?;
+        let (store, mount_depth) = (open_store(location, false)?, read_mount_depth(location).await?);
         let identity = read_identity(&store, location)
             .await?
             .with_context(|| format!("{location} contains no backup"))?;
-        Ok(Self { store, location: location.to_owned(), identity })
+        Ok(Self { store, location: location.to_owned(), identity, mount_depth })
     }
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
@@ -94,12 +100,23 @@ impl Archive {
             let result = store.write_object(IDENTITY_NAME, contents).await;
             result.with_context(|| format!("cannot write {IDENTITY_NAME} in {location}"))?;
         }
-        Self { store, location: location.to_owned(), identity }.reopen_location().await
+        Self { store, location: location.to_owned(), identity, mount_depth: None }.reopen_location().await
+    }
+
+    /// Switches to an archive that was mounted over this one, or that replaced it in a bucket. Fails with [`ArchiveAbsent`]
+    /// for any other, which an unmount may have uncovered.
+    pub(crate) async fn switch_to_mounted_archive(&mut self) -> Result<()> {
+        let current = self.reopen_location().await?;
+        if current.mount_depth.is_none() || current.mount_depth > self.mount_depth {
+            *self = current;
+        }
+        self.check_presence().await
     }
 
     /// Returns the archive of the same cluster that is now at the location. It never creates one.
-    pub(crate) async fn reopen_location(&self) -> Result<Self> {
+    async fn reopen_location(&self) -> Result<Self> {
         let (location, cluster_id) = (&self.location, &self.identity.cluster_id);
+        let mount_depth = read_mount_depth(location).await?;
         let identity = read_identity(&self.store, location).await?;
         let identity = identity.ok_or_else(|| ArchiveAbsent { location: location.clone() })?;
         ensure!(
@@ -107,7 +124,11 @@ impl Archive {
             "{location} holds backups of cluster {}, not of cluster {cluster_id}; use another location",
             identity.cluster_id
         );
-        Ok(Self { identity, ..self.clone() })
+        Ok(Self { identity, mount_depth, ..self.clone() })
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> &str {
+        &self.identity.cluster_id
     }
 
     /// Fails with [`ArchiveAbsent`] unless the location still has the archive that was opened.
@@ -142,17 +163,16 @@ impl Archive {
         result.with_context(|| format!("cannot delete {name} in {}", self.location))
     }
 
-    async fn read_with<T>(&self, name: &str, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
-        let result = async { decode(&self.store.read_object(name).await?) }.await;
-        result.with_context(|| format!("cannot read {name} in {}", self.location))
-    }
-
+    /// Has the timeout of small objects, because a follower copies no log while it waits.
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        self.read_with(name, |contents| Ok(serde_json::from_slice(contents)?)).await
+        let read =
+            async { anyhow::Ok(serde_json::from_slice(&self.store.read_object_with_time(name).await?.0)?) };
+        read.await.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
     pub(crate) async fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        self.read_with(name, decode_object).await
+        let read = async { decode_object(&self.store.read_object(name).await?) };
+        read.await.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
     pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
@@ -205,5 +225,45 @@ mod tests {
         assert_write_fails().await;
         std::fs::remove_dir_all(&path).and_then(|()| std::fs::rename(&unmounted, &path)).unwrap();
         archive.write_bytes("log/object", "contents".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn switches_only_to_an_archive_on_a_deeper_mount() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let identity_file = std::fs::File::open(directory.path().join(IDENTITY_NAME)).unwrap();
+        identity_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let depth = archive.mount_depth.unwrap();
+        for (previous_depth, expected) in [(depth - 1, true), (depth, false), (depth + 1, false)] {
+            let mut previous = Archive { mount_depth: Some(previous_depth), ..archive.clone() };
+            assert_eq!(previous.switch_to_mounted_archive().await.is_ok(), expected);
+            assert_eq!(previous.write_bytes("log/object", "contents".into()).await.is_ok(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn new_archive_has_format_4_and_an_older_one_keeps_its_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_version = async || {
+            let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await;
+            archive.ok().map(|archive| archive.identity.format_version)
+        };
+        assert_eq!(open_version().await, Some(4));
+        for (version, expected) in [(1, None), (2, Some(2)), (3, Some(3)), (5, None)] {
+            let identity = serde_json::json!({ "format_version": version, "cluster_id": "cluster" });
+            std::fs::write(directory.path().join(IDENTITY_NAME), identity.to_string()).unwrap();
+            assert_eq!(open_version().await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn read_of_the_end_record_has_the_timeout_of_small_objects() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let (store, _listener) = crate::store::tests::open_unresponsive_store().await;
+        let archive = Archive { store, ..archive };
+        let result = tokio::time::timeout(std::time::Duration::from_secs(30), archive.read_end()).await;
+        let error = result.expect("the read ignores the request timeout").unwrap_err();
+        assert!(error.downcast_ref().is_some_and(StoreError::is_transient), "{error:#}");
     }
 }

@@ -2,14 +2,17 @@
 //!
 //! A restore reserves its epoch number by creating `restores/NUMBER.json`, which fails if that object exists. A restored
 //! cluster has another archive, whose restores do not see those records. So the numbers are divided into generations:
-//! the restores of an original cluster take 1 to 32, the restores of those clusters 33 to 60, and so on.
+//! the restores of an original cluster take 1 to 32, the restores of those clusters 33 to 60, and so on. Among the
+//! archives of one cluster, the [record on this host](crate::local_epochs) decides which free number comes first.
 
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use folkring_book::Revision;
-use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch};
+use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch, get_epoch_number};
 
+use crate::local_epochs::{LocalEpochs, find_record_path};
 use crate::{Archive, Catalog};
 
 const RECORD_PREFIX: &str = "restores";
@@ -39,16 +42,28 @@ pub struct EpochReservation {
     pub epoch: u32,
     /// `None` if the archive is read-only.
     record_name: Option<String>,
+    local_record_path: Option<PathBuf>,
 }
 
 impl EpochReservation {
-    /// Reserves `requested_number`, or else the lowest free number, for a restore of `revision`. Only a requested number
+    /// Reserves `requested_number`, or else the first free number, for a restore of `revision`. Only a requested number
     /// is used without a record.
     pub async fn create(
         archive: &Archive,
         catalog: &Catalog,
         revision: Revision,
         requested_number: Option<u32>,
+    ) -> Result<Self> {
+        let local_record_path = find_record_path(archive.get_cluster_id());
+        Self::reserve_epoch(archive, catalog, revision, requested_number, local_record_path).await
+    }
+
+    async fn reserve_epoch(
+        archive: &Archive,
+        catalog: &Catalog,
+        revision: Revision,
+        requested_number: Option<u32>,
+        local_record_path: Option<PathBuf>,
     ) -> Result<Self> {
         let newest_revision = catalog.get_newest_revision();
         let first_number = newest_revision.epoch() + 1;
@@ -62,6 +77,11 @@ impl EpochReservation {
             numbers = vec![number];
         }
         let recorded_names = archive.list_names(RECORD_PREFIX).await?;
+        // A missing or read-only home directory must not prevent a restore.
+        let local_epochs = local_record_path.as_deref().and_then(|path| LocalEpochs::open(path).ok());
+        if let Some(epochs) = &local_epochs {
+            epochs.sort_by_last_use(&mut numbers);
+        }
         let record = serde_json::json!({ "revision": revision }).to_string();
         for &number in numbers.iter().filter(|number| !recorded_names.contains(&format!("{number}.json"))) {
             let name = format!("{RECORD_PREFIX}/{number}.json");
@@ -71,10 +91,15 @@ impl EpochReservation {
                 Err(_) if requested_number.is_some() => None,
                 Err(error) => bail!(
                     "{error:#}; to restore from a read-only archive, pass --epoch with a number that no other restore \
-                     of this cluster has used ({number} is the lowest that the archive does not record)"
+                     of this cluster has used ({number} is the first that the archive does not record)"
                 ),
             };
-            return Ok(Self { epoch: build_restore_epoch(number, rand::random()), record_name });
+            let _ = local_epochs.map(|epochs| epochs.add_number(number));
+            return Ok(Self {
+                epoch: build_restore_epoch(number, rand::random()),
+                record_name,
+                local_record_path,
+            });
         }
         match requested_number {
             Some(number) => bail!(
@@ -93,18 +118,21 @@ impl EpochReservation {
         if let Some(name) = self.record_name {
             let _ = archive.delete_object(&name).await;
         }
+        if let Some(path) = self.local_record_path {
+            let _ = LocalEpochs::open(&path)
+                .and_then(|epochs| epochs.remove_number(get_epoch_number(self.epoch)));
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::epoch::get_epoch_number;
-
     use super::*;
 
     async fn reserve_number(archive: &Archive, requested_number: Option<u32>) -> Result<u32, String> {
         let catalog = Catalog::read(archive).await.unwrap();
-        let result = EpochReservation::create(archive, &catalog, Revision(0), requested_number).await;
+        let result =
+            EpochReservation::reserve_epoch(archive, &catalog, Revision(0), requested_number, None).await;
         result.map(|reservation| get_epoch_number(reservation.epoch)).map_err(|error| error.to_string())
     }
 

@@ -36,8 +36,9 @@ pub async fn follow_log(
     interval: Duration,
     report_event: impl Fn(FollowEvent),
 ) -> Result<Infallible> {
+    let mut archive = archive.clone();
     loop {
-        let Err(error) = resume_archiving(source, archive, interval, &report_event).await;
+        let Err(error) = resume_archiving(source, &mut archive, interval, &report_event).await;
         if !is_expired(&error) && !is_transient(&error) {
             return Err(error);
         }
@@ -48,12 +49,12 @@ pub async fn follow_log(
 
 async fn resume_archiving(
     source: &Source,
-    archive: &Archive,
+    archive: &mut Archive,
     interval: Duration,
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Infallible> {
     // If this process began before the file system was mounted, the location now has another archive, with another end.
-    let archive = &archive.reopen_location().await?;
+    archive.switch_to_mounted_archive().await?;
     let catalog = read_catalog_while_copying(source, archive, interval, report_event).await?;
     if let Some(range) = catalog.list_ranges(Coverage::Restorable).pop() {
         // The last process may have ended between an object and its record.

@@ -8,6 +8,7 @@ mod catalog;
 mod end;
 mod epochs;
 mod follow;
+mod local_epochs;
 mod log;
 mod manifest;
 mod restore;

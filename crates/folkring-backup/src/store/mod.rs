@@ -3,8 +3,9 @@
 mod history_archive;
 #[cfg(test)]
 mod minio_tests;
+mod mounts;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -137,6 +138,15 @@ impl Store {
         let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
         names.try_collect().await.map_err(StoreError)
     }
+}
+
+/// The number of mount points on the path to a directory, or `None` if `location` is in a bucket.
+pub(crate) async fn read_mount_depth(location: &str) -> Result<Option<usize>> {
+    if location.starts_with("s3://") {
+        return Ok(None);
+    }
+    let directory = std::path::PathBuf::from(location);
+    Ok(Some(tokio::task::spawn_blocking(move || mounts::count_mount_points(&directory)).await?))
 }
 
 /// The library reports these mistakes only at the first request, as "builder error" and "Invalid URI".

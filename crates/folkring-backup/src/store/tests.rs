@@ -23,6 +23,15 @@ pub(super) fn create_builder(address: SocketAddr) -> AmazonS3Builder {
         .with_endpoint(endpoint)
 }
 
+/// The listener of this store answers nothing, and its requests for small objects time out after 10 ms.
+pub(crate) async fn open_unresponsive_store() -> (Store, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = create_builder(listener.local_addr().unwrap())
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10ms")
+        .with_retry(object_store::RetryConfig { max_retries: 0, ..Default::default() });
+    (Store::open_bucket(builder, "bucket").unwrap(), listener)
+}
+
 /// Answers one request with each status and body, after `delay`. The task returns the request lines.
 async fn start_server(
     responses: Vec<(u16, String)>,

@@ -157,6 +157,32 @@ fn follower_writes_no_log_while_its_file_system_is_unmounted() {
     assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
 }
 
+#[test]
+fn follower_does_not_switch_to_the_archive_that_an_unmount_uncovers() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [mount_point, covered, unmounted] =
+        ["mount", "covered", "unmounted"].map(|name| temporary.path().join(name));
+    let (location, api) = (format!("{}/backups", mount_point.display()), Api::for_gateway(&cluster, 0));
+    api.post_offer(json!({}));
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    let expected_files = list_sorted_files(&mount_point);
+    std::fs::rename(&mount_point, &covered).unwrap();
+    let mut command = build_command(&format!("backup {location} --follow --interval-ms 100 --directory"));
+    let mut archiver =
+        Archiver(command.arg(cluster.directory().path()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(archiver.0.stderr.take().unwrap()));
+    assert!(lines.any(|line| line.unwrap().contains("Wrote a snapshot")));
+
+    std::fs::rename(&mount_point, &unmounted).and_then(|()| std::fs::rename(&covered, &mount_point)).unwrap();
+    api.post_offer(json!({}));
+    for line in lines.by_ref().take(10).map(Result::unwrap) {
+        assert!(line.starts_with("Retrying"), "{line}");
+    }
+    assert_eq!(list_sorted_files(&mount_point), expected_files);
+    std::fs::rename(&mount_point, &covered).and_then(|()| std::fs::rename(&unmounted, &mount_point)).unwrap();
+    assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
+}
+
 /// Archives a snapshot and then four loops, each in other log objects. Returns their receipts.
 fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
     let api = Api::for_gateway(cluster, 0);

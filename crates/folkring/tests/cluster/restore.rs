@@ -221,15 +221,65 @@ fn restore_notices_the_loss_of_the_last_log_object_and_a_follower_replaces_it() 
     assert_eq!(run_restore(location).unwrap()["offer_count"], 3);
 }
 
-/// Nothing connects two copies of an archive, so only the random start within the epoch separates their restores.
+/// Restores `location` with `home_directory` as `HOME`, and returns the epoch number.
+fn restore_with_home(location: &Path, home_directory: &Path) -> u64 {
+    let target = tempfile::tempdir().unwrap();
+    let mut command = build_command(&format!("restore {} --shards 1 --json --directory", location.display()));
+    let output = command.arg(target.path().join("new")).env("HOME", home_directory).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice::<Value>(&output.stdout).unwrap()["epoch"].as_u64().unwrap()
+}
+
+#[test]
+fn concurrent_restores_of_separate_and_copied_archives_on_one_host_get_different_epochs() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [first, second, copy, home] =
+        ["first", "second", "copy", "home"].map(|name| temporary.path().join(name));
+    for location in [&first, &second] {
+        run_command(cluster.directory(), &format!("backup {}", location.display())).unwrap();
+    }
+    copy_directory(&first, &copy);
+    let mut epochs = std::thread::scope(|scope| {
+        let threads =
+            [&first, &second, &copy].map(|location| scope.spawn(|| restore_with_home(location, &home)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    epochs.sort_unstable();
+    assert_eq!(epochs, [1, 2, 3]);
+    assert_eq!(restore_with_home(&first, &home), 4);
+    // A file as `HOME` makes the record unwritable, and leaves only those of the archive.
+    assert!(restore_with_home(&second, &first.join("archive.json")) <= 2);
+}
+
+/// Nothing connects two copies of an archive on two hosts, so only the random start within the epoch separates their restores.
 #[test]
 #[should_panic(expected = "the restores of two copies have the same epoch")]
-fn known_issue_restores_of_two_copies_of_an_archive_get_different_epochs() {
+fn known_issue_restores_of_two_copies_of_an_archive_on_two_hosts_get_different_epochs() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
     let [archive, copy] = ["archive", "copy"].map(|name| temporary.path().join(name));
     run_command(cluster.directory(), &format!("backup {}", archive.display())).unwrap();
     copy_directory(&archive, &copy);
-    let [first, second] =
-        [archive, copy].map(|path| run_restore(path.to_str().unwrap()).unwrap()["epoch"].take());
+    let [first, second] = [archive, copy].map(|path| restore_with_home(&path, &path.with_extension("home")));
     assert_ne!(first, second, "the restores of two copies have the same epoch");
+}
+
+/// The archive of the original cluster does not know the epochs of later generations.
+#[test]
+#[should_panic(expected = "is below the earlier revision")]
+fn known_issue_restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let [first, second] = ["first", "second"].map(|name| format!("{}/{name}", temporary.path().display()));
+    for location in [&first, &second] {
+        Api::for_gateway(&cluster, 0).post_offer(json!({}));
+        run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+        start_restored_cluster(&cluster, location);
+    }
+    let earlier_offer = Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    start_restored_cluster(&cluster, &first);
+    let api = Api::for_gateway(&cluster, 0);
+    let [earlier, revision] =
+        [&earlier_offer, &api.post_offer(json!({}))].map(|offer| parse_u64(&offer["version"]));
+    assert_ne!(api.get(&format!("/v1/receipts?after_revision={earlier}")).status, 200);
+    api.change_offer(&earlier_offer, "cancel", json!({})).expect_error(404, "OFFER_NOT_FOUND", "");
+    assert!(revision > earlier, "revision {revision} is below the earlier revision {earlier}");
 }
