@@ -1,6 +1,6 @@
 """Stores a cluster of any release as a fixture, which all later releases must open.
 
-Usage: python3 -m tools.generate_fixture BINARY {clean-stop,power-loss,slot-move} OUTPUT.tar.gz
+Usage: python3 -m tools.generate_fixture BINARY {clean-stop,history-archive,power-loss,slot-move} OUTPUT.tar.gz
 
 A fixture holds the nodes' files, the bundle, a backup and what the clients received, but no signing key.
 Its tokens are valid only for the fixture. crates/folkring/tests/cluster/stored_cluster.rs reads it.
@@ -30,6 +30,8 @@ SETTINGS = [
     "shard_checkpoint_log_bytes=4096",
     "shard_memtable_bytes=8192",
 ]
+# With these and SETTINGS, all history leaves the local disks within seconds.
+ARCHIVE_SETTINGS = ["shard_tick_ms=20", "replica_log_bytes=8192", "local_history_bytes=1"]
 WRITER_COUNT = 4
 
 
@@ -102,6 +104,20 @@ def create_tokens(cluster: LocalCluster) -> list[tuple[str, int]]:
     return [(valid["token"], 200), (revoked["token"], 401), (revoked_subject["token"], 401)]
 
 
+def record_until_archived(cluster: LocalCluster, recorder: Recorder) -> None:
+    """Returns once every replica has deleted local history, so that only the archive has it."""
+    while True:
+        nodes = (
+            node
+            for machine in cluster.run_command("cluster", "status")["machines"]
+            for node in machine["nodes"]
+        )
+        if all("shard_history_evictions" in node["counters"] for node in nodes if node["role"] == "shard"):
+            return
+        recorder.record_loop()
+        time.sleep(0.5)
+
+
 def write_backup(cluster: LocalCluster, recorder: Recorder) -> None:
     """Archives a snapshot, and one more loop as log."""
     location = cluster.directory / "backup"
@@ -136,11 +152,16 @@ def generate_fixture(cluster: LocalCluster, scenario: str, settings: list[str], 
     if scenario == "slot-move":
         settings = [*settings, "shard_step_count=4"]
     options = [f"--set={setting}" for setting in SETTINGS + settings]
+    if scenario == "history-archive":
+        options += [f"--set={setting}" for setting in ARCHIVE_SETTINGS]
+        options.append(f"--archive={cluster.directory / 'history'}")
     cluster.run_command("cluster", "start", "--shards=2", "--fault-injection", *options)
     recorder, tokens, directory = Recorder(cluster.connect_api()), create_tokens(cluster), cluster.directory
     while not all(any(directory.rglob(name)) for name in ("sequencer.checkpoint", "g0.checkpoint", "*.run")):
         recorder.record_loop()
         time.sleep(0.2)
+    if scenario == "history-archive":
+        record_until_archived(cluster, recorder)
     write_backup(cluster, recorder)
     results = {
         "writes": recorder.writes,
@@ -149,14 +170,15 @@ def generate_fixture(cluster: LocalCluster, scenario: str, settings: list[str], 
     }
     (directory / "backup-results.json").write_text(json.dumps(results))
     position = int(recorder.api.send_request("/v1/receipts?after_revision=0&page_size=2")["last_revision"])
-    if scenario == "clean-stop":
+    if scenario in ("clean-stop", "history-archive"):
         cluster.run_command("cluster", "stop")
     else:
         cut_power(cluster, recorder, scenario == "slot-move")
     (directory / "results.json").write_text(
         json.dumps({**results, "tokens": tokens, "receipt_position": position})
     )
-    patterns = ("*results.json", "backup", "bundle/cluster.json", "*/map", "*/map-*", "machine-*/node-*")
+    cluster_patterns = ("bundle/cluster.json", "*/map", "*/map-*", "machine-*/node-*")
+    patterns = ("*results.json", "backup", "history", *cluster_patterns)
     with tarfile.open(output_path, "x:gz") as archive:
         for path in sorted(path for pattern in patterns for path in directory.glob(pattern)):
             archive.add(path, path.relative_to(directory))
@@ -165,7 +187,7 @@ def generate_fixture(cluster: LocalCluster, scenario: str, settings: list[str], 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
-    parser.add_argument("scenario", choices=["clean-stop", "power-loss", "slot-move"])
+    parser.add_argument("scenario", choices=["clean-stop", "history-archive", "power-loss", "slot-move"])
     parser.add_argument(
         "output_path", type=Path, help="must not exist, because a fixture is never regenerated"
     )

@@ -38,8 +38,16 @@ struct Results {
     receipt_position: u64,
 }
 
-fn list_fills(api: &Api, offer: &Value) -> Value {
-    api.get(&format!("/v1/members/{}/fills", parse_u64(&offer["member_id"]))).expect_success()["fills"].take()
+/// `path` must have a query. A page of archived history can be short.
+fn list_all_pages(api: &Api, path: &str, field: &str) -> Value {
+    let (mut items, mut page) = (Vec::new(), api.get(path).expect_success());
+    loop {
+        items.extend_from_slice(page[field].as_array().unwrap());
+        match page["next_page_token"].as_str().unwrap_or_default() {
+            "" => return items.into(),
+            token => page = api.get(&format!("{path}&page_token={token}")).expect_success(),
+        }
+    }
 }
 
 fn read_stream(api: &Api, path: &str, field: &str, mut position: u64) -> Vec<Value> {
@@ -72,6 +80,11 @@ fn extract_fixture(name: impl AsRef<Path>) -> (TempDir, ClusterDirectory) {
     (temporary_directory, fixture)
 }
 
+fn find_history_archive(fixture: &ClusterDirectory) -> Option<String> {
+    let path = fixture.path().join("history");
+    path.exists().then(|| path.display().to_string())
+}
+
 fn read_newest_map(directory: &ClusterDirectory) -> Arc<ClusterMap> {
     let maps =
         ALL_MACHINES.iter().map(|&index| directory.get_machine(MachineId(index)).read_map().unwrap().map);
@@ -96,6 +109,7 @@ fn install_fixture(fixture: &ClusterDirectory) -> LocalCluster {
     let directory = cluster.directory();
     let (mut config, own_map) = (directory.read_config().unwrap(), directory.read_map().unwrap());
     config.settings = fixture_config.settings;
+    config.archive = find_history_archive(fixture);
     // A fixture sets this only to prolong its slot move until the power loss.
     config.settings.remove("shard_step_count");
     // The fixture keeps its short `revision_retention_ms`, for which a slot move waits.
@@ -154,11 +168,12 @@ fn verify_offers(api: &Api, expected: &Results) {
             merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }))
         };
         let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
-        assert_eq!((&api.get_offer(offer), &list_fills(api, offer)), (offer, fills));
+        assert_eq!(&api.get_offer(offer), offer);
         let path = format!("/v1/members/{}", parse_u64(&offer["member_id"]));
-        assert_eq!(api.get(&format!("{path}/offers?status=all")).expect_success()["offers"], json!([offer]));
+        assert_eq!(&list_all_pages(api, &format!("{path}/fills?page_size=100"), "fills"), fills);
+        assert_eq!(list_all_pages(api, &format!("{path}/offers?status=all"), "offers"), json!([offer]));
         let newest_first = Value::from_iter(fills.as_array().unwrap().iter().rev().cloned());
-        assert_eq!(api.get(&format!("{path}/fills?order=newest")).expect_success()["fills"], newest_first);
+        assert_eq!(list_all_pages(api, &format!("{path}/fills?order=newest"), "fills"), newest_first);
         let streamed = streamed_fills.iter().filter(|fill| fill["offer_id"] == offer["offer_id"]);
         assert_eq!(&Value::from_iter(streamed.cloned()), fills);
     }
@@ -166,7 +181,7 @@ fn verify_offers(api: &Api, expected: &Results) {
 
 #[test]
 fn opens_every_stored_cluster_and_restores_its_backup() {
-    let (mut slot_move_count, mut backup_count) = (0, 0);
+    let (mut slot_move_count, mut backup_count, mut history_archive_count) = (0, 0, 0);
     for archive in list_files(&get_fixture_directory()) {
         let (_guard, fixture) = extract_fixture(archive);
         slot_move_count += read_newest_map(&fixture).slot_moves.len();
@@ -176,11 +191,17 @@ fn opens_every_stored_cluster_and_restores_its_backup() {
             backup_count += 1;
             destroy_cluster(&cluster);
             let options = "--shards 3 --set id_retention_ms=3000000000000";
-            run_command(cluster.directory(), &format!("restore {} {options}", backup.display())).unwrap();
+            let mut restore = format!("restore {} {options}", backup.display());
+            if let Some(location) = find_history_archive(&fixture) {
+                history_archive_count += 1;
+                assert_command_fails(cluster.directory(), &restore, "refers to archived history");
+                restore += &format!(" --archive {location}");
+            }
+            run_command(cluster.directory(), &restore).unwrap();
             start_and_verify_cluster(&cluster, &fixture.path().join("backup-results.json"));
         }
     }
-    assert!(slot_move_count > 0 && backup_count > 0);
+    assert!(slot_move_count > 0 && backup_count > 0 && history_archive_count > 0);
 }
 
 /// `history_upgrade.rs` interrupts the conversion of one replica at every step. This interrupts the whole cluster.

@@ -18,13 +18,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::anchor::AnchoredStore;
-use crate::codec::{decode_value, encode_value};
+use crate::codec::{decode_value, encode_value, take_value};
 use crate::map::SlotSet;
 use crate::shard::history::keys::parse_key;
 use crate::shard::history::reader::{
     ReadFailure, ReadResult, find_window_end, find_window_start, overlaps_revisions,
 };
 
+/// Catalogs of format 3 state no version.
+const CATALOG_FORMAT_VERSION: u8 = 4;
 const MAX_LISTED_SEGMENT_COUNT: usize = if cfg!(test) { 4 } else { 256 };
 /// One step of a search reads this many segments, so that other reads need not wait long.
 const MAX_SEARCHED_SEGMENT_COUNT: usize = 4;
@@ -96,6 +98,29 @@ pub fn format_open_offers_name(id: u128) -> String {
 
 pub fn format_catalog_name(id: CatalogId) -> String {
     format!("history-1/catalogs/{:032x}", id.hash)
+}
+
+/// A catalog begins with a complete one of format 3, whose readers ignore the rest. They need that, because a backup archive
+/// of format 3 can be continued after an upgrade, and then refers to new catalogs.
+fn encode_catalog(entries: &[CatalogEntry]) -> Vec<u8> {
+    let (open_offer_lists, format_3_entries): (Vec<_>, Vec<_>) =
+        entries.iter().partition(|entry| entry.object.is_open_offers());
+    encode_value(&(format_3_entries, CATALOG_FORMAT_VERSION, open_offer_lists))
+}
+
+fn decode_catalog(id: CatalogId, mut contents: &[u8]) -> io::Result<Arc<[CatalogEntry]>> {
+    let mut entries: Vec<CatalogEntry> = take_value(&mut contents);
+    match contents {
+        [] => {}
+        [CATALOG_FORMAT_VERSION, rest @ ..] => entries.extend(decode_value::<Vec<CatalogEntry>>(rest)),
+        [version, ..] => {
+            return Err(io::Error::other(format!(
+                "object {} has format version {version}; this release reads 3 to {CATALOG_FORMAT_VERSION}",
+                format_catalog_name(id)
+            )));
+        }
+    }
+    Ok(entries.into())
 }
 
 /// Keeps the values that were inserted last.
@@ -178,11 +203,11 @@ impl Archive {
         if xxh3_128(&contents) != id.hash {
             return Err(io::Error::other(format!("object {} is corrupt", format_catalog_name(id))));
         }
-        Ok(self.catalogs.insert(id, decode_value(&contents)))
+        Ok(self.catalogs.insert(id, decode_catalog(id, &contents)?))
     }
 
     fn write_catalog(&self, entries: &[CatalogEntry]) -> io::Result<CatalogId> {
-        let contents = encode_value(entries);
+        let contents = encode_catalog(entries);
         let id = CatalogId { hash: xxh3_128(&contents), length: contents.len() as u64 };
         write_verified_object(&*self.store, &format_catalog_name(id), contents.into()).map(|()| id)
     }
@@ -481,5 +506,34 @@ mod tests {
             };
             id = archive.extend_catalogs(&[(id, slots.clone())].into(), &[entry]).unwrap();
         }
+    }
+
+    #[test]
+    fn catalog_begins_with_one_of_format_3_and_an_unknown_version_is_an_error() {
+        let (archive, _, slots) = build_archive();
+        let objects = [
+            Object::Segment { id: 1, footer_offset: 0, file_length: 0 },
+            Object::OpenOffers { id: 1, footer_offset: 0, file_length: 0 },
+        ];
+        let entries = objects.map(|object| CatalogEntry {
+            object,
+            slots: slots.clone(),
+            revisions: 1..2,
+            id_times_s: TimeRanges::default(),
+        });
+        let id = archive.extend_catalogs(&BTreeMap::new(), &entries).unwrap();
+        let contents = archive.store.read_range(&format_catalog_name(id), 0..id.length).unwrap();
+        let format_3_contents = encode_value(&entries[..1]);
+        assert!(contents.starts_with(&format_3_contents));
+
+        let read_objects = |contents: &[u8]| {
+            let id = CatalogId { hash: xxh3_128(contents), length: contents.len() as u64 };
+            archive.store.write_object(&format_catalog_name(id), contents.to_vec().into()).unwrap();
+            archive.read_catalog(id).map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.object)))
+        };
+        assert_eq!(read_objects(&contents).unwrap(), objects);
+        assert_eq!(read_objects(&format_3_contents).unwrap(), objects[..1]);
+        let error = read_objects(&[&format_3_contents[..], &[5]].concat()).unwrap_err();
+        assert!(error.to_string().contains("has format version 5"), "{error}");
     }
 }
