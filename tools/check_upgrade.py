@@ -102,7 +102,7 @@ def check_restore(
 
 
 def check_backups(old: LocalCluster, new: LocalCluster, old_version: int) -> None:
-    """The new release restores a backup by either command line. The old one restores it whole or refuses it."""
+    """The new release restores a backup by either command line. The old one restores or refuses it."""
     expected = export_state(old)
     for index, cluster in enumerate((old, new)):
         location = old.directory / f"backup-{index}"

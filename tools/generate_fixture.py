@@ -1,6 +1,6 @@
 """Stores a cluster of any release as a fixture, which all later releases must open.
 
-Usage: python3 -m tools.generate_fixture BINARY {clean-stop,history-archive,power-loss,slot-move} OUTPUT.tar.gz
+Usage: python3 -m tools.generate_fixture BINARY SCENARIO OUTPUT.tar.gz
 
 A fixture holds the nodes' files, the bundle, a backup and what the clients received, but no signing key.
 Its tokens are valid only for the fixture. crates/folkring/tests/cluster/stored_cluster.rs reads it.
