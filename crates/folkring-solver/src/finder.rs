@@ -17,6 +17,8 @@ use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, StopCondition};
 /// A call searches at least this long unless its batch is full, so that a caller that waits for the results of each
 /// batch spends most of its time searching.
 const BATCH_DURATION: Duration = Duration::from_millis(20);
+/// The `start_revision` from a stall of the feed until a read of the revision succeeds. No replica reaches it.
+const UNKNOWN_REVISION: Revision = Revision(u64::MAX);
 
 /// Has a replica of its own. It searches and applies the feed only during [`Self::find_loops`].
 pub struct LoopFinder {
@@ -66,13 +68,13 @@ impl LoopFinder {
     /// before the call. Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
-        // A full queue has stopped the feed, at a revision that may be arbitrarily old.
-        if state.updates.capacity() == 0 && state.revision_read.is_empty() {
-            state.revision_read.spawn(read_revision(self.client.clone()));
+        // A full queue has stopped the feed, at a revision that may be arbitrarily old. So may be the result of an earlier
+        // call's read.
+        if state.updates.capacity() == 0 {
+            (state.live.start_revision, state.revision_read) = (UNKNOWN_REVISION, JoinSet::new());
         }
-        if let Some(result) = state.revision_read.join_next().await {
-            state.live.start_revision =
-                Revision(result.map_err(|error| Error::new(Reason::Unavailable, error))??);
+        if state.live.start_revision == UNKNOWN_REVISION && state.revision_read.is_empty() {
+            state.revision_read.spawn(read_revision(self.client.clone()));
         }
         let mut has_read_revision = false;
         loop {
@@ -80,6 +82,12 @@ impl LoopFinder {
             let search = move || pool.install(|| state.search_batch(max_count.get()).map(|()| state));
             let result = tokio::task::spawn_blocking(search).await;
             state = result.map_err(|error| Error::new(Reason::Unavailable, error))??;
+            // The queue has been drained, so a call that follows a cancellation at once continues this read.
+            if let Some(result) = state.revision_read.join_next().await {
+                state.live.start_revision =
+                    Revision(result.map_err(|error| Error::new(Reason::Unavailable, error))??);
+                continue;
+            }
             if !state.loops.is_empty() && state.live.has_reached_start() {
                 break;
             }

@@ -7,6 +7,7 @@ use folkring_book::Revision;
 use folkring_client::{Client, ClientOptions, LiveBook};
 use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
 use folkring_solver::{LoopFinder, StopCondition};
+use futures::FutureExt;
 use serde_json::json;
 
 use crate::support::*;
@@ -57,8 +58,7 @@ async fn reused_finder_is_idle_only_after_the_writes_that_precede_the_call() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn finder_that_was_not_called_for_many_frames_returns_no_cancelled_offer() {
+async fn assert_finder_omits_an_offer_cancelled_during_a_pause(has_cancelled_call: bool) {
     let cluster = start_cluster(&[]);
     let api = Api::for_gateway(&cluster, 0);
     let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
@@ -66,12 +66,30 @@ async fn finder_that_was_not_called_for_many_frames_returns_no_cancelled_offer()
     let finder = LoopFinder::open(&client, NonZeroUsize::MIN).await.unwrap();
     assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
     // This book follows the finder's gateway, so each post that it has received is a frame of its own.
-    let (book, offers) = (LiveBook::open(&client).await.unwrap(), api.post_ring(3, json!({})));
-    for _ in 0..600 {
-        let offer = api.post_offer(json!({ "give_good": 9 }));
-        book.wait_for_revision(Revision(parse_u64(&offer["version"]))).await.unwrap();
+    let book = LiveBook::open(&client).await.unwrap();
+    let send_frames = async |frame_count| {
+        for _ in 0..frame_count {
+            let offer = api.post_offer(json!({ "give_good": 9 }));
+            book.wait_for_revision(Revision(parse_u64(&offer["version"]))).await.unwrap();
+        }
+    };
+    if has_cancelled_call {
+        send_frames(300).await;
+        drop(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).now_or_never());
     }
+    let offers = api.post_ring(3, json!({}));
+    send_frames(600).await;
     let cancelled = api.change_offer(&offers[0], "cancel", json!({})).expect_success();
     book.wait_for_revision(Revision(parse_u64(&cancelled["revision"]))).await.unwrap();
     assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finder_that_was_not_called_for_many_frames_returns_no_cancelled_offer() {
+    assert_finder_omits_an_offer_cancelled_during_a_pause(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finder_returns_no_cancelled_offer_after_a_cancelled_call_and_a_pause() {
+    assert_finder_omits_an_offer_cancelled_during_a_pause(true).await;
 }
