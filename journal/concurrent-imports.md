@@ -1,22 +1,35 @@
 # Concurrent imports
 
-This bug is open. It has been known since imports began to compare a file with the cluster, and was found by reading.
+**Found by** a model that read the code. Two imports that both compared their files with the cluster before either wrote both posted. With two
+subjects, or with other terms for one reference, the offer then existed twice.
 
-Two imports that both compare before either writes both post. With one subject and equal terms they use one request id, so the offer exists once. With
-two subjects, or with other terms for one reference, it exists twice.
+**Cause.** The only write that excludes another is one with the same request id. A post's id came from its terms, and ids are scoped to the subject.
 
-**No client alone can prevent it.** A post is unconditional, the only write that excludes another is one with the same id, and ids are scoped to the
-subject. These designs were worked through, and none was built:
+**Fix.** No client alone can exclude another subject, so the server has one new rule. A post whose id begins with `folkring-shared:` is scoped to the
+member alone, and a later post with that id returns the first one's result, whatever its terms are. No message or stored format changes.
 
-| Design | Problem |
+Imports number their posts for one member and reference 1, 2, 3 and so on, and try the numbers in turn. A used number returns its offer as it was posted:
+
+| That offer | The import |
 |---|---|
-| Compare again after posting, and cancel the later offer | A solver can fill both first, and a killed import leaves both. The cancelled offer then counts as closed with the row's terms, so the row can never be imported. |
-| Post offers that cannot be filled, compare, and then edit them | It doubles the writes and shows false terms in the feed. A killed import leaves such offers. |
-| An id from member, reference and a counter, in a scope that all subjects share | A write has one id, and the id from the terms is what keeps a row from being posted again after its offer was edited and closed. Each row would need a probe of that id, and one post for each earlier use of its reference. |
-| A lock file | It covers one host, and a pause outlasts any lease in the cluster. |
+| Belongs to another row of the file | Tries the next number |
+| Has the terms of an absent row | Counts that row as imported |
+| Has other terms, and is older than the comparison | Tries the next number |
+| Has other terms, and is newer | Fails, and names the row and the offer |
 
-**What would fix it** is a post with a second key, derived from the member, the reference and the newest offer that the import saw under it. The
-proxies and the certifier would check it like a request id, and the shards would store it. That changes the API, the log and the history format.
+Edits, and the posts of earlier releases, have ids from their terms. The import checks those first, with a fill of an offer that cannot exist. That is
+rejected with `ID_CONFLICT` or `OFFER_NOT_FOUND`, and stores nothing.
 
-**Tests:** `concurrent_imports_of_one_subject_post_an_offer_once`, and `known_issue_concurrent_imports_of_two_subjects_post_an_offer_twice`, which is
-expected to fail.
+| Rejected design | Problem |
+|---|---|
+| Compare again after posting, and cancel the later offer | A solver can fill both first, and a killed import leaves both. |
+| Post offers that cannot be filled, compare, and then edit them | It doubles the writes and shows false terms in the feed. |
+| A lock file, or a write that claims the reference | A killed import keeps the claim, and a pause outlasts any lease. |
+| A post with a second key | It changes the API, the log and the history format. |
+| Send all posts of one reference at once | If two files differ, the same row can commit under two numbers. |
+
+**Cost.** Unless the cluster is new, each absent row takes one more request. It also takes one for each earlier post of an import under its member and
+reference. Offers that share both are posted one commit after another. An import of release 0.2.0 is not excluded, and the new one needs new servers.
+
+**Tests:** `concurrent_imports_post_an_offer_once_whatever_their_subjects_are`, `one_of_concurrent_imports_with_different_terms_posts_and_the_others_fail`,
+`concurrent_imports_post_each_offer_of_a_shared_reference_once` and `row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cancel`.

@@ -6,7 +6,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{MemberId, Slot, WriteRequest};
+use crate::{MemberId, Operation, Slot, WriteRequest};
 
 /// The subject of the caller's token.
 pub type Subject = CompactString;
@@ -23,6 +23,9 @@ enum Representation {
 }
 
 impl RequestId {
+    /// See [`WriteRequest::has_shared_id`].
+    pub const SHARED_PREFIX: &str = "folkring-shared:";
+
     /// The length of the string form.
     pub fn byte_count(&self) -> usize {
         match &self.0 {
@@ -98,7 +101,18 @@ impl RequestKey {
 }
 
 impl WriteRequest {
+    /// Whether this is a post whose id is scoped to the member alone. Of all posts with such an id the first commits, and the
+    /// others return its result, whatever their subjects and terms are.
+    pub fn has_shared_id(&self) -> bool {
+        matches!(
+            (&self.operation, &self.request_id.0),
+            (Operation::Post(_), Representation::Text(text)) if text.starts_with(RequestId::SHARED_PREFIX)
+        )
+    }
+
     pub fn compute_key(&self) -> RequestKey {
-        RequestKey::new(&self.subject, self.operation.member_id(), &self.request_id)
+        // No token has an empty subject.
+        let subject = if self.has_shared_id() { "" } else { &self.subject };
+        RequestKey::new(subject, self.operation.member_id(), &self.request_id)
     }
 }

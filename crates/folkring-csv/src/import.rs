@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 
 use folkring_api::encode_write;
 use folkring_book::{
-    Edit, MemberId, Offer, OfferId, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
+    Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
 };
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, LocalBoxFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::matching::{Match, match_offers, resolve_terms};
+use crate::posts::{PostCounts, ReferenceGroup};
 use crate::reader::Row;
 use crate::request_ids::{RequestIds, compute_terms_key};
 use crate::spool::Spool;
@@ -21,12 +23,16 @@ use crate::{Error, ImportPlan, OfferFile, Result};
 
 /// Results are collected in submission order, this far behind.
 const RESULT_QUEUE_LENGTH: usize = 1 << 15;
+/// Twice the default of `max_pending_write_count`.
+const MAX_PENDING_GROUP_COUNT: usize = 1 << 14;
 const CHANGES_PER_ERROR: usize = 10;
 
 /// An import that has been checked against the cluster and has not written anything.
 pub struct Import {
     file: OfferFile,
     known_offers: Spool<Offer>,
+    /// `known_offers` reflects every write up to this revision.
+    comparison_revision: Revision,
     plan: ImportPlan,
 }
 
@@ -41,26 +47,28 @@ pub struct ImportReport {
     pub ignored_columns: Vec<String>,
 }
 
-/// An edit first uses the id of its row's post, so that no import posts the row after the offer has closed. If the offer
-/// had these terms before, that id is taken, and the edit is repeated with `fallback_id`.
+/// An edit first uses an id of its terms, so that no import posts the row after the offer has closed. If an offer had these
+/// terms before, that id is taken, and the edit is repeated with the next of `request_ids`.
 struct PendingEdit {
     row_number: u64,
     old_version: Revision,
     operation: Operation,
-    fallback_id: Option<RequestId>,
+    request_ids: VecDeque<RequestId>,
 }
 
 /// The writes whose results have not been counted.
 struct WriteQueue<'a> {
     client: &'a Client,
-    results: VecDeque<(BoxFuture<'static, v1::WriteResult>, Option<Box<PendingEdit>>)>,
-    start_revision: u64,
+    posts: FuturesUnordered<LocalBoxFuture<'a, Result<PostCounts>>>,
+    results: VecDeque<(BoxFuture<'static, v1::WriteResult>, Box<PendingEdit>)>,
+    comparison_revision: Revision,
     report: ImportReport,
 }
 
 impl Import {
     /// Fails if a row differs from its open offer, unless `allows_edits` and an edit can make them equal.
     pub async fn prepare(mut file: OfferFile, client: &Client, allows_edits: bool) -> Result<Self> {
+        let comparison_revision = Revision(client.get_revision().await?);
         let mut known_offers = file.keys.download_offers(client).await?;
         // Nothing has closed in a new cluster, which receives the largest files.
         if client.get_revision().await? > 0 {
@@ -91,7 +99,7 @@ impl Import {
                 plan.format_changes(CHANGES_PER_ERROR)
             )));
         }
-        Ok(Self { file, known_offers, plan })
+        Ok(Self { file, known_offers, comparison_revision, plan })
     }
 
     pub fn plan(&self) -> &ImportPlan {
@@ -104,13 +112,18 @@ impl Import {
         client: &Client,
         mut report_progress: impl FnMut(u64),
     ) -> Result<ImportReport> {
-        let start_revision = client.get_revision().await?;
         let report = ImportReport {
             offer_count: self.plan.unchanged_count + self.plan.closed_count,
             ignored_columns: self.plan.ignored_columns,
             ..ImportReport::default()
         };
-        let mut queue = WriteQueue { client, results: VecDeque::new(), start_revision, report };
+        let mut queue = WriteQueue {
+            client,
+            posts: FuturesUnordered::new(),
+            results: VecDeque::new(),
+            comparison_revision: self.comparison_revision,
+            report,
+        };
         let batch_count = self.file.batch_count();
         for index in 0..batch_count {
             if queue.report.offer_count == self.plan.offer_count {
@@ -121,6 +134,7 @@ impl Import {
             queue.write_batch(rows, &offers).await?;
             report_progress(queue.report.offer_count);
         }
+        queue.collect_posts(0).await?;
         queue.collect_results(0).await?;
         Ok(queue.report)
     }
@@ -149,137 +163,114 @@ fn list_unmatched_slots(
 impl WriteQueue<'_> {
     async fn write_batch(&mut self, rows: Vec<Row>, offers: &[Offer]) -> Result<()> {
         let (matches, mut request_ids) = (match_offers(&rows, offers), RequestIds::default());
-        for (row, row_match) in rows.iter().zip(&matches) {
-            if let Match::Equal(offer) | Match::Closed(offer) = row_match {
-                request_ids.add_paired_offer(compute_terms_key(&row.terms), offer.offer_id);
-            }
-        }
-        let mut additional_posts = Vec::new();
+        let (mut group_indexes, mut groups) = (FxHashMap::default(), Vec::<ReferenceGroup>::new());
+        let (mut paired_offers, mut edits) = (Vec::new(), Vec::new());
         for (row, row_match) in rows.into_iter().zip(matches) {
             match row_match {
-                Match::Equal(_) | Match::Closed(_) => {}
-                Match::Absent => match compute_terms_key(&row.terms) {
-                    key if request_ids.has_paired_offer(key) => additional_posts.push(row.terms),
-                    key => self.submit_post(&request_ids.allocate_id(key), row.terms).await,
-                },
+                Match::Equal(offer) | Match::Closed(offer) => {
+                    request_ids.add_unchanged_offer(compute_terms_key(&row.terms));
+                    paired_offers.push(offer);
+                }
+                Match::Absent => {
+                    let key = (row.terms.member_id, row.terms.client_reference.clone());
+                    let index = *group_indexes.entry(key).or_insert(groups.len());
+                    groups.resize_with(group_indexes.len(), ReferenceGroup::default);
+                    groups[index].add_absent_row(row);
+                }
                 Match::Different(offer) => {
                     let terms = resolve_terms(&row, offer);
-                    let request_id = request_ids.allocate_edit_id(compute_terms_key(&terms));
-                    self.submit_edit(
-                        &request_id,
-                        PendingEdit::new(row.number, &request_id, offer, terms).into(),
-                    )
-                    .await;
+                    request_ids.add_edit(compute_terms_key(&terms));
+                    paired_offers.push(offer);
+                    edits.push((row.number, offer, terms));
                 }
                 Match::Ambiguous(_) | Match::Respelled(_) => {
                     unreachable!("the plan has rejected row {}", row.number)
                 }
             }
-            self.collect_results(RESULT_QUEUE_LENGTH).await?;
         }
-        self.post_additional_offers(additional_posts, request_ids).await
-    }
-
-    /// Posts offers whose terms an existing offer of the file has too, each under the first id that no such offer has used.
-    async fn post_additional_offers(
-        &mut self,
-        posts: Vec<OfferTerms>,
-        mut request_ids: RequestIds,
-    ) -> Result<()> {
-        let client = self.client;
-        let submit_post = async |request_id: RequestId, terms: OfferTerms| {
-            (client.submit(encode_write(&request_id, &Operation::Post(terms.clone()))).await, terms)
-        };
-        let mut results = VecDeque::new();
-        for terms in posts {
-            results.push_back(submit_post(request_ids.allocate_id(compute_terms_key(&terms)), terms).await);
-        }
-        while let Some((result, terms)) = results.pop_front() {
-            let result = result.await;
-            let offer_id = result.offer.as_ref().map(|offer| OfferId(offer.offer_id));
-            if (offer_id.is_some() || result.reason() == Reason::IdConflict)
-                && let Some(request_id) = request_ids.replace_id(compute_terms_key(&terms), offer_id)
-            {
-                results.push_back(submit_post(request_id, terms).await);
-            } else {
-                self.report.add_post_result(result, self.start_revision)?;
+        for offer in paired_offers {
+            if let Some(&index) = group_indexes.get(&(offer.member_id, offer.client_reference.clone())) {
+                groups[index].add_paired_offer(offer);
             }
+        }
+        for group in groups {
+            self.posts.push(group.post_rows(self.client, self.comparison_revision).boxed_local());
+            self.collect_posts(MAX_PENDING_GROUP_COUNT).await?;
+        }
+        for (row_number, offer, terms) in edits {
+            // Posts must not find the ids of this import's edits, and hold the client's permits while they are not polled.
+            self.collect_posts(0).await?;
+            let ids = request_ids.allocate_edit_ids(compute_terms_key(&terms));
+            self.submit_edit(PendingEdit::new(row_number, ids, offer, terms).into()).await;
+            self.collect_results(RESULT_QUEUE_LENGTH).await?;
         }
         Ok(())
     }
 
-    async fn submit_post(&mut self, request_id: &RequestId, terms: OfferTerms) {
-        let result = self.client.submit(encode_write(request_id, &Operation::Post(terms))).await;
-        self.results.push_back((result.boxed(), None));
+    async fn collect_posts(&mut self, max_pending_count: usize) -> Result<()> {
+        while self.posts.len() > max_pending_count
+            && let Some(counts) = self.posts.try_next().await?
+        {
+            self.report.offer_count += counts.offer_count;
+            self.report.added_count += counts.added_count;
+        }
+        Ok(())
     }
 
-    async fn submit_edit(&mut self, request_id: &RequestId, edit: Box<PendingEdit>) {
-        let result = self.client.submit(encode_write(request_id, &edit.operation)).await;
-        self.results.push_back((result.boxed(), Some(edit)));
+    async fn submit_edit(&mut self, mut edit: Box<PendingEdit>) {
+        let request_id = edit.request_ids.pop_front().expect("an edit is repeated only if it has another id");
+        let result = self.client.submit(encode_write(&request_id, &edit.operation)).await;
+        self.results.push_back((result.boxed(), edit));
     }
 
     async fn collect_results(&mut self, max_pending_count: usize) -> Result<()> {
         while self.results.len() > max_pending_count
             && let Some((result, edit)) = self.results.pop_front()
         {
-            let Some(mut edit) = edit else {
-                self.report.add_post_result(result.await, self.start_revision)?;
-                continue;
-            };
-            if let Some(request_id) = self.report.add_edit_result(result.await, &mut edit)? {
-                self.submit_edit(&request_id, edit).await;
+            if !self.report.add_edit_result(result.await, &edit)? {
+                self.submit_edit(edit).await;
             }
         }
         Ok(())
     }
 }
 
+/// The edit names no `expected_version`: it sets the lifetime total, so a concurrent fill stays valid.
+pub(crate) fn build_edit(offer: &Offer, terms: OfferTerms) -> Operation {
+    let state = StateEdit {
+        expected_version: None,
+        quantity: Some(terms.quantity),
+        lot_size: Some(terms.lot_size),
+        minimum_fill: Some(terms.minimum_fill),
+        expires_at: Some(terms.expires_at),
+    };
+    let edit = Edit { state, wants: Some(terms.wants), client_reference: None };
+    Operation::Edit { member_id: offer.member_id, offer_id: offer.offer_id, edit }
+}
+
 impl PendingEdit {
-    /// The edit names no `expected_version`: it sets the lifetime total, so a concurrent fill stays valid.
-    fn new(row_number: u64, request_id: &RequestId, offer: &Offer, terms: OfferTerms) -> Self {
-        let state = StateEdit {
-            expected_version: None,
-            quantity: Some(terms.quantity),
-            lot_size: Some(terms.lot_size),
-            minimum_fill: Some(terms.minimum_fill),
-            expires_at: Some(terms.expires_at),
-        };
-        let edit = Edit { state, wants: Some(terms.wants), client_reference: None };
+    fn new(row_number: u64, mut request_ids: Vec<RequestId>, offer: &Offer, terms: OfferTerms) -> Self {
+        request_ids.push(format!("{}-v{}", request_ids[0], offer.version).as_str().into());
         Self {
             row_number,
             old_version: offer.version,
-            operation: Operation::Edit { member_id: offer.member_id, offer_id: offer.offer_id, edit },
-            fallback_id: Some(format!("{request_id}-v{}", offer.version).as_str().into()),
+            operation: build_edit(offer, terms),
+            request_ids: request_ids.into(),
         }
     }
 }
 
 impl ImportReport {
-    fn add_post_result(&mut self, result: v1::WriteResult, start_revision: u64) -> Result<()> {
-        match (result.outcome(), result.reason()) {
-            (Outcome::Committed, _) => self.added_count += u64::from(result.revision > start_revision),
-            // The same offer was imported by an edit, or with its alternatives in another order.
-            (_, Reason::IdConflict) => {}
-            (_, reason) => return Err(folkring_client::Error::new(reason, result.message).into()),
-        }
-        self.offer_count += 1;
-        Ok(())
-    }
-
-    /// Returns the id with which to repeat the edit, if an earlier write had taken its id.
-    fn add_edit_result(
-        &mut self,
-        result: v1::WriteResult,
-        edit: &mut PendingEdit,
-    ) -> Result<Option<RequestId>> {
+    /// Returns `false` if an earlier write had taken the edit's id, so that it must be repeated with its next one.
+    fn add_edit_result(&mut self, result: v1::WriteResult, edit: &PendingEdit) -> Result<bool> {
         let (is_committed, reason) = (result.outcome() == Outcome::Committed, result.reason());
         if is_committed && result.revision > edit.old_version.0 {
             self.offer_count += 1;
             self.updated_count += 1;
-            return Ok(None);
+            return Ok(true);
         }
-        if (is_committed || reason == Reason::IdConflict) && edit.fallback_id.is_some() {
-            return Ok(edit.fallback_id.take());
+        if (is_committed || reason == Reason::IdConflict) && !edit.request_ids.is_empty() {
+            return Ok(false);
         }
         let mut message = format!("the edit for row {} failed: {}", edit.row_number, result.message);
         if reason == Reason::OfferClosed {

@@ -11,6 +11,7 @@ mod matching;
 mod offer_file;
 mod open_offers;
 mod plan;
+mod posts;
 mod reader;
 mod request_ids;
 mod spool;
@@ -30,6 +31,11 @@ pub enum Error {
     /// Names the row, the column and the cause.
     #[error("{0}")]
     InvalidFile(String),
+    #[error(
+        "row {row_number}: a concurrent import has posted offer {offer_id} with the same member_id and offer_ref, and \
+         with other terms; repeat this import to compare the file with that offer"
+    )]
+    ConcurrentImport { row_number: u64, offer_id: folkring_book::OfferId },
     #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]

@@ -1,8 +1,8 @@
-//! Derives an offer's request id from its `offer_ref` and terms. The cluster remembers such ids forever, so
-//! repeating an import, or resuming an interrupted one, posts each offer once.
+//! Derives the request ids of an import from its rows. The cluster remembers such ids forever, so they also tell a later
+//! import what has been written. A change to their format would make earlier imports repeat.
 
-use folkring_book::{MemberId, OfferId, OfferTerms, RequestId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use folkring_book::{MemberId, OfferTerms, RequestId};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A member and the hash of an offer's terms.
@@ -12,56 +12,48 @@ pub(crate) fn compute_terms_key(terms: &OfferTerms) -> TermsKey {
     (terms.member_id, hash_terms(terms))
 }
 
-/// The request ids of offers that differ only in the column `offer_id`. Such offers are in one batch.
-///
-/// Their ids are numbered, and every import uses them in ascending order. An earlier import may have used an id for an
-/// offer that is now paired with another row, so such an id is skipped.
-#[derive(Default)]
-struct IdSequence {
-    used_count: usize,
-    skipped_count: usize,
-    paired_offer_ids: FxHashSet<OfferId>,
+/// The id of the post `number`, counted from 1, among all that imports have made for one member and `reference`.
+pub(crate) fn format_post_id(reference: &str, number: usize) -> RequestId {
+    let hash = xxh3_128(reference.as_bytes()) >> 48;
+    format!("{}{hash:020x}-{number}", RequestId::SHARED_PREFIX).as_str().into()
 }
 
-/// Assigns the request ids of one batch.
+/// The id of the write `number`, counted from 1, by which one subject gives the terms with `hash` to an offer of a member.
+/// Edits use these ids, and so did the posts of releases up to 0.2.0.
+pub(crate) fn format_terms_id(hash: u128, number: usize) -> RequestId {
+    let suffix = if number == 1 { String::new() } else { format!("-{number}") };
+    format!("csv-{hash:020x}{suffix}").as_str().into()
+}
+
+/// The rows with equal terms, which differ only in the column `offer_id`. Such rows are in one batch.
 #[derive(Default)]
-pub(crate) struct RequestIds(FxHashMap<TermsKey, IdSequence>);
+struct RowCounts {
+    unchanged_count: usize,
+    edit_count: usize,
+    allocated_count: usize,
+}
+
+/// Assigns the request ids of one batch's edits.
+#[derive(Default)]
+pub(crate) struct RequestIds(FxHashMap<TermsKey, RowCounts>);
 
 impl RequestIds {
-    /// Records that a row with the terms `key` describes an existing offer.
-    pub fn add_paired_offer(&mut self, key: TermsKey, offer_id: OfferId) {
-        self.0.entry(key).or_default().paired_offer_ids.insert(offer_id);
+    pub fn add_unchanged_offer(&mut self, key: TermsKey) {
+        self.0.entry(key).or_default().unchanged_count += 1;
     }
 
-    pub fn has_paired_offer(&self, key: TermsKey) -> bool {
-        self.0.get(&key).is_some_and(|sequence| !sequence.paired_offer_ids.is_empty())
+    pub fn add_edit(&mut self, key: TermsKey) {
+        self.0.entry(key).or_default().edit_count += 1;
     }
 
-    pub fn allocate_id(&mut self, key @ (_, hash): TermsKey) -> RequestId {
-        let count = &mut self.0.entry(key).or_default().used_count;
-        *count += 1;
-        let suffix = if *count == 1 { String::new() } else { format!("-{count}") };
-        format!("csv-{hash:020x}{suffix}").as_str().into()
-    }
-
-    /// An edit uses up the id under which its row would be posted, which follows those of the paired offers.
-    pub fn allocate_edit_id(&mut self, key: TermsKey) -> RequestId {
-        let IdSequence { used_count, skipped_count, paired_offer_ids } = self.0.entry(key).or_default();
-        *used_count += paired_offer_ids.len() - std::mem::replace(skipped_count, paired_offer_ids.len());
-        self.allocate_id(key)
-    }
-
-    /// Returns the next id if a post's id belongs to a paired offer. `offer_id` is `None` after `ID_CONFLICT`, which names
-    /// no offer. Each paired offer accounts for at most one id.
-    pub fn replace_id(&mut self, key: TermsKey, offer_id: Option<OfferId>) -> Option<RequestId> {
-        let IdSequence { skipped_count, paired_offer_ids, .. } = self.0.get_mut(&key)?;
-        if *skipped_count == paired_offer_ids.len()
-            || offer_id.is_some_and(|id| !paired_offer_ids.contains(&id))
-        {
-            return None;
-        }
-        *skipped_count += 1;
-        Some(self.allocate_id(key))
+    /// Returns the ids that an edit tries in turn. The unchanged offers may have taken the first numbers, so the second id
+    /// follows theirs and the first ids of all edits. That leaves no gap in the numbers.
+    pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> Vec<RequestId> {
+        let counts = self.0.entry(key).or_default();
+        counts.allocated_count += 1;
+        let RowCounts { unchanged_count, edit_count, allocated_count: number } = *counts;
+        let second_number = (number <= unchanged_count).then(|| unchanged_count.max(edit_count) + number);
+        [number].into_iter().chain(second_number).map(|number| format_terms_id(hash, number)).collect()
     }
 }
 
@@ -98,9 +90,9 @@ mod tests {
                 .collect();
             let terms =
                 OfferTerms { client_reference: "a".into(), quantity: 5, wants, ..OfferTerms::default() };
-            let mut request_ids = RequestIds::default();
-            let ids = [(); 2].map(|()| request_ids.allocate_id(compute_terms_key(&terms)).to_string());
+            let ids = [1, 2].map(|number| format_terms_id(hash_terms(&terms), number).to_string());
             assert_eq!(ids, ["csv-52e1862147f0cbc88c58", "csv-52e1862147f0cbc88c58-2"]);
         }
+        assert_eq!(format_post_id("a", 1).to_string(), "folkring-shared:a96faf705af16834e6c6-1");
     }
 }

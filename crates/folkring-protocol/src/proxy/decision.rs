@@ -118,7 +118,9 @@ impl WriteDecider<'_> {
         // The last check of a cancel-all is that of its completion key.
         let id = if is_id_reserved(self.write, self.id) { &self.offers[1] } else { self.id };
         let decision = match &id.answer {
-            Answer::IdFound(stored) if stored.body_hash == self.write.digest.body_hash => {
+            Answer::IdFound(stored)
+                if stored.body_hash == self.write.digest.body_hash || self.write.request.has_shared_id() =>
+            {
                 respond_with(restore_result(stored))
             }
             Answer::IdFound(stored) => {

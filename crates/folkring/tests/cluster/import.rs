@@ -258,32 +258,87 @@ fn correction_of_a_remainder_uses_the_request_id_of_the_total() {
     assert_eq!(update_from_text(&cluster, &total_text).unwrap()["added_count"], 0);
 }
 
-/// Both imports compare the file with the cluster before either writes. Returns the number of open offers.
-async fn import_concurrently(subjects: [&str; 2]) -> usize {
+#[test]
+fn new_row_with_earlier_terms_of_a_corrected_sibling_is_posted_once() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
-    let text = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive\na,1,2,100,3,1,1\n";
+    import_boxes(&cluster, &[(1, 100)], "").unwrap();
+    let offer_id = parse_u64(&list_open_offers(&api)[0]["offer_id"]);
+    // A post wrote the quantity 100, and an edit writes 7.
+    let files = [&[(offer_id, 7)][..], &[(offer_id, 7), (1, 100)], &[(offer_id, 8), (1, 100)], &[(offer_id, 8), (1, 100), (2, 7), (3, 8)]];
+    for rows in files.into_iter().flat_map(|rows| [rows; 2]) {
+        import_boxes(&cluster, rows, "--update").unwrap();
+        assert_eq!(list_open_quantities(&api), Vec::from_iter(rows.iter().map(|row| row.1)));
+    }
+}
+
+#[test]
+fn row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cancel() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
+    let offer = api.post_offer(json!({
+        "request_id": "csv-52e1862147f0cbc88c58", "client_reference": "a",
+        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
+    }));
+    api.change_offer(&offer, "edit", json!({ "quantity": 6 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    let revision = api.get_revision();
+    let report = import_rows(&cluster, "a,1,0,5,1,3,4\na,1,0,5,2,3,4\nb,1,0,9,1,3,4\n", "").unwrap();
+    assert_eq!([&report["offer_count"], &report["added_count"]], [2, 1]);
+    assert_eq!((list_open_quantities(&api), api.get_revision()), (vec![9], revision + 1));
+}
+
+/// Each import has a subject and the quantities of its rows, which share one reference. All compare their files with the
+/// cluster before any writes. Returns the messages of those that fail.
+async fn import_concurrently(cluster: &LocalCluster, files: &[(&str, &[u64])]) -> Vec<String> {
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
     let mut imports = Vec::new();
-    for subject in subjects {
+    for (subject, quantities) in files {
         let token = cluster.create_token(Role::Trader, subject, None).unwrap();
-        let client =
-            Client::connect(ClientOptions::new(vec![api.endpoint.clone()], token, None)).await.unwrap();
+        let options = ClientOptions::new(cluster.get_access().unwrap().endpoints, token, None);
+        let client = Client::connect(options).await.unwrap();
+        let rows = (1..).zip(*quantities).map(|(id, quantity)| format!("a,1,2,{quantity},3,1,1,{id}\n"));
+        let text = header.to_owned() + &String::from_iter(rows);
         let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
-        imports.push((Import::prepare(file, &client, false).await.unwrap(), client));
+        let import = Import::prepare(file, &client, false).await.unwrap();
+        imports.push(async move { import.write_offers(&client, drop).await });
     }
-    for (import, client) in imports {
-        import.write_offers(&client, drop).await.unwrap();
-    }
-    list_open_offers(&api).len()
+    let results = futures::future::join_all(imports).await;
+    results.into_iter().filter_map(|result| Some(result.err()?.to_string())).collect()
 }
 
 #[tokio::test]
-async fn concurrent_imports_of_one_subject_post_an_offer_once() {
-    assert_eq!(import_concurrently(["shop", "shop"]).await, 1);
+async fn concurrent_imports_post_an_offer_once_whatever_their_subjects_are() {
+    let cluster = start_cluster();
+    let errors = import_concurrently(&cluster, &[("shop", &[9]), ("shop", &[9]), ("operator", &[9])]).await;
+    assert_eq!((list_open_quantities(&Api::for_gateway(&cluster, 0)), errors), (vec![9], vec![]));
 }
 
 #[tokio::test]
-#[should_panic(expected = "the imports posted the offer twice")]
-async fn known_issue_concurrent_imports_of_two_subjects_post_an_offer_twice() {
-    assert_eq!(import_concurrently(["shop", "operator"]).await, 1, "the imports posted the offer twice");
+async fn one_of_concurrent_imports_with_different_terms_posts_and_the_others_fail() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // From the second round on, the reference has closed offers.
+    for first in [10, 20, 30] {
+        let files = [("shop", &[first][..]), ("shop", &[first + 1]), ("operator", &[first + 2])];
+        let errors = import_concurrently(&cluster, &files).await;
+        let offers = list_open_offers(&api);
+        assert_eq!((offers.len(), errors.len()), (1, 2), "{errors:?}");
+        let expected = format!("a concurrent import has posted offer {}", parse_u64(&offers[0]["offer_id"]));
+        assert!(
+            errors.iter().all(|error| error.contains("row 2") && error.contains(&expected)),
+            "{errors:?}"
+        );
+        api.change_offer(&offers[0], "cancel", json!({})).expect_success();
+    }
+}
+
+#[tokio::test]
+async fn concurrent_imports_post_each_offer_of_a_shared_reference_once() {
+    let cluster = start_cluster();
+    let errors = import_concurrently(&cluster, &[("shop", &[5, 5, 6, 7]), ("operator", &[7, 6, 5, 5])]).await;
+    let mut quantities = list_open_quantities(&Api::for_gateway(&cluster, 0));
+    quantities.sort_unstable();
+    assert_eq!((quantities, errors), (vec![5, 5, 6, 7], vec![]));
 }
