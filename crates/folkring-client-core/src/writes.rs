@@ -156,6 +156,10 @@ impl<W> WriteScheduler<W> {
         self.pending.get(&(tag >> TRANSMISSION_BITS)).map(|write| &write.payload)
     }
 
+    pub fn get_payload_mut(&mut self, tag: u64) -> Option<&mut W> {
+        self.pending.get_mut(&(tag >> TRANSMISSION_BITS)).map(|write| &mut write.payload)
+    }
+
     pub fn get_deadline_us(&self) -> Option<u64> {
         let backoff_end_us = self.backoffs.first_key_value().map(|(&(end_us, _), _)| end_us);
         let check_us = self.has_write_in_flight().then_some(self.next_check_us);

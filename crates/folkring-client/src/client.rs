@@ -117,6 +117,7 @@ impl Client {
             operation,
             route: Route::Usual,
             submitted_us: self.pool.get_time_us(),
+            subject: None,
             reply: Reply::Channel(reply),
             _permit: permit,
         }]);
@@ -151,9 +152,14 @@ impl Client {
             fill_request_id(&mut operation);
             let reply = Reply::Handler(handle_result.clone(), tag);
             match self.get_permits(&operation).try_acquire_owned() {
-                Ok(permit) => {
-                    submissions.push(Submission { operation, route, submitted_us, reply, _permit: permit })
-                }
+                Ok(permit) => submissions.push(Submission {
+                    operation,
+                    route,
+                    submitted_us,
+                    subject: None,
+                    reply,
+                    _permit: permit,
+                }),
                 Err(_) => {
                     refuse_write(reply, Reason::Overloaded, "max_pending_write_count writes have no result")
                 }

@@ -20,6 +20,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tower::ServiceExt;
 
 pub use self::credentials::CredentialSource;
+pub(crate) use self::credentials::decode_subject;
 use self::credentials::{Credential, parse_authorities, parse_token};
 use crate::{Error, Result};
 
@@ -75,6 +76,11 @@ impl Connector {
     /// The `authorization` header that the next call would send.
     pub(crate) fn read_token(&self) -> AsciiMetadataValue {
         self.token.0.read_value()
+    }
+
+    /// A connector that sends `token`, a result of [`Self::read_token`], whatever the token file holds later.
+    pub(crate) fn pin_token(&self, token: AsciiMetadataValue) -> Self {
+        Self { token: BearerToken(self.token.0.pin_value(token)), ..self.clone() }
     }
 
     /// Creates a connection that stubs with different tokens can share.

@@ -3,6 +3,7 @@
 //! A call keeps the token with which it began. So after the token has changed, the call is finished and another follows.
 //! No write is in flight on both, because a token of another subject would commit it twice.
 
+use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
 use folkring_api::v1::{self, Outcome, Reason};
@@ -24,8 +25,8 @@ pub(crate) struct WriteStream {
     connector: Connector,
     endpoint: String,
     token: AsciiMetadataValue,
-    /// Present while this call finishes: the batches for the next one.
-    next_call_batches: Option<Vec<v1::WriteBatch>>,
+    /// While this call finishes: the tokens and batches of the following ones.
+    next_calls: VecDeque<(AsciiMetadataValue, Vec<v1::WriteBatch>)>,
     events: BoxStream<'static, Result<StreamEvent>>,
     sender: UnboundedSender<v1::WriteBatch>,
     /// No batch is transmitted before the gateway accepts the call, so a failure to open it is a refusal.
@@ -33,8 +34,9 @@ pub(crate) struct WriteStream {
 }
 
 impl WriteStream {
-    pub fn open(connector: &Connector, endpoint: &str) -> Self {
-        let (stub, (sender, batches)) = (connector.create_stub(endpoint), unbounded());
+    pub fn open(connector: &Connector, endpoint: &str, token: AsciiMetadataValue) -> Self {
+        let (stub, (sender, batches)) =
+            (connector.pin_token(token.clone()).create_stub(endpoint), unbounded());
         let call = async move {
             let results = stub?.stream_writes(batches).await?.into_inner();
             Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(results.map_ok(StreamEvent::Results).err_into()))
@@ -42,22 +44,22 @@ impl WriteStream {
         Self {
             connector: connector.clone(),
             endpoint: endpoint.to_owned(),
-            token: connector.read_token(),
-            next_call_batches: None,
+            token,
+            next_calls: VecDeque::new(),
             events: call.try_flatten_stream().boxed(),
             sender,
             batches_before_open: Some(Vec::new()),
         }
     }
 
-    pub fn send_batch(&mut self, batch: v1::WriteBatch) {
-        if self.next_call_batches.is_none() && self.connector.read_token() != self.token {
-            self.next_call_batches = Some(Vec::new());
+    pub fn send_batch(&mut self, batch: v1::WriteBatch, token: &AsciiMetadataValue) {
+        if self.next_calls.back().map_or(&self.token, |call| &call.0) != token {
+            self.next_calls.push_back((token.clone(), Vec::new()));
             if self.batches_before_open.is_none() {
                 self.sender.close_channel();
             }
         }
-        match self.next_call_batches.as_mut().or(self.batches_before_open.as_mut()) {
+        match self.next_calls.back_mut().map(|call| &mut call.1).or(self.batches_before_open.as_mut()) {
             Some(batches) => batches.push(batch),
             // If the call has just ended, its `Closed` event fails these writes.
             None => drop(self.sender.unbounded_send(batch)),
@@ -71,19 +73,26 @@ impl WriteStream {
                 for batch in self.batches_before_open.take().into_iter().flatten() {
                     drop(self.sender.unbounded_send(batch));
                 }
-                if self.next_call_batches.is_some() {
+                if !self.next_calls.is_empty() {
                     self.sender.close_channel();
                 }
                 event
             }
             Some(Err(error)) => StreamEvent::Closed(outcome, error),
             // A gateway ends a call without an error only after its last result.
-            None if self.next_call_batches.is_some() => {
-                let batches_before_open = self.next_call_batches.take();
-                *self = Self { batches_before_open, ..Self::open(&self.connector, &self.endpoint) };
-                return self.poll_event(context);
-            }
-            None => StreamEvent::Closed(outcome, Error::new(Reason::Unavailable, "the write stream ended")),
+            None => match self.next_calls.pop_front() {
+                Some((token, batches)) => {
+                    *self = Self {
+                        batches_before_open: Some(batches),
+                        next_calls: std::mem::take(&mut self.next_calls),
+                        ..Self::open(&self.connector, &self.endpoint, token)
+                    };
+                    return self.poll_event(context);
+                }
+                None => {
+                    StreamEvent::Closed(outcome, Error::new(Reason::Unavailable, "the write stream ended"))
+                }
+            },
         })
     }
 }

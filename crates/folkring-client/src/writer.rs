@@ -14,8 +14,10 @@ use folkring_client_core::writes::{Batch, FinishedWrite, Route, WriteScheduler};
 use folkring_timer::DeadlineTimer;
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tonic::metadata::AsciiMetadataValue;
 
 use crate::client::{get_request_id, is_cancel};
+use crate::connection::decode_subject;
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision};
 use crate::write_stream::{StreamEvent, WriteStream};
@@ -52,6 +54,8 @@ pub(crate) struct Submission {
     pub operation: Operation,
     pub route: Route,
     pub submitted_us: u64,
+    /// That of the first transmission's token. Under another subject, a retry would be another write.
+    pub subject: Option<Arc<str>>,
     pub reply: Reply,
     pub _permit: OwnedSemaphorePermit,
 }
@@ -64,6 +68,10 @@ struct Writer {
     observer: Option<WriteObserver>,
     max_message_write_count: usize,
     streams: Vec<(Arc<Gateway>, WriteStream)>,
+    /// The token of the latest batch.
+    token: AsciiMetadataValue,
+    /// That of `token`. It is empty for a malformed token, which every gateway refuses.
+    subject: Arc<str>,
 }
 
 /// The task ends when every sender is dropped and every write has its result.
@@ -89,6 +97,8 @@ pub(crate) fn spawn_writer(
         observer: options.write_observer.clone(),
         max_message_write_count: options.max_message_write_count.clamp(1, MAX_BATCH_WRITE_COUNT),
         streams: Vec::new(),
+        token: AsciiMetadataValue::from_static(""),
+        subject: Arc::default(),
     };
     tokio::spawn(writer.run(submissions, timer));
     Ok(sender)
@@ -277,10 +287,37 @@ impl Writer {
             let error = Error::new(Reason::Timeout, format!("gateway {} did not respond", gateway.endpoint));
             self.handle_result(&gateway, add_tag(tag, build_failure_result(Outcome::Unknown, error)), now_us);
         }
-        while let Some(batch) = self.scheduler.poll_batch(now_us) {
+        while let Some(mut batch) = self.scheduler.poll_batch(now_us) {
+            self.update_token();
             self.update_streams();
+            self.fail_writes_of_other_subjects(&mut batch, now_us);
             self.send_batch(batch);
         }
+    }
+
+    fn update_token(&mut self) {
+        let token = self.pool.connector.read_token();
+        if token != self.token {
+            (self.subject, self.token) = (decode_subject(&token).unwrap_or_default(), token);
+        }
+    }
+
+    fn fail_writes_of_other_subjects(&mut self, batch: &mut Batch, now_us: u64) {
+        batch.tags.retain(|&tag| {
+            let submission = self.scheduler.get_payload_mut(tag).expect("a new batch has only pending writes");
+            let (first_subject, subject) =
+                (submission.subject.get_or_insert_with(|| self.subject.clone()), &self.subject);
+            if first_subject == subject {
+                return true;
+            }
+            let message = format!(
+                "the token's subject changed from {first_subject:?} to {subject:?}, and only a token of {first_subject:?} \
+                 can retry this write"
+            );
+            let result = build_failure_result(Outcome::Refused, Error::new(Reason::Unauthenticated, message));
+            self.handle_result(&self.pool.get_gateway(batch.gateway), add_tag(tag, result), now_us);
+            false
+        });
     }
 
     fn update_streams(&mut self) {
@@ -288,7 +325,7 @@ impl Writer {
         for index in self.scheduler.list_streams() {
             if self.streams.iter().all(|(gateway, _)| gateway.index != index) {
                 let gateway = self.pool.get_gateway(index);
-                let stream = WriteStream::open(&self.pool.connector, &gateway.endpoint);
+                let stream = WriteStream::open(&self.pool.connector, &gateway.endpoint, self.token.clone());
                 self.streams.push((gateway, stream));
             }
         }
@@ -318,7 +355,7 @@ impl Writer {
             let write_count =
                 writes.as_slice().iter().take(self.max_message_write_count).take_while(fits).count();
             let writes = writes.by_ref().take(write_count).collect();
-            stream.send_batch(v1::WriteBatch { writes, send_time_us: Some(send_time_us) });
+            stream.send_batch(v1::WriteBatch { writes, send_time_us: Some(send_time_us) }, &self.token);
             self.pool.statistics.write_message_count.fetch_add(1, Relaxed);
         }
     }

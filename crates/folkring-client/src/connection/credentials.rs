@@ -7,6 +7,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use folkring_api::v1::Reason;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -57,6 +59,11 @@ impl<T: Clone> Credential<T> {
         Ok(Arc::new(Self { path, parse_text, last_value: Mutex::new(value) }))
     }
 
+    /// A credential of the same kind that always has `value`.
+    pub fn pin_value(&self, value: T) -> Arc<Self> {
+        Arc::new(Self { path: None, parse_text: self.parse_text, last_value: Mutex::new(value) })
+    }
+
     pub fn read_value(&self) -> T {
         let new_value = self.path.as_ref().and_then(|path| read_file(path, self.parse_text).ok());
         let mut last_value = self.last_value.lock().unwrap_or_else(PoisonError::into_inner);
@@ -74,6 +81,15 @@ pub(super) fn parse_token(text: &str) -> Result<AsciiMetadataValue, String> {
     let mut header = header.ok_or("token must be one line of printable ASCII")?;
     header.set_sensitive(true);
     Ok(header)
+}
+
+/// Reads the subject from a result of [`parse_token`], without verifying the token.
+pub(crate) fn decode_subject(header: &AsciiMetadataValue) -> Option<Arc<str>> {
+    const SIGNATURE_BYTES: usize = 64;
+    let payload =
+        BASE64_URL_SAFE_NO_PAD.decode(header.as_bytes().strip_prefix(b"Bearer v4.public.")?).ok()?;
+    let (claims, _) = payload.split_last_chunk::<SIGNATURE_BYTES>()?;
+    Some(serde_json::from_slice::<serde_json::Value>(claims).ok()?["subject"].as_str()?.into())
 }
 
 pub(super) fn parse_authorities(pem: &str) -> Result<Arc<WebPkiServerVerifier>, String> {

@@ -23,4 +23,5 @@ mod role_driver;
 mod stored_cluster;
 mod support;
 mod surviving_disks;
+mod token_file;
 mod workload;

@@ -1,0 +1,57 @@
+//! A client whose token file is replaced while it runs.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use folkring_client::v1::Outcome;
+use folkring_client::{Client, ClientOptions, CredentialSource, Operation};
+use folkring_host::token::Role;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{from_value, json};
+
+use crate::api::{Api, create_post, wait_until};
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unacknowledged_write_is_retried_with_a_new_token_only_of_the_same_subject() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    let api = Api::for_gateway(&cluster, 0);
+    let write_token = |subject| {
+        std::fs::write(&token_file, cluster.create_token(Role::Trader, subject, None).unwrap()).unwrap();
+    };
+    // While these nodes are stopped, writes commit and are not acknowledged.
+    let machines = wait_until_healthy(cluster.directory()).machines;
+    let send_signal = |signal| {
+        let nodes = machines[1..].iter().flat_map(|machine| &machine.nodes);
+        for node in nodes.filter(|node| ["shard", "relay"].contains(&&*node.role)) {
+            kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    };
+    let build_post = |fields| Operation::Post(from_value(create_post(fields)).unwrap());
+    for (member_id, new_subject, expected) in
+        [(1, "shop", Outcome::Committed), (2, "other", Outcome::Unknown)]
+    {
+        write_token("shop");
+        let token = CredentialSource::File(token_file.path().into());
+        let options = ClientOptions::from_sources(vec![api.endpoint.clone()], token, None);
+        let client = Client::connect(options).await.unwrap();
+        let count_messages = || client.statistics().write_message_count.load(Relaxed);
+        send_signal(Signal::STOP);
+        let write = tokio::spawn(client.submit(build_post(json!({ "member_id": member_id }))).await);
+        wait_until(|| count_messages() > 0);
+        write_token(new_subject);
+        let message_count = count_messages();
+        wait_until(|| write.is_finished() || count_messages() > message_count + 1);
+        send_signal(Signal::CONT);
+        let result = write.await.unwrap();
+
+        assert_eq!(client.write(build_post(json!({}))).await.outcome(), Outcome::Committed);
+        let count_offers = || {
+            api.get(&format!("/v1/members/{member_id}/offers")).expect_success()["offers"]
+                .as_array()
+                .unwrap()
+                .len()
+        };
+        assert!(count_offers() <= 1, "the post committed twice");
+        assert_eq!(result.outcome(), expected, "{}", result.message);
+    }
+}
