@@ -1,9 +1,12 @@
 //! `folkring receipts` and `folkring fills`, which continue after a revision.
 
+use std::io::Write;
+
 use anyhow::Result;
 use folkring_client::{Client, Follower, v1};
 use serde::Serialize;
 
+use crate::ReportedFailure;
 use crate::connection::{check_revision, run_with_client};
 use crate::display::{format_fills, format_receipt, print_line};
 use crate::globals::Globals;
@@ -48,7 +51,12 @@ async fn print_stream<T: Serialize>(
     let is_one_object = globals.json && !arguments.follow;
     let mut object_start = Some(format!("{{\"{field_name}\":["));
     while follower.position() < end_revision {
-        let entries = follower.next_page().await?;
+        let entries = match follower.next_page().await {
+            Err(error) if object_start.is_none() => {
+                return end_object_with_error(follower.position(), &error);
+            }
+            result => result?,
+        };
         let encode_entry = |entry| {
             let prefix = is_one_object.then(|| object_start.take().unwrap_or(",".into()));
             Ok(prefix.unwrap_or_default() + &serde_json::to_string(entry)?)
@@ -68,4 +76,12 @@ async fn print_stream<T: Serialize>(
         format!("Continue with --after-revision {position}.")
     })?;
     Ok(())
+}
+
+/// Ends a partly printed JSON object with the fields of an error, because a second object would make the output invalid.
+fn end_object_with_error(position: u64, error: &folkring_client::Error) -> Result<()> {
+    let _ = writeln!(std::io::stderr(), "error: {error}");
+    let message = serde_json::to_string(&error.to_string())?;
+    print_line(&format!("],\"last_revision\":\"{position}\",\"error\":true,\"message\":{message}}}"))?;
+    Err(ReportedFailure.into())
 }

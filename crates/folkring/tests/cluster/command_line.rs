@@ -1,13 +1,18 @@
 //! The command line's error output, and CSV files through a real cluster.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use folkring_api::MAX_PAGE_SIZE;
+use folkring_client::{Client, ClientOptions, Operation, v1};
 use folkring_deployment::local::Fault;
+use folkring_host::token::Role;
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::api::{Api, wait_until};
+use crate::api::{Api, parse_u64, wait_until};
 use crate::support::{
     assert_command_fails, build_command, list_files, run_command, start_cluster, wait_until_healthy,
 };
@@ -136,4 +141,32 @@ fn receipts_fails_instead_of_waiting_for_a_shard_without_a_majority() {
     send_signal(Signal::CONT);
     let message = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
     assert!(message.contains("UNAVAILABLE"), "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fills_prints_one_json_object_if_it_fails_after_its_first_page() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({ "member_id": 1, "quantity": 1_000_000 }));
+    let offer_id = parse_u64(&offer["offer_id"]);
+    let fill = v1::FillOfferRequest { member_id: 1, offer_id, quantity: 1, ..Default::default() };
+    let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    let client = Client::connect(ClientOptions { max_pending_write_count: 512, ..options }).await.unwrap();
+    for result in join_all((0..=MAX_PAGE_SIZE).map(|_| client.write(Operation::Fill(fill.clone())))).await {
+        assert_eq!(result.outcome(), v1::Outcome::Committed, "{}", result.message);
+    }
+    std::fs::write(&token_file, cluster.create_token(Role::Trader, "mirror", None).unwrap()).unwrap();
+    let arguments = format!("fills --json --token-file {} --directory", token_file.path().display());
+    let mut command = build_command(&arguments);
+    let mut child =
+        command.arg(cluster.directory().path()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    // The first page exceeds the pipe's capacity, so the command cannot read the second one yet.
+    let mut stdout = BufReader::new(child.stdout.take().unwrap());
+    stdout.fill_buf().unwrap();
+    api.post("/v1/tokens/revoke", json!({ "subject": "mirror" })).expect_success();
+
+    let result: Value = serde_json::from_reader(stdout).unwrap();
+    assert_eq!((child.wait().unwrap().code(), &result["error"]), (Some(1), &json!(true)));
+    assert!(result["message"].as_str().unwrap().contains("revoked"), "{}", result["message"]);
+    assert_eq!(result["last_revision"], result["fills"].as_array().unwrap().last().unwrap()["revision"]);
 }
