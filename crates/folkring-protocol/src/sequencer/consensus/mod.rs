@@ -393,6 +393,7 @@ impl Consensus {
                 raft_id: self.raft_id(),
                 incarnation: context.incarnation,
                 is_recovering: self.is_recovering(),
+                is_disk_nearly_full: self.log().is_disk_nearly_full(),
                 log_end: self.get_log_end(),
                 objection: self.deposition.get_objection(context.now),
                 bounded_clock,

@@ -165,9 +165,19 @@ impl Consensus {
         let is_disk_lagging = is_disk_stalled || persisted_index < self.timers.previous_commit_index;
         self.timers.previous_commit_index = self.applied().index();
         self.timers.disk_lag_ticks = if is_disk_lagging { self.timers.disk_lag_ticks + 1 } else { 0 };
-        if self.timers.disk_lag_ticks >= ELECTION_TICKS {
+        if self.timers.disk_lag_ticks >= ELECTION_TICKS || self.lacks_space_to_lead(self.raft_id()) {
             self.hand_over_leadership(context, |_| true);
         }
+    }
+
+    /// Whether `voter` should leave the leadership to others because its disk is nearly full. If that is so for a majority,
+    /// writes cannot continue for long under any leader.
+    fn lacks_space_to_lead(&self, voter: RaftId) -> bool {
+        let has_space = |voter| match voter == self.raft_id() {
+            true => !self.log().is_disk_nearly_full(),
+            false => self.get_live_peer(voter).is_some_and(|peer| !peer.sender.is_disk_nearly_full),
+        };
+        !has_space(voter) && self.membership.compute_majority_value(|other| has_space(other).into()) == 1
     }
 
     /// The recovering flag of a voter that has responded to this leader within `max_ticks`.
@@ -202,7 +212,7 @@ impl Consensus {
         let get_flag =
             |voter| self.get_responsive_flag(voter, 2 * HEARTBEAT_TICKS).filter(|_| voter != self.raft_id());
         let voters = self.membership.voters.iter().copied().filter(|_| self.membership.is_quorum(get_flag));
-        voters.filter(|&voter| get_flag(voter) == Some(false)).collect()
+        voters.filter(|&voter| get_flag(voter) == Some(false) && !self.lacks_space_to_lead(voter)).collect()
     }
 
     /// Transfers leadership to the most current eligible voter.
@@ -227,7 +237,11 @@ impl Consensus {
         let tick_count = self.timers.tick_count;
         let is_too_early =
             self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
-        if is_too_early || !self.is_leader() || !self.membership.voters.contains(&successor) {
+        if is_too_early
+            || !self.is_leader()
+            || !self.membership.voters.contains(&successor)
+            || self.lacks_space_to_lead(successor)
+        {
             return false;
         }
         context.count_event("sequencer_handovers");

@@ -73,6 +73,7 @@ pub(super) struct Sender {
     pub raft_id: RaftId,
     pub incarnation: u64,
     pub is_recovering: bool,
+    pub is_disk_nearly_full: bool,
     /// The term and index of the last entry, if the sender is a voter in its own membership.
     pub log_end: Option<(u64, u64)>,
     /// The term whose leader the sender wants to depose.
