@@ -139,6 +139,15 @@ pub struct NodeSpec {
     pub validation_relay: Option<NodeId>,
 }
 
+impl NodeSpec {
+    /// Whether the node subscribes to a follower when all of its `log_sources` are silent. A replica does not, because its
+    /// sources are the machine logs of its shard.
+    pub fn has_fallback_source(&self) -> bool {
+        !matches!(self.role, Role::Shard(_) | Role::Sequencer)
+            && self.log_sources.iter().all(|source| source.as_relay().is_some())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSpec {
     pub replicas: [NodeId; REPLICA_COUNT],

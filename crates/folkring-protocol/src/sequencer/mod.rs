@@ -183,7 +183,7 @@ impl Sequencer {
     }
 
     fn handle_as_follower(&mut self, context: &mut Context, from: NodeId, message: Message) {
-        if !is_served_by_followers(context, from) {
+        if !is_served_by_followers(context, from, &message) {
             return self.announce_leader(context, from);
         }
         if let Message::FromSubscriber(message) = message {

@@ -56,10 +56,14 @@ pub(super) struct Publication {
     current_until: Instant,
 }
 
-/// Whether the map lets `node_id` subscribe to a follower, which then also forwards its reports.
-pub(super) fn is_served_by_followers(context: &Context, node_id: NodeId) -> bool {
+/// Whether a follower handles `message` because `node_id` may subscribe to it. It then also forwards that node's reports.
+pub(super) fn is_served_by_followers(context: &Context, node_id: NodeId, message: &Message) -> bool {
+    let is_for_source =
+        matches!(message, Message::FromSubscriber(_) | Message::Health { .. } | Message::Durable(_));
     let is_follower = |source: &LogSource| matches!(source, LogSource::Follower(_));
-    context.map().nodes.get(&node_id).is_some_and(|spec| spec.log_sources.iter().any(is_follower))
+    context.map().nodes.get(&node_id).is_some_and(|spec| {
+        spec.log_sources.iter().any(is_follower) || is_for_source && spec.has_fallback_source()
+    })
 }
 
 impl Publication {

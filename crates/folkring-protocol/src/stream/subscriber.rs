@@ -4,6 +4,7 @@
 //! alternates, and drops it when the preferred source is current again. So the tree returns to its planned shape
 //! after every fault, a leader election included. A source that lags is replaced by the [`SourceMonitor`].
 
+mod fallback;
 mod fetch;
 
 use std::collections::VecDeque;
@@ -42,6 +43,7 @@ pub enum StreamEvent {
 
 struct Link {
     source: NodeId,
+    is_to_relay: bool,
     subscription_id: u64,
     subscribed_at: Instant,
     last_heard: Option<Instant>,
@@ -68,6 +70,8 @@ pub struct Subscriber {
     source_monitor: SourceMonitor,
     alternate_index: usize,
     preferred_heard_at: Instant,
+    /// When any relay last sent the committed log or a heartbeat.
+    relay_heard_at: Instant,
     /// When a source last showed that this subscriber had all of its log.
     current_at: Option<Instant>,
     fetch: Option<Fetch>,
@@ -103,6 +107,7 @@ impl Subscriber {
             source_monitor: SourceMonitor::default(),
             alternate_index: 0,
             preferred_heard_at: context.now,
+            relay_heard_at: context.now,
             current_at: None,
             fetch: None,
             fetch_source_index: context.node_id.0 as usize,
@@ -269,6 +274,9 @@ impl Subscriber {
         };
         let link = self.links[link_index].as_mut().expect("link_index names a link");
         link.last_heard = Some(context.now);
+        if link.is_to_relay {
+            self.relay_heard_at = context.now;
+        }
         context.tick_clock.record_sample(context.now, clock);
         self.catch_up_upstream = None;
         if self.position.is_none() {
@@ -368,7 +376,12 @@ impl Subscriber {
             if preferred == LogSource::Leader { is_preferred_silent } else { are_all_silent };
         self.ensure_link(context, PREFERRED, preferred, is_leader_silent);
         if is_preferred_silent && sources.len() > 1 {
-            let offset = 1 + self.alternate_index % (sources.len() - 1);
+            let fallback = self.select_fallback_source(context);
+            let offset = 1 + self.alternate_index % (sources.len() - usize::from(fallback.is_none()));
+            if let Some(fallback) = fallback.filter(|_| offset == sources.len()) {
+                // The silence of relays says nothing about the leader.
+                return self.ensure_link(context, ALTERNATE, fallback, false);
+            }
             self.ensure_link(
                 context,
                 ALTERNATE,
@@ -379,6 +392,7 @@ impl Subscriber {
     }
 
     fn ensure_link(&mut self, context: &mut Context, link_index: usize, source: LogSource, is_silent: bool) {
+        let is_to_relay = source.as_relay().is_some();
         let source = match source {
             LogSource::Relay(relay) => relay,
             LogSource::Leader | LogSource::Follower(_) => {
@@ -413,7 +427,8 @@ impl Subscriber {
             SubscriberMessage::Subscribe { subscription_id, after_index, slots: self.slots.clone() };
         context.send_message(source, Message::FromSubscriber(message));
         context.request_poll(context.now + context.settings.stream_timeout());
-        let link = Link { source, subscription_id, subscribed_at: context.now, last_heard: None };
+        let link =
+            Link { source, is_to_relay, subscription_id, subscribed_at: context.now, last_heard: None };
         self.links[link_index] = Some(link);
     }
 
