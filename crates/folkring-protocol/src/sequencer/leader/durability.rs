@@ -6,7 +6,7 @@ use std::sync::Arc;
 use folkring_book::{Refusal, Revision};
 
 use crate::certification::Durability;
-use crate::map::REPLICA_COUNT;
+use crate::map::{REPLICA_COUNT, ShardSpec};
 use crate::sequencer::entry::{AppliedState, ResumeIndexes};
 use crate::stream::DurableReport;
 use crate::{ClusterMap, Context, Instant, NodeId, Role, ShardId};
@@ -17,6 +17,13 @@ struct FenceTimer {
     last_touched: Revision,
     awaited: Revision,
     awaited_since: Instant,
+}
+
+/// A planned map. Until it commits or is dropped, a write must be durable on a majority of its replicas too.
+struct NextMap {
+    map: Arc<ClusterMap>,
+    /// The commit index when that rule began.
+    start_index: u64,
 }
 
 #[derive(Default)]
@@ -32,6 +39,7 @@ pub(in crate::sequencer) struct DurabilityTracker {
     has_storage_relays: bool,
     /// The map of `durability`.
     map: Arc<ClusterMap>,
+    next_map: Option<NextMap>,
     /// The first map version with the slot owners of `map`.
     owners_version: u64,
     /// When this leader first saw `map`.
@@ -65,6 +73,7 @@ impl DurabilityTracker {
         let (shard_count, revision) = (state.map.shards.len(), state.position.revision);
         (self.durability.map_version, self.map_adopted_at) = (state.map.version, context.now);
         self.durability.shard_revisions = vec![Revision(0); shard_count];
+        self.next_map = None;
         self.has_storage_relays = state.map.list_nodes(Role::STORAGE_RELAY).next().is_some();
         self.reports.retain(|replica, _| state.map.nodes.contains_key(replica));
         self.fence_timers.resize(
@@ -83,6 +92,27 @@ impl DurabilityTracker {
         self.hinted_revisions = vec![Revision(0); shard_count];
         self.refusals.resize(shard_count, None);
         state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
+    }
+
+    /// Replaces the planned map.
+    pub fn set_next_map(&mut self, context: &Context, state: &AppliedState, map: Option<Arc<ClusterMap>>) {
+        self.update_map(context, state);
+        let previous = self.next_map.take();
+        self.next_map = map.map(|map| {
+            let previous = previous.filter(|previous| previous.map.shards == map.shards);
+            NextMap { map, start_index: previous.map_or(state.index(), |previous| previous.start_index) }
+        });
+        state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
+    }
+
+    /// Whether every acknowledged write is on a majority of the planned map's replicas. A replica that the map replaces
+    /// deletes its data, and could otherwise be one of the only two that have a write.
+    pub fn is_next_map_durable(&self, state: &AppliedState) -> bool {
+        let Some(NextMap { map, start_index }) = &self.next_map else { return false };
+        map.shards.iter().zip(&state.map.shards).filter(|(next, current)| next != current).all(|(next, _)| {
+            let reports = next.replicas.iter().filter_map(|replica| self.reports.get(replica));
+            reports.filter(|report| report.durable_index >= *start_index).count() > REPLICA_COUNT / 2
+        })
     }
 
     /// Counts the entries that were synced before they committed. Another leader could reuse uncommitted revisions.
@@ -167,12 +197,18 @@ impl DurabilityTracker {
 
     fn update_shard(&mut self, context: &Context, state: &AppliedState, shard_id: ShardId) {
         let reports = state.map.get_replicas(shard_id).map(|replica| self.reports.get(&replica));
-        let mut revisions = reports.map(|report| {
-            let report = report.filter(|report| state.holds_owned_slots(shard_id, report));
-            report.map_or(Revision(0), |report| report.durable_revision)
-        });
-        revisions.sort_unstable();
-        let [_, durable_revision, _] = revisions;
+        let compute_majority_revision = |shard: &ShardSpec| {
+            let mut revisions = shard.replicas.map(|replica| {
+                let report =
+                    self.reports.get(&replica).filter(|report| state.holds_owned_slots(shard_id, report));
+                report.map_or(Revision(0), |report| report.durable_revision)
+            });
+            revisions.sort_unstable();
+            revisions[REPLICA_COUNT / 2]
+        };
+        let next_shard = self.next_map.as_ref().and_then(|next| next.map.shards.get(shard_id.index()));
+        let durable_revision = (next_shard.map(compute_majority_revision).into_iter())
+            .fold(compute_majority_revision(&state.map.shards[shard_id.index()]), Ord::min);
         self.synced_revisions[shard_id.index()] = durable_revision;
         let timer = &mut self.fence_timers[shard_id.index()];
         if durable_revision >= timer.awaited {

@@ -41,6 +41,9 @@ pub(super) struct Maintenance {
     replies: Vec<PendingReply>,
     controller: Controller,
     is_planning: bool,
+    /// The last run's map, with the log index that the run observed. It waits until its replicas have every acknowledged
+    /// write.
+    planned_map: Option<(u64, Arc<ClusterMap>)>,
     check_pacer: Pacer,
     controller_pacer: Pacer,
     resume_index_pacer: Pacer,
@@ -63,6 +66,7 @@ impl Leader {
             self.durability.update_fences(context, consensus.applied());
             self.propose_periodic_entry(context, consensus);
         }
+        self.propose_planned_map(context, consensus);
         if consensus.applied().index() < self.maintenance.change_index {
             return;
         }
@@ -168,17 +172,30 @@ impl Leader {
         });
     }
 
-    /// Proposes the planned map, unless the map or the membership has changed since the run started.
+    /// Adopts the planned map, unless the map or the membership has changed since the run started.
     pub fn finish_controller_run(&mut self, context: &mut Context, consensus: &mut Consensus, plan: Plan) {
         if plan.term != self.term {
             return;
         }
         self.maintenance.is_planning = false;
-        if let Some(map) =
-            plan.map.filter(|_| plan.index >= self.maintenance.change_index && consensus.can_propose())
-        {
+        if plan.index >= self.maintenance.change_index {
+            let map = plan.map.map(Arc::new);
+            self.durability.set_next_map(context, consensus.applied(), map.clone());
+            self.maintenance.planned_map = map.map(|map| (plan.index, map));
+            self.propose_planned_map(context, consensus);
+        }
+    }
+
+    fn propose_planned_map(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        let is_due = |&mut (index, _): &mut (u64, _)| {
+            index >= self.maintenance.change_index
+                && consensus.can_propose()
+                && self.durability.is_next_map_durable(consensus.applied())
+        };
+        if let Some((_, map)) = self.maintenance.planned_map.take_if(is_due) {
             context.count_event("controller_map_changes");
-            self.maintenance.change_index = self.propose_entry(context, consensus, build_map_header(map));
+            let header = build_map_header(Arc::unwrap_or_clone(map));
+            self.maintenance.change_index = self.propose_entry(context, consensus, header);
         }
     }
 }
