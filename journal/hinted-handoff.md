@@ -27,6 +27,9 @@ what is missing. Any sequencer can release hints, because the log records how fa
 A shard that loses its majority with unsynced writes pauses the feed and the reads for about 300 ms. Until it is fenced they then advance in steps of about
 60 ms. While a shard lags, the leader reads its log once more for each of three replicas.
 
+No shard takes hints while all of them lag. Nothing then becomes stable, and a shard that reaches the revision for which it lagged becomes the witness at once.
+`loop_is_completed_after_all_shards_have_lagged` tried to turn that into a loss or a refusal, and passed without a change.
+
 ## Tests
 
 `shard_that_is_behind_the_retention_receives_its_loop_after_the_loss_of_all_logs`,

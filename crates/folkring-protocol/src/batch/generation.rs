@@ -6,11 +6,15 @@
 
 use folkring_book::{Revision, define_id};
 
+use crate::NodeId;
+
 const INDEX_BITS: u32 = 44;
 /// For terms and map versions.
 const COUNTER_BITS: u32 = 32;
 /// Far more revisions than a leader commits before it fences the shards that do not store them.
 const MIN_REVISION_GAP: u64 = 1 << 32;
+/// Far more node ids than a cluster issues. Those of all generations of an epoch stay below the operators' ids.
+const NODE_IDS_PER_GENERATION: u32 = 1_000_000;
 
 define_id! {
     /// 0 until the log is first recovered from the shards.
@@ -41,6 +45,11 @@ impl LogGeneration {
 
     pub fn first_map_version(self) -> u64 {
         self.0 << COUNTER_BITS
+    }
+
+    /// A machine that was down during the recovery may have nodes from a map that no surveyed node knew.
+    pub fn first_node_id(self) -> NodeId {
+        NodeId(self.0 as u32 * NODE_IDS_PER_GENERATION)
     }
 
     /// The revision that precedes this generation's transactions, if `last_revision` of `last_generation` is the last

@@ -16,8 +16,6 @@ use crate::map::SlotSet;
 const PREFETCH_GROUP_SIZE: usize = 16;
 /// About half a second of the busiest log.
 const RECENT_POSITION_COUNT: usize = 1_024;
-/// A log recovery can classify the entries of a machine log that has missed fewer elections than this.
-const MAX_TERM_START_COUNT: usize = 4_096;
 
 fn build_record(
     revision: Revision,
@@ -71,7 +69,6 @@ impl ShardState {
                 self.ledger.deletion_horizon = self.ledger.deletion_horizon.max(*horizon);
             }
             Some(Control::TermStart(term)) => {
-                self.term_starts.drain(..self.term_starts.len().saturating_sub(MAX_TERM_START_COUNT - 1));
                 self.term_starts.push((batch.position.index, *term));
             }
             Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}

@@ -7,13 +7,18 @@
 //! The replica answers for its machine log too. It applies the entries that the machine log knows to be committed, and
 //! passes on the others, which only the sequencer can classify.
 
+mod recovered_slices;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkring_book::UnixMillis;
+use folkring_book::store::InvariantError;
 use folkring_storage::{FileSystem, Log, LogPosition, Result, read_atomic_file, write_atomic_file};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::recovered_slices::LoadedPage;
+use self::recovered_slices::{PageCursor, RecoveredSlices};
 use super::Shard;
 use super::hints::read_hints;
 use super::replica::{Generation, JobOutcome};
@@ -29,18 +34,21 @@ const GENERATION_NAME: &str = "log-generation";
 const ORIGINAL_DISK_NAME: &str = "original-disk";
 /// A pause ends after this many `health_timeout`s without a request.
 const PAUSE_TIMEOUT_COUNT: u32 = 4;
-/// A page of an excerpt has `fetch_bytes`, but at least this size.
-const MIN_PAGE_BYTES: usize = 4 << 10;
+/// A page of slices has `fetch_bytes`, but at least this size.
+pub(crate) const MIN_PAGE_BYTES: usize = 4 << 10;
 
 /// Every request can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InspectionRequest {
-    /// Stops applying the log, and gives `State` once the position is durable.
-    Pause { map_version: u64 },
+    /// Stops applying the log, and gives `State` once the position is durable. A replica that has stored the pages of
+    /// `generation` first applies them.
+    Pause { map_version: u64, generation: LogGeneration },
     /// Gives the `Excerpt` that starts at `cursor`.
     Read { filter: Arc<ExcerptFilter>, cursor: ExcerptCursor },
     /// Durably reserves `generation` for this attempt, and gives `Reserved`.
     Reserve { generation: LogGeneration },
+    /// Durably stores a page of the slices that lead to the start of the reserved `generation`, and gives `Reserved`.
+    StorePage { generation: LogGeneration, page_index: usize, slices: Vec<CommittedBatch> },
     /// Applies the log again.
     Resume,
     /// Likewise, but of the generations before `generation` only up to `last_index`.
@@ -50,17 +58,11 @@ pub enum InspectionRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InspectionReply {
     /// `newer_map` is present if the request's `map_version` is old.
-    State {
-        state: Box<ReplicaState>,
-        newer_map: Option<Arc<ClusterMap>>,
-    },
+    State { state: Box<ReplicaState>, newer_map: Option<Arc<ClusterMap>> },
     /// `next_cursor` is absent in the last page.
-    Excerpt {
-        cursor: ExcerptCursor,
-        page: LogExcerpt,
-        next_cursor: Option<ExcerptCursor>,
-    },
-    Reserved,
+    Excerpt { cursor: ExcerptCursor, page: LogExcerpt, next_cursor: Option<ExcerptCursor> },
+    /// The reservation and its first `page_count` pages are durable.
+    Reserved { page_count: usize },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,6 +190,7 @@ struct Pause {
     is_over: bool,
     /// `None` until the machine log has replied.
     suffix: Option<Suffix>,
+    page_cursor: PageCursor,
 }
 
 /// Lets a recovery tell a replica that has stored nothing yet from one that has lost its disk.
@@ -203,6 +206,7 @@ pub(super) struct Inspection {
     was_opened_empty: bool,
     /// The highest generation that an attempt has reserved, and the id of that attempt.
     reservation: (LogGeneration, u64),
+    recovered_slices: RecoveredSlices,
     is_reading: bool,
     pause: Option<Pause>,
 }
@@ -220,6 +224,7 @@ impl Inspection {
             has_original_disk,
             was_opened_empty: position.index == 0,
             reservation,
+            recovered_slices: RecoveredSlices::open(file_system)?,
             is_reading: false,
             pause: None,
         })
@@ -261,9 +266,38 @@ impl Inspection {
     pub fn finish_read(&mut self) {
         self.is_reading = false;
     }
+
+    pub fn finish_page_load(&mut self, page: LoadedPage) {
+        let pause = self.pause.as_mut().expect("only a pause loads a page");
+        self.recovered_slices.finish_load(page, &mut pause.page_cursor);
+    }
 }
 
 impl Shard {
+    /// Applies the stored slices of an earlier recovery while a pause asks for that, and deletes obsolete ones.
+    pub(super) fn apply_recovered_slices(
+        &mut self,
+        context: &mut Context,
+    ) -> std::result::Result<(), InvariantError> {
+        self.inspection.recovered_slices.remove_obsolete_pages(context, &self.replica);
+        while self.inspection.is_paused(context)
+            && !self.replica.is_waiting_for_disk(&context.settings)
+            && let Some(Pause { page_cursor, .. }) = &mut self.inspection.pause
+        {
+            let Some(slice) = page_cursor.take_slice(self.replica.state.position()) else {
+                self.inspection.recovered_slices.start_load(context, &self.replica, page_cursor);
+                break;
+            };
+            context.count_event("shard_recovered_slices_applied");
+            if let Some(Control::Map(map)) = &slice.control {
+                context.update_map(map);
+            }
+            self.apply_batch(context, slice_batch(&slice, &self.replica.state.slots().required))?;
+            self.restart_subscription();
+        }
+        Ok(())
+    }
+
     pub(super) fn handle_inspection(
         &mut self,
         context: &mut Context,
@@ -271,17 +305,29 @@ impl Shard {
         attempt_id: u64,
         request: InspectionRequest,
     ) {
-        let Inspection { pause, reservation, is_reading, .. } = &mut self.inspection;
+        let Inspection { pause, reservation, recovered_slices, is_reading, .. } = &mut self.inspection;
         let expires_at = context.now + context.settings.health_timeout() * PAUSE_TIMEOUT_COUNT;
         if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
-            && matches!(request, InspectionRequest::Pause { .. })
+            && let InspectionRequest::Pause { generation, .. } = request
         {
-            *pause = Some(Pause { attempt_id, expires_at, limit: None, is_over: false, suffix: None });
+            let page_cursor = PageCursor::new(generation);
+            *pause = Some(Pause {
+                attempt_id,
+                expires_at,
+                limit: None,
+                is_over: false,
+                suffix: None,
+                page_cursor,
+            });
         }
         let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
         pause.expires_at = expires_at;
         match request {
-            InspectionRequest::Pause { map_version } => {
+            InspectionRequest::Pause { .. }
+                if recovered_slices.has_next_page(&self.replica, &pause.page_cursor)
+                    && self.rebuild.is_none()
+                    && !self.integrity.is_quarantined() => {}
+            InspectionRequest::Pause { map_version, .. } => {
                 let (state, suffix) = (&self.replica.state, pause.suffix.clone());
                 if let Some(machine_log) =
                     context.map().find_machine_log(context.node_id).filter(|_| suffix.is_none())
@@ -297,7 +343,10 @@ impl Shard {
                     context.send_message(from, Message::Inspected { attempt_id, reply });
                 }
             }
-            InspectionRequest::Read { .. } | InspectionRequest::Reserve { .. } if *is_reading => {}
+            InspectionRequest::Read { .. }
+            | InspectionRequest::Reserve { .. }
+            | InspectionRequest::StorePage { .. }
+                if *is_reading => {}
             InspectionRequest::Read { filter, cursor } => {
                 let (log, file_system) = (self.replica.log_writer.log.clone(), self.directory.0.clone());
                 let max_bytes = context.settings.fetch_bytes.max(MIN_PAGE_BYTES);
@@ -312,8 +361,14 @@ impl Shard {
                 let (file_system, contents) = (self.directory.0.clone(), encode_value(reservation));
                 self.start_inspection_job(context, from, attempt_id, move || {
                     write_atomic_file(&file_system, GENERATION_NAME, &contents)?;
-                    Ok(InspectionReply::Reserved)
+                    Ok(InspectionReply::Reserved { page_count: 0 })
                 });
+            }
+            InspectionRequest::StorePage { generation, page_index, slices } => {
+                let write_page = recovered_slices.prepare_write((generation, page_index), slices);
+                let job =
+                    move || write_page().map(|()| InspectionReply::Reserved { page_count: page_index + 1 });
+                self.start_inspection_job(context, from, attempt_id, job);
             }
             InspectionRequest::Resume => pause.is_over = true,
             InspectionRequest::ResumeIn { generation, last_index } => {

@@ -188,6 +188,7 @@ impl Shard {
 
     fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
         let (mut batch_count, mut transaction_count) = (0, 0);
+        self.apply_recovered_slices(context)?;
         for batch in self.inspection.take_committed_suffix(context, self.replica.state.position()) {
             self.apply_batch(context, batch)?;
             self.restart_subscription();
@@ -309,6 +310,7 @@ impl Shard {
                 self.inspection.finish_read();
                 context.send_message(sequencer, reply?);
             }
+            JobOutcome::RecoveredPageLoaded(page) => self.inspection.finish_page_load(page?),
             JobOutcome::HintsChanged(sequencer, files) => self.hints.finish_job(context, sequencer, files?),
             JobOutcome::Finished(result) => result?,
             JobOutcome::CopyRead(reply) => {

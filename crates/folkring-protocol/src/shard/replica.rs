@@ -29,6 +29,7 @@ pub enum JobOutcome {
     History(HistoryOutcome),
     QueryRead(NodeId, Result<Message>),
     Inspected(NodeId, Result<Message>),
+    RecoveredPageLoaded(Result<super::inspection::LoadedPage>),
     HintsChanged(NodeId, Result<Box<HintFiles>>),
     Maintenance(MaintenanceOutcome),
     CopyRead(Result<CopyReply>),

@@ -4,7 +4,6 @@ use folkring_protocol::{
     MachineId, Message, NodeId, Role,
     batch::Projection,
     codec::{decode_value, encode_value},
-    shard::inspection::InspectionRequest,
 };
 use rand::RngExt;
 
@@ -57,11 +56,10 @@ impl Cluster {
         for report in expander.list_reports(&self.map, envelope.from, &envelope.message) {
             self.observe_report(envelope.from, &report);
         }
-        if let Message::Inspect { request: InspectionRequest::ResumeIn { last_index, .. }, .. } =
-            envelope.message
+        if let Message::Inspect { request, .. } = &envelope.message
             && let Some(Role::Shard(shard_id)) = self.hosts.get(&envelope.to).map(|host| host.role)
         {
-            self.log.record_shard_end(shard_id, last_index);
+            self.log.observe_inspection(shard_id, request);
         }
         if envelope.to == PROBE_NODE_ID {
             return self.probe_replies.push(envelope.message);

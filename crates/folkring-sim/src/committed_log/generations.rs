@@ -8,20 +8,27 @@ use std::sync::Arc;
 
 use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control, LogGeneration};
+use folkring_protocol::shard::inspection::InspectionRequest;
 use folkring_protocol::{ClusterMap, ShardId};
 
 use super::{CommittedLog, LoggedTransaction};
 use crate::Microseconds;
 
+/// A generation that the reference log has not entered yet.
+#[derive(Debug, Default)]
+struct LaterGeneration {
+    /// The revision after which it continues, and its first map.
+    start: Option<(Revision, Arc<ClusterMap>)>,
+    /// What each shard had when it was built.
+    shard_indexes: BTreeMap<ShardId, u64>,
+    /// The transactions that it has sent to a shard.
+    completed_revisions: BTreeSet<Revision>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Generations {
     pub current: LogGeneration,
-    /// The revision after which the next generation continues, and its first map.
-    start: Option<(Revision, Arc<ClusterMap>)>,
-    /// What each shard had when the next generation was built.
-    shard_indexes: BTreeMap<ShardId, u64>,
-    /// The transactions that the next generation has sent to a shard.
-    completed_revisions: BTreeSet<Revision>,
+    later: BTreeMap<LogGeneration, LaterGeneration>,
     /// The last revision of each earlier generation, and the start revision of its successor.
     gaps: Vec<(u64, u64)>,
     dropped_revisions: BTreeSet<Revision>,
@@ -31,24 +38,53 @@ impl Generations {
     pub fn observe_batch(&mut self, batch: &CommittedBatch) {
         let generation = LogGeneration::from_index(batch.position.index);
         if generation > self.current {
-            self.completed_revisions.extend(batch.decode_transactions().map(|logged| logged.revision));
+            let later = self.later.entry(generation).or_default();
+            later.completed_revisions.extend(batch.decode_transactions().map(|logged| logged.revision));
             if let Some(Control::Map(map)) = &batch.control
                 && map.version == generation.first_map_version()
             {
-                self.start = Some((batch.position.revision, map.clone()));
+                later.start = Some((batch.position.revision, map.clone()));
             }
         }
     }
 }
 
 impl CommittedLog {
-    pub(crate) fn record_shard_end(&mut self, shard_id: ShardId, index: u64) {
-        self.generations.shard_indexes.insert(shard_id, index);
+    pub(crate) fn observe_inspection(&mut self, shard_id: ShardId, request: &InspectionRequest) {
+        match request {
+            &InspectionRequest::ResumeIn { generation, last_index } => {
+                self.generations
+                    .later
+                    .entry(generation)
+                    .or_default()
+                    .shard_indexes
+                    .insert(shard_id, last_index);
+            }
+            InspectionRequest::StorePage { generation, slices, .. } => {
+                let transactions = slices.iter().flat_map(CommittedBatch::decode_transactions);
+                let later = self.generations.later.entry(*generation).or_default();
+                later.completed_revisions.extend(transactions.map(|logged| logged.revision));
+            }
+            _ => {}
+        }
     }
 
-    /// Continues in the next generation, if there is one. Every shard must be current.
+    /// Continues in the newest generation that has started. Every shard must be current.
     pub(crate) fn follow_generation(&mut self, now: Microseconds) {
-        let Some((start_revision, map)) = self.generations.start.take() else { return };
+        if let Some((&newest, _)) = self.generations.later.iter().rfind(|(_, later)| later.start.is_some()) {
+            self.enter_generation(now, newest);
+            self.generations.later.retain(|&generation, _| generation > newest);
+        }
+    }
+
+    fn enter_generation(&mut self, now: Microseconds, generation: LogGeneration) {
+        let LaterGeneration { start, shard_indexes, completed_revisions } =
+            self.generations.later.remove(&generation).expect("the generation was observed");
+        let (start_revision, map) = start.expect("the generation has started");
+        let source = shard_indexes.values().map(|&index| LogGeneration::from_index(index)).max();
+        if let Some(source) = source.filter(|&source| source > self.generations.current) {
+            self.enter_generation(now, source);
+        }
         // A generation between the two has reached no shard.
         let end_index = LogGeneration(self.generations.current.0 + 1).first_index();
         let revisions = self.positions.range(..end_index).map(|(_, position)| position.revision);
@@ -67,11 +103,10 @@ impl CommittedLog {
         for logged in self.transactions.iter_mut().filter(|logged| logged.revision.0 > previous_start) {
             let LoggedTransaction { revision, observed_at, .. } = *logged;
             let was_stored = |&slot| {
-                let last =
-                    self.positions.range(..=generations.shard_indexes[&map.get_slot_owner(slot)]).next_back();
+                let last = self.positions.range(..=shard_indexes[&map.get_slot_owner(slot)]).next_back();
                 last.is_some_and(|(_, last)| revision <= last.revision)
             };
-            if !logged.slots.iter().any(was_stored) && !generations.completed_revisions.contains(&revision) {
+            if !logged.slots.iter().any(was_stored) && !completed_revisions.contains(&revision) {
                 generations.dropped_revisions.insert(revision);
                 *logged = LoggedTransaction { revision, observed_at, ..Default::default() };
             }

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Consensus;
 use super::wire::{Body, RaftMessage, Sender};
 use crate::batch::CommittedBatch;
-use crate::codec::encode_value;
-use crate::sequencer::log::Snapshot;
+use crate::sequencer::log::{Snapshot, take_page};
 use crate::{Context, Message, NodeId, ShardId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,12 +89,7 @@ impl Consensus {
             return;
         }
         let mut remaining = self.log().list_retained_slices().skip(offset).peekable();
-        let (mut slices, mut byte_count) = (Vec::new(), 0);
-        while let Some((shard_id, slice)) = remaining.next_if(|_| byte_count <= context.settings.fetch_bytes)
-        {
-            byte_count += slice.count_bytes() + encode_value(&slice.control).len();
-            slices.push((shard_id, slice.clone()));
-        }
+        let slices = take_page(&mut remaining, context.settings.fetch_bytes);
         let page = SlicePage { snapshot_index, offset, slices, is_last: remaining.peek().is_none() };
         let reply = self.build_message(context, follower, Body::Slices(page));
         context.send_message(follower, Message::Sequencer(reply));

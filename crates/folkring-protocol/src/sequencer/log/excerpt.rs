@@ -5,6 +5,7 @@ use std::sync::Arc;
 use folkring_storage::Result;
 
 use super::EntryLog;
+use super::retention::list_slices;
 use crate::batch::{CommittedBatch, Position};
 use crate::sequencer::Completion;
 use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
@@ -25,7 +26,7 @@ impl EntryLog {
 
     /// The retained slices of all shards, in the order of their ids.
     pub fn list_retained_slices(&self) -> impl Iterator<Item = (ShardId, &CommittedBatch)> {
-        self.slices.iter().flat_map(|(&shard_id, slices)| slices.iter().map(move |slice| (shard_id, slice)))
+        list_slices(&self.slices)
     }
 
     /// After a restart, these are the only known positions before the retained log.

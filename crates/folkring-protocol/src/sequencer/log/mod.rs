@@ -9,6 +9,8 @@ mod read;
 mod repair;
 mod replay;
 mod retention;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,15 +20,15 @@ use serde::{Deserialize, Serialize};
 
 use self::read::ReadAhead;
 use self::repair::Repair;
-pub(super) use self::retention::RetentionCompletion;
 use self::retention::{RetainedSlices, Retention};
+pub(super) use self::retention::{RetentionCompletion, take_page};
 use super::Completion;
 use super::entry::{AppliedState, LogEntry};
 use super::membership::RaftId;
 use crate::batch::{CommittedBatch, RecentPositions};
 use crate::codec::append_value;
 use crate::stream::CommittedTerms;
-use crate::{Context, DiskLane, Instant, NodeId};
+use crate::{Context, DiskLane, Instant, NodeId, ShardId};
 
 /// A segment spans at least this many index points, so a read skips little and truncation is precise.
 const INDEX_POINTS_PER_SEGMENT: usize = 64;
@@ -60,6 +62,13 @@ enum Record {
     Snapshot {
         vote: Vote,
         snapshot: Box<Snapshot>,
+    },
+    /// A page of the slices of the snapshot at `snapshot_index`, whose record follows the last page. The first snapshot of
+    /// a generation can exceed the size of a record. `offset` is the number of slices in the earlier pages.
+    Slices {
+        snapshot_index: u64,
+        offset: usize,
+        slices: Vec<(ShardId, CommittedBatch)>,
     },
 }
 
@@ -215,8 +224,22 @@ impl EntryLog {
         self.queued_records.push(Record::Entry { commit_index: commit_index.min(entry.index), entry });
     }
 
-    pub fn install_snapshot(&mut self, context: &Context, snapshot: Snapshot) {
+    pub fn install_snapshot(&mut self, context: &Context, mut snapshot: Snapshot) {
         self.reset_entries(snapshot.clone(), None, context.now);
+        if snapshot.state.is_awaiting_first_leader() {
+            let retained = std::mem::take(&mut snapshot.slices);
+            let (mut remaining, mut offset) = (retention::list_slices(&retained).peekable(), 0);
+            while remaining.peek().is_some() {
+                let slices = take_page(&mut remaining, context.settings.fetch_bytes);
+                let next_offset = offset + slices.len();
+                self.queued_records.push(Record::Slices {
+                    snapshot_index: snapshot.state.index(),
+                    offset,
+                    slices,
+                });
+                offset = next_offset;
+            }
+        }
         self.queued_records.push(Record::Snapshot { vote: self.vote, snapshot: Box::new(snapshot) });
     }
 
@@ -326,6 +349,11 @@ fn write_records(log: &Log, records: &[Record]) -> Result<Vec<WrittenRecord>> {
         let position = log.append(&payload);
         let (index, term, commit_index) = match record {
             Record::Vote(_) => continue,
+            // The log's buffer would otherwise hold another copy of all pages.
+            Record::Slices { .. } => {
+                log.sync()?;
+                continue;
+            }
             Record::Entry { entry, commit_index } => (entry.index, entry.term, *commit_index),
             Record::Snapshot { snapshot, .. } => {
                 (snapshot.state.index(), snapshot.state.term, snapshot.state.index())

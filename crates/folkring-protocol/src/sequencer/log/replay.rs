@@ -80,22 +80,34 @@ impl EntryLog {
             retention: Default::default(),
         };
         entry_log.reset_entries(checkpoint.snapshot, Some(checkpoint.position), context.now);
+        let mut pages = Snapshot::default();
         for record in records {
-            entry_log.replay_record(context, &record?)?;
+            entry_log.replay_record(context, &record?, &mut pages)?;
         }
         entry_log.durable_commit_index = entry_log.applied.index();
         Ok(entry_log)
     }
 
-    /// The checkpoint can be newer than the first records that follow its position.
-    fn replay_record(&mut self, context: &Context, record: &LogRecord) -> Result<()> {
+    /// The checkpoint can be newer than the first records that follow its position. `pages` collects the slices
+    /// of the next snapshot, and has its index. They count only with that snapshot's record, which a crash may have lost.
+    fn replay_record(&mut self, context: &Context, record: &LogRecord, pages: &mut Snapshot) -> Result<()> {
         match decode_value(&record.payload) {
             Record::Vote(vote) => {
                 if (vote.term, vote.voted_for) >= (self.vote.term, self.vote.voted_for) {
                     self.vote = vote;
                 }
             }
-            Record::Snapshot { snapshot, .. } if snapshot.state.index() >= self.applied.index() => {
+            Record::Slices { snapshot_index, offset, slices } => {
+                if offset == 0 {
+                    *pages = Snapshot::default();
+                    pages.state.position.index = snapshot_index;
+                }
+                slices.into_iter().for_each(|(shard_id, slice)| pages.append_slice(shard_id, slice));
+            }
+            Record::Snapshot { mut snapshot, .. } if snapshot.state.index() >= self.applied.index() => {
+                if pages.state.index() == snapshot.state.index() {
+                    snapshot.slices = std::mem::take(pages).slices;
+                }
                 self.reset_entries(*snapshot, Some(record.position), context.now);
             }
             Record::Entry { entry, commit_index } if entry.index > self.applied.index() => {

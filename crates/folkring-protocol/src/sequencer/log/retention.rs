@@ -21,8 +21,6 @@ use crate::{ClusterMap, Context, DiskLane, Instant, Pacer, ShardId};
 pub(super) const CHECKPOINT_NAME: &str = "sequencer.checkpoint";
 /// A checkpoint's snapshot must fit in one message. The log is not truncated while the slices would exceed this size.
 const MAX_CHECKPOINT_BYTES: usize = 24 << 20;
-/// The first snapshot of a generation is sent in pages, but stored as one record.
-const MAX_FIRST_SNAPSHOT_BYTES: usize = 1 << 30;
 
 /// Consecutive slices that end where the log starts. No list is empty.
 pub(super) type RetainedSlices = BTreeMap<ShardId, Vec<CommittedBatch>>;
@@ -52,11 +50,33 @@ pub(super) struct Retention {
     max_bytes_on_full_disk: Option<u64>,
 }
 
+/// The slices of all shards, in the order of their ids.
+pub(super) fn list_slices(slices: &RetainedSlices) -> impl Iterator<Item = (ShardId, &CommittedBatch)> {
+    slices.iter().flat_map(|(&shard_id, slices)| slices.iter().map(move |slice| (shard_id, slice)))
+}
+
+/// Takes `slices` until their size exceeds `max_bytes`.
+pub(in crate::sequencer) fn take_page<'a>(
+    slices: &mut impl Iterator<Item = (ShardId, &'a CommittedBatch)>,
+    max_bytes: usize,
+) -> Vec<(ShardId, CommittedBatch)> {
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    while byte_count <= max_bytes
+        && let Some((shard_id, slice)) = slices.next()
+    {
+        byte_count += slice.count_bytes() + encode_value(&slice.control).len();
+        page.push((shard_id, slice.clone()));
+    }
+    page
+}
+
 impl Snapshot {
-    /// Returns `None` if the snapshot would not fit in one record.
-    pub fn new(state: AppliedState, slices: RetainedSlices) -> Option<Self> {
-        let snapshot = Self { state, slices: Arc::new(slices) };
-        (encode_value(&snapshot).len() <= MAX_FIRST_SNAPSHOT_BYTES).then_some(snapshot)
+    pub fn new(state: AppliedState, slices: RetainedSlices) -> Self {
+        Self { state, slices: Arc::new(slices) }
+    }
+
+    pub fn list_slices(&self) -> impl Iterator<Item = (ShardId, &CommittedBatch)> {
+        list_slices(&self.slices)
     }
 
     pub fn count_slices(&self) -> usize {

@@ -87,8 +87,7 @@ pub(super) fn build_snapshot(
         check_dependencies(shard_id, extent, &slices)?;
         retained.insert(shard_id, slices);
     }
-    Snapshot::new(state, retained)
-        .ok_or_else(|| format!("the shards are too far apart for one snapshot; {ADVICE}"))
+    Ok(Snapshot::new(state, retained))
 }
 
 /// The entries that this sequencer does not know to be committed, as far as a replica has the same hash.
@@ -222,6 +221,7 @@ fn build_state(
     }
     let mut map = ClusterMap::clone(&survey.map);
     map.skip_to_version(generation.first_map_version());
+    map.next_node_id = map.next_node_id.max(generation.first_node_id());
     state.start_generation(position, &Arc::new(map), membership);
     state
 }

@@ -4,46 +4,46 @@
 //! surviving sequencers may lack. The sequencer with the longest log pauses the replicas and takes a `survey` of
 //! their positions. If a majority of the voters still have logs, and no replica is beyond the longest, that log
 //! simply continues. Otherwise the sequencer reads the replicas' last slices, and `merge` turns them into the
-//! snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete.
+//! snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and the
+//! replicas have stored their parts of it through a `reservation`.
 //!
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
 mod merge;
 mod reading;
+mod reservation;
 mod suffixes;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::reading::Reading;
+use self::reservation::Reservation;
 use self::survey::{ReplicaStates, Survey};
 use super::consensus::Consensus;
-use super::log::Snapshot;
 use crate::admin::AdminResult;
 use crate::batch::LogGeneration;
 use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt};
 use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
 
-/// The command fails if it has no result after this time.
+/// The command fails if it transfers no page for this long.
 pub const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// A generation skips the revisions of all earlier ones, so only an attempt that has its snapshot reserves one.
-struct Reservation {
-    snapshot: Snapshot,
-    /// The surveyed replicas that have not confirmed it yet.
-    pending_replicas: BTreeSet<NodeId>,
-}
 
 /// One attempt. Pass it the replies, and call [`Self::poll`] until that returns true.
 pub(super) struct LogRecovery {
     attempt_id: u64,
     /// The sender and the tag of the newest command.
     pub caller: (NodeId, u64),
-    started_at: Instant,
+    progressed_at: Instant,
+    /// Adds one `shard_tick` per round of requests, so that a long merge makes no replica look silent.
+    request_duration: Duration,
     request_pacer: Pacer,
+    /// The newest generation that a replica is known to have entered.
+    followed_generation: LogGeneration,
     states: ReplicaStates,
-    reply_times: BTreeMap<NodeId, Instant>,
+    /// The `request_duration` at each replica's last reply.
+    reply_times: BTreeMap<NodeId, Duration>,
     reading: Option<Reading>,
     reservation: Option<Reservation>,
 }
@@ -61,7 +61,9 @@ impl LogRecovery {
         Self {
             attempt_id: context.incarnation.wrapping_add(context.now.0),
             caller: Default::default(),
-            started_at: context.now,
+            progressed_at: context.now,
+            request_duration: Duration::ZERO,
+            followed_generation: LogGeneration::default(),
             request_pacer: Pacer::default(),
             states: ReplicaStates::new(),
             reply_times: BTreeMap::new(),
@@ -81,17 +83,26 @@ impl LogRecovery {
             _ if attempt_id != self.attempt_id => {}
             InspectionReply::State { state, newer_map } => {
                 newer_map.iter().for_each(|map| context.update_map(map));
+                let generation = LogGeneration::from_index(state.position.index);
+                if state.has_data && generation > self.followed_generation && self.reading.is_none() {
+                    // The survey starts again, after the other replicas have entered that generation too.
+                    let (attempt_id, caller) = (self.attempt_id.wrapping_add(1), self.caller);
+                    *self =
+                        Self { attempt_id, caller, followed_generation: generation, ..Self::new(context) };
+                    return;
+                }
                 self.states.insert(from, *state);
-                self.reply_times.insert(from, context.now);
+                self.reply_times.insert(from, self.request_duration);
             }
             InspectionReply::Excerpt { cursor, page, next_cursor } => {
                 if let Some(reading) = &mut self.reading {
                     reading.add_page(from, cursor, page, next_cursor);
+                    self.progressed_at = context.now;
                 }
             }
-            InspectionReply::Reserved => {
-                if let Some(reservation) = &mut self.reservation {
-                    reservation.pending_replicas.remove(&from);
+            InspectionReply::Reserved { page_count } => {
+                if self.reservation.as_mut().is_some_and(|pending| pending.record_reply(from, page_count)) {
+                    self.progressed_at = context.now;
                 }
             }
         }
@@ -126,8 +137,8 @@ impl LogRecovery {
         if !consensus.can_accept_disks() {
             return Err("a sequencer with a longer log has started; repeat the command".to_owned());
         }
-        if context.now >= self.started_at + LOG_RECOVERY_TIMEOUT {
-            return Err(format!("the logs were not read within {LOG_RECOVERY_TIMEOUT:?}"));
+        if context.now >= self.progressed_at + LOG_RECOVERY_TIMEOUT {
+            return Err(format!("no page of a log was transferred for {LOG_RECOVERY_TIMEOUT:?}"));
         }
         if !consensus.has_surviving_majority() {
             consensus.plan_new_membership(context)?;
@@ -136,7 +147,7 @@ impl LogRecovery {
             return self.finish_reading(context, consensus);
         }
         let is_complete = list_replicas(context).iter().all(|(replica, _)| self.states.contains_key(replica));
-        if !is_complete && context.now < self.started_at + context.settings.health_timeout() {
+        if !is_complete && self.request_duration <= context.settings.health_timeout() {
             return Ok(None);
         }
         let survey = Survey::new(context.map(), &self.states, consensus.log())?;
@@ -163,17 +174,18 @@ impl LogRecovery {
             if newest.reserved_generation >= *generation && newest.reserving_attempt_id != self.attempt_id {
                 return Err("another sequencer has also executed the command; repeat it".to_owned());
             }
-            let is_silent = context.now > self.reply_times[replica] + context.settings.health_timeout() * 2;
+            let is_silent =
+                self.request_duration > self.reply_times[replica] + context.settings.health_timeout() * 2;
             let is_awaited = match &self.reservation {
-                Some(reservation) => reservation.pending_replicas.contains(replica),
+                Some(reservation) => reservation.is_awaiting(*replica),
                 None => !excerpts.contains_key(replica),
             };
             if newest.position != state.position || is_silent && is_awaited {
                 return Err(format!("replica node {replica} has stopped or restarted; repeat the command"));
             }
         }
-        if let Some(Reservation { snapshot, pending_replicas }) = &self.reservation {
-            if !pending_replicas.is_empty() {
+        if let Some(reservation @ Reservation { snapshot, .. }) = &self.reservation {
+            if !reservation.is_complete() {
                 return Ok(None);
             }
             if *snapshot.state.membership != consensus.plan_new_membership(context)? {
@@ -186,8 +198,7 @@ impl LogRecovery {
             let membership = consensus.plan_new_membership(context)?;
             let snapshot =
                 merge::build_snapshot(survey, filter, excerpts, consensus.log(), *generation, membership)?;
-            let pending_replicas = survey.states.keys().copied().collect();
-            self.reservation = Some(Reservation { snapshot, pending_replicas });
+            self.reservation = Some(Reservation::new(context, survey, snapshot));
             self.request_pacer = Pacer::default();
         }
         Ok(None)
@@ -196,16 +207,18 @@ impl LogRecovery {
     fn send_requests(&mut self, context: &mut Context) {
         let mut requests = Vec::new();
         if self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
-            let pause = InspectionRequest::Pause { map_version: context.map().version };
+            self.request_duration += context.settings.shard_tick();
+            let pause = InspectionRequest::Pause {
+                map_version: context.map().version,
+                generation: self.followed_generation,
+            };
             requests.extend(list_replicas(context).into_iter().map(|(replica, _)| (replica, pause.clone())));
-            if let Some((reading, reservation)) = self.reading.as_ref().zip(self.reservation.as_ref()) {
-                let reserve = InspectionRequest::Reserve { generation: reading.generation };
-                requests
-                    .extend(reservation.pending_replicas.iter().map(|&replica| (replica, reserve.clone())));
-            }
         }
         if let Some(reading) = &mut self.reading {
             requests.extend(reading.take_due_requests(context));
+        }
+        if let Some(reservation) = &mut self.reservation {
+            requests.extend(reservation.take_due_requests(context));
         }
         for (replica, request) in requests {
             context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });

@@ -52,8 +52,11 @@ impl Survey {
             (state.has_data || unused_replicas.contains(replica)) && map.nodes.contains_key(replica)
         });
         let generation = states.values().map(get_generation).max().unwrap_or_default();
-        // A replica of an earlier generation may have transactions that the previous recovery abandoned.
-        states.retain(|_, state| get_generation(state) == generation);
+        // A replica of an earlier generation may have transactions that the previous recovery abandoned. One that has
+        // yet to reach this generation's first map may lack loops that the other shards list under earlier indexes.
+        states.retain(|_, state| {
+            get_generation(state) == generation && state.map_version >= generation.first_map_version()
+        });
         let undecided_writes = remove_replaced_entries(&mut states, log, generation);
         let mut survey = Self {
             map: map.clone(),

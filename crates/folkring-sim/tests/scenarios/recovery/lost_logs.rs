@@ -1,15 +1,18 @@
 //! `accept-surviving-disks` succeeds whenever the storage disks are intact, whatever the shards lack.
 
+mod repeated;
+
 use folkring_book::{
     Effect, Good, MemberId, OfferTerms, Operation, Want,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
 use folkring_protocol::{
-    Message, NodeId, Role,
+    ClusterMap, Message, NodeId, Role,
     admin::AdminCommand,
+    batch::Control,
     codec::encode_value,
     gateway::ReadRequest,
-    stream::{FetchRequest, PublisherMessage},
+    stream::{FetchReply, FetchRequest, PublisherMessage},
 };
 use folkring_sim::{
     Cluster, CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload,
@@ -49,7 +52,7 @@ fn list_replicas(fixture: &Fixture) -> Vec<NodeId> {
     fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas).collect()
 }
 
-fn build_large_post(member_id: MemberId) -> Operation {
+pub(super) fn build_large_post(member_id: MemberId) -> Operation {
     let create_want = |index: usize| Want {
         good: Good(index as u32 + 1),
         limit_give: MAX_QUANTITY - index as u64,
@@ -266,46 +269,63 @@ fn generation_that_reached_no_shard_keeps_its_revisions() {
     });
 }
 
+/// Starts to replace the first replica of the first offer's shard, and cancels that offer just before the controller
+/// learns that the successor is ready. From the cancel on, the successor and the second replica lose the messages that
+/// `is_lost` selects. Returns the successor and the effect of the cancel.
+fn cancel_during_replacement(fixture: &mut Fixture, is_lost: fn(&Message) -> bool) -> (NodeId, Effect) {
+    let (shard_id, [predecessor, lagging, _]) =
+        (fixture.cluster.map.get_slot_owner(fixture.offers[0].offer_id.slot()), fixture.get_replicas());
+    let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(predecessor) };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    let find_successor = |cluster: &Cluster| cluster.map.list_nodes(Role::Shard(shard_id)).nth(3);
+    fixture.wait_until("a successor joins", |simulation| find_successor(&simulation.cluster).is_some());
+    let successor = find_successor(&fixture.cluster).unwrap();
+    // The controller completes the replacement only when it has the successor's health report.
+    let is_new_report = move |envelope: &Envelope| {
+        envelope.from == successor && matches!(envelope.message, Message::Health { .. })
+    };
+    fixture.intercept_messages(MessageFate::Hold, is_new_report);
+    fixture.wait_until("the successor is current", |simulation| {
+        simulation.cluster.get_status(successor).is_some_and(|status| status.is_healthy)
+    });
+    fixture.run_for(SECOND);
+    fixture.post_offers(3);
+    fixture.run_for(600 * MILLISECOND);
+    fixture.stall_machine_logs();
+    let is_blocked =
+        move |envelope: &Envelope| is_lost(&envelope.message) && [lagging, successor].contains(&envelope.to);
+    fixture.cluster.network.set_filter(move |envelope| match envelope {
+        _ if is_blocked(envelope) => MessageFate::Drop,
+        _ if is_new_report(envelope) => MessageFate::Hold,
+        _ => MessageFate::Deliver,
+    });
+    let effect = fixture.cancel_first_offer();
+    fixture.cluster.release_held_messages();
+    fixture.intercept_messages(MessageFate::Drop, is_blocked);
+    (successor, effect)
+}
+
 #[test]
 fn successor_does_not_stand_in_for_a_silent_replica_before_its_shard_has_applied_the_map() {
     run_configured_scenario(
         |config| config.machine_count = 4,
         |fixture| {
-            let (shard_id, [predecessor, lagging, silent]) = (
-                fixture.cluster.map.get_slot_owner(fixture.offers[0].offer_id.slot()),
-                fixture.get_replicas(),
-            );
-            let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(predecessor) };
-            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
-            let find_successor = |cluster: &Cluster| cluster.map.list_nodes(Role::Shard(shard_id)).nth(3);
-            fixture
-                .wait_until("a successor joins", |simulation| find_successor(&simulation.cluster).is_some());
-            let successor = find_successor(&fixture.cluster).unwrap();
-            // The controller completes the replacement only when it has the successor's health report.
-            let is_new_report = move |envelope: &Envelope| {
-                envelope.from == successor && matches!(envelope.message, Message::Health { .. })
-            };
-            fixture.intercept_messages(MessageFate::Hold, is_new_report);
-            fixture.wait_until("the successor is current", |simulation| {
-                simulation.cluster.get_status(successor).is_some_and(|status| status.is_healthy)
+            let [_, lagging, silent] = fixture.get_replicas();
+            let (successor, expected) = cancel_during_replacement(fixture, |_| false);
+            let has_successor =
+                move |map: &ClusterMap| map.shards.iter().any(|shard| shard.replicas.contains(&successor));
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
+                Message::FromPublisher(PublisherMessage::Batches { batches, .. })
+                | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => {
+                    [lagging, successor].contains(&envelope.to)
+                        && batches.iter().any(
+                            |batch| matches!(&batch.control, Some(Control::Map(map)) if has_successor(map)),
+                        )
+                }
+                _ => false,
             });
-            fixture.run_for(SECOND);
-            fixture.post_offers(3);
-            fixture.run_for(600 * MILLISECOND);
-            fixture.stall_machine_logs();
-            let is_blocked = move |envelope: &Envelope| {
-                carries_log(&envelope.message) && [lagging, successor].contains(&envelope.to)
-            };
-            fixture.cluster.network.set_filter(move |envelope| match envelope {
-                _ if is_blocked(envelope) => MessageFate::Drop,
-                _ if is_new_report(envelope) => MessageFate::Hold,
-                _ => MessageFate::Deliver,
-            });
-            let expected = fixture.cancel_first_offer();
-            fixture.cluster.release_held_messages();
-            fixture.intercept_messages(MessageFate::Drop, is_blocked);
             fixture.wait_until("the successor is a replica", |simulation| {
-                simulation.cluster.map.get_replicas(shard_id).contains(&successor)
+                has_successor(&simulation.cluster.map)
             });
             fixture.cluster.crash_node(silent, CrashKind::PowerLoss);
             lose_all_logs(fixture);
@@ -316,4 +336,128 @@ fn successor_does_not_stand_in_for_a_silent_replica_before_its_shard_has_applied
             assert_eq!(fixture.cancel_first_offer(), expected);
         },
     );
+}
+
+/// The cancel is acknowledged by the replica that is being replaced and by one whose disk is then lost.
+#[test]
+fn replica_is_not_replaced_while_it_is_one_of_two_holders_of_an_acknowledged_write() {
+    run_configured_scenario(
+        |config| config.machine_count = 4,
+        |fixture| {
+            let [predecessor, _, wiped] = fixture.get_replicas();
+            let (_, expected) = cancel_during_replacement(fixture, carries_log);
+            let deadline = fixture.cluster.now + SECOND;
+            fixture.wait_until("the replica is replaced, or a second has passed", |simulation| {
+                !simulation.cluster.map.nodes.contains_key(&predecessor) || simulation.cluster.now >= deadline
+            });
+            fixture.cycle_power([wiped]);
+            fixture.cluster.get_damaged_disk(wiped).wipe_disk();
+            lose_all_logs(fixture);
+            recover_from_shards(fixture);
+            assert_eq!(fixture.cancel_first_offer(), expected);
+        },
+    );
+}
+
+#[test]
+fn node_ids_of_a_lost_map_are_not_issued_again() {
+    run_configured_scenario(
+        |config| config.machine_count = 4,
+        |fixture| {
+            let map = fixture.cluster.map.clone();
+            let machine_ids = fixture.get_replicas().map(|replica| fixture.get_machine(replica));
+            let drain_machine = |fixture: &mut Fixture, machine_id| {
+                let next_node_id = fixture.cluster.map.next_node_id;
+                let command = AdminCommand::DrainMachine { machine_id };
+                fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+                fixture.wait_until("nodes join", |simulation| {
+                    simulation.cluster.map.next_node_id > next_node_id
+                });
+            };
+            fixture.run_for(SECOND);
+            let (replicas, first_lost_id) = (list_replicas(fixture), map.next_node_id);
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                carries_log(&envelope.message)
+                    && (replicas.contains(&envelope.to) || envelope.to >= first_lost_id)
+            });
+            drain_machine(fixture, machine_ids[0]);
+            // Only the fourth machine keeps the map with the joining nodes, and it is down during the recovery.
+            let lost_ids = first_lost_id..fixture.cluster.map.next_node_id;
+            for node_id in Vec::from_iter(fixture.cluster.hosts.keys().copied()) {
+                fixture.cluster.crash_node(node_id, CrashKind::PowerLoss);
+            }
+            machine_ids.into_iter().for_each(|machine_id| fixture.cluster.reset_machine_map(machine_id));
+            map.list_nodes(Role::Sequencer).for_each(|id| fixture.cluster.get_damaged_disk(id).wipe_disk());
+            for node_id in
+                machine_ids.map(|machine_id| fixture.cluster.list_machine_nodes(machine_id)).concat()
+            {
+                fixture.cluster.restart_node(node_id);
+            }
+            fixture.cluster.map = map;
+            fixture.run_for(2 * SECOND);
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            fixture.run_for(2 * SECOND);
+            fixture.cluster.clear_faults();
+            fixture.wait_until_healthy();
+            let next_node_id = fixture.cluster.map.next_node_id;
+            assert!(
+                !lost_ids.is_empty() && next_node_id >= lost_ids.end,
+                "{next_node_id} after {lost_ids:?}"
+            );
+            drain_machine(fixture, machine_ids[1]);
+        },
+    );
+}
+
+#[test]
+fn unconfirmed_write_is_kept_after_its_machine_logs_have_missed_4100_elections() {
+    let mut config = SimulationConfig::new(0, 3, 3);
+    checkpoint_often(&mut config);
+    (config.settings.election_timeout_ms, config.settings.replacement_delay_ms) = (32, u32::MAX.into());
+    let fixture = &mut Fixture::new(config);
+    fixture.run_for(SECOND);
+    block_log(fixture, fixture.get_replicas().into());
+    let expected = fixture.cancel_first_offer();
+    fixture.stall_machine_logs();
+    // Only the sequencers run during the elections, which keeps the test short.
+    let mut others = fixture.cluster.map.nodes.clone();
+    others.retain(|_, spec| spec.role != Role::Sequencer);
+    others.keys().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::PowerLoss));
+    for _ in 0..4_100 {
+        let sequencers = fixture.list_sequencers();
+        let links = sequencers[1..].iter().map(|&follower| (sequencers[0], follower));
+        fixture.cluster.network.blocked_connections = links.collect();
+        fixture.wait_until("another sequencer leads", |simulation| {
+            simulation.cluster.find_leader().is_some_and(|leader| leader != sequencers[0])
+        });
+    }
+    fixture.cluster.network.blocked_connections.clear();
+    others.keys().for_each(|&node_id| fixture.cluster.restart_node(node_id));
+    fixture.run_for(3 * SECOND);
+    forget_positions(fixture);
+    lose_all_logs(fixture);
+    recover_from_shards(fixture);
+    assert_eq!(fixture.cancel_first_offer(), expected);
+}
+
+/// No shard can take hints while all lag, and each then advances by a different distance.
+#[test]
+fn loop_is_completed_after_all_shards_have_lagged() {
+    run_configured_scenario(checkpoint_often, |fixture| {
+        fixture.run_for(SECOND);
+        fixture.stall_machine_logs();
+        block_log(fixture, list_replicas(fixture));
+        fixture.submit_proposal(None);
+        fixture.run_for(100 * MILLISECOND);
+        let revision = fixture.cluster.log.get_last_revision();
+        fixture.run_for(5 * SECOND);
+        let read = fixture.build_read(None);
+        assert!(fixture.execute_read(read, None).is_err());
+        block_log(fixture, fixture.get_replicas().into());
+        forget_positions(fixture);
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+        assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
+        fixture.assert_loop_cleared_once();
+    });
 }
