@@ -3,7 +3,7 @@
 use folkring_book::OfferStatus;
 use folkring_protocol::Role;
 use folkring_protocol::{Message, gateway::ReadResponse};
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use crate::fixture::{Fixture, expect_commit, run_scenario};
 
@@ -144,4 +144,46 @@ fn former_leader_that_resumes_after_a_pause_delays_no_write() {
             }
         }
     });
+}
+
+#[test]
+fn writes_resume_when_the_leader_is_cut_off_from_all_proxies_or_all_storage() {
+    let is_proxy = |role| role == Role::Proxy;
+    let is_storage = |role| matches!(role, Role::Shard(_) | Role::MACHINE_LOG);
+    for (machine_count, group_count) in [(3, 1), (20, 2)] {
+        for is_cut_off in [is_proxy, is_storage] {
+            for (seed, (blocks_incoming, blocks_outgoing)) in
+                (0..).zip([(true, false), (false, true), (true, true)])
+            {
+                let mut config = SimulationConfig::new(seed, machine_count, group_count);
+                config.topology.plan.storage_group_count = Some(group_count);
+                let mut fixture = Fixture::new(config);
+                let (leader, map) = (fixture.list_sequencers()[0], fixture.cluster.map.clone());
+                let blocked = &mut fixture.cluster.network.blocked_connections;
+                for (&node_id, _) in map.nodes.iter().filter(|(_, spec)| is_cut_off(spec.role)) {
+                    blocked.extend(blocks_incoming.then_some((node_id, leader)));
+                    blocked.extend(blocks_outgoing.then_some((leader, node_id)));
+                }
+                let latency = fixture.measure_write_latency();
+                assert!(
+                    latency <= 6 * SECOND,
+                    "a write took {latency} us on {machine_count} machines, seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn new_cluster_becomes_healthy_although_a_sequencer_is_paused_and_killed_during_its_start() {
+    for (seed, pause_time_ms) in (0..).zip((0..200).step_by(5)) {
+        let mut simulation = Simulation::new(SimulationConfig::new(seed, [3, 5][seed as usize % 2], 1));
+        let first_candidate = simulation.cluster.list_nodes(Role::Sequencer)[0];
+        simulation.run_for(pause_time_ms * MILLISECOND);
+        simulation.cluster.set_paused(first_candidate, true);
+        simulation.run_for(seed % 3 * 300 * MILLISECOND);
+        simulation.cluster.crash_node(first_candidate, CrashKind::Kill);
+        simulation.cluster.clear_faults();
+        assert!(simulation.wait_until_healthy() <= 3 * SECOND, "pause_time_ms {pause_time_ms}");
+    }
 }

@@ -1,0 +1,84 @@
+//! Writes continue without an operator after faults that leave a majority of the sequencers and of each shard.
+
+use folkring_book::{MemberId, Operation, WriteResult};
+use folkring_protocol::{Role, map::RelayTier};
+use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, Workload};
+
+use crate::fixture::Fixture;
+
+/// Attempts 10 posts once each, at intervals of 100 ms, and returns how many commit.
+fn count_committed_posts(fixture: &mut Fixture) -> usize {
+    let attempt_post = |_: &usize| {
+        let post = fixture.workload.create_request(Operation::Post(Workload::create_terms(MemberId(1), 1)));
+        let gateway = fixture.gateways.iter().copied().find(|&gateway| fixture.cluster.is_running(gateway));
+        fixture.run_for(100 * MILLISECOND);
+        matches!(fixture.execute_write(&post, gateway), WriteResult::Committed(_))
+    };
+    (0..10).filter(attempt_post).count()
+}
+
+/// Health reports pass through the relays too, so most machines are silent at first.
+#[test]
+fn writes_continue_and_relays_are_replaced_after_the_loss_of_a_whole_tier() {
+    for tier in [RelayTier::Zone, RelayTier::Feed, RelayTier::StorageGroup] {
+        let mut config = SimulationConfig::new(0, 40, 1);
+        let plan = &mut config.topology.plan;
+        (plan.storage_group_count, plan.write_gateway_count, plan.load.feed_count) = (Some(1), Some(4), 0);
+        match tier {
+            RelayTier::Feed => config.machine_count = 100,
+            RelayTier::StorageGroup => config.add_storage_relays(1),
+            _ => {}
+        }
+        (config.settings.replacement_delay_ms, config.settings.revocation_timeout_ms) = (5_000, 2_000);
+        let fixture = &mut Fixture::new(config);
+        fixture.run_for(2 * SECOND);
+        let relays = fixture.cluster.list_nodes(Role::Relay(tier));
+        assert!(relays.len() >= 3, "{tier:?}");
+        relays.iter().for_each(|&relay| fixture.cluster.crash_node(relay, CrashKind::PowerLoss));
+        fixture.run_for(4 * SECOND);
+        assert!(relays.iter().all(|relay| fixture.cluster.map.is_node_in_service(*relay)));
+        assert_eq!(count_committed_posts(fixture), 10, "posts commit without relays of tier {tier:?}");
+        fixture.wait_until("the relays are replaced", |simulation| {
+            relays.iter().all(|relay| !simulation.cluster.map.nodes.contains_key(relay))
+        });
+        assert_eq!(count_committed_posts(fixture), 10, "posts commit with new relays of tier {tier:?}");
+        fixture.recover_and_verify();
+    }
+}
+
+/// A leader with a full disk accepts writes briefly before each attempt to truncate its log, so no post is retried.
+#[test]
+fn leader_with_a_full_disk_hands_over_once() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    (config.settings.sequencer_segment_bytes, config.settings.revision_retention_ms) = (100_000, 3_000);
+    let fixture = &mut Fixture::new(config);
+    // This is enough log for a truncation, which is due after `revision_retention_ms`.
+    for _ in 0..12 {
+        fixture.commit_operation(super::lost_logs::build_large_post(MemberId(1)));
+    }
+    fixture.run_for(SECOND);
+    let leader = fixture.list_sequencers()[0];
+    fixture.cluster.get_faulty_disk(leader).set_capacity(0);
+    fixture.wait_until("a log truncation fails", |simulation| {
+        simulation.cluster.get_process_counter(leader, "sequencer_truncations_postponed") > 0
+    });
+    fixture.run_for(5 * SECOND);
+    assert_eq!(count_committed_posts(fixture), 10, "posts commit while two sequencers have disk space");
+    assert_eq!(fixture.cluster.collect_counters()["sequencer_handovers"], 1);
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn leader_stays_while_most_disks_are_nearly_full() {
+    for full_count in [2, 3] {
+        let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+        let (sequencers, capacity) =
+            (fixture.list_sequencers(), fixture.cluster.config.settings.sequencer_reserved_bytes);
+        for &node_id in sequencers[..full_count].iter().rev() {
+            fixture.cluster.get_faulty_disk(node_id).set_capacity(capacity);
+            fixture.run_for(2 * SECOND);
+        }
+        assert_eq!(fixture.cluster.collect_counters().get("sequencer_handovers"), None);
+        assert_eq!(count_committed_posts(fixture), 10);
+    }
+}
