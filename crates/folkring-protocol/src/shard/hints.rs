@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
 
-use super::replica::{Generation, JobOutcome};
+use super::replica::{Generation, JobOutcome, Replica};
 use crate::codec::{decode_value, encode_value};
 use crate::hints::{Hint, HintMessage, HintRange, merge_ranges};
 use crate::{Context, DiskLane, Message, NodeId, Pacer, Role};
@@ -88,6 +88,8 @@ impl HintFiles {
 pub(super) struct HintStore {
     /// `None` while a disk job has them. Messages are then dropped, and their senders repeat them.
     files: Option<Box<HintFiles>>,
+    /// Hints beyond the position that the replica has logged, and their sender.
+    waiting_hints: Option<(NodeId, Vec<Hint>)>,
     report_pacer: Pacer,
 }
 
@@ -101,7 +103,7 @@ impl HintStore {
         for number in list_file_numbers(file_system)? {
             files.record_file(number, &read_file(file_system, number)?);
         }
-        Ok(Self { files: Some(Box::new(files)), report_pacer: Pacer::default() })
+        Ok(Self { files: Some(Box::new(files)), waiting_hints: None, report_pacer: Pacer::default() })
     }
 
     pub fn handle_message(
@@ -112,9 +114,7 @@ impl HintStore {
         message: HintMessage,
     ) {
         match message {
-            HintMessage::Store(hints) => {
-                self.start_job(context, generation, from, |files| files.store_hints(hints))
-            }
+            HintMessage::Store(hints) => self.waiting_hints = Some((from, hints)),
             HintMessage::Release(indexes) => {
                 let is_released = |range: &HintRange| indexes.get(&range.shard_id) >= Some(&range.last.index);
                 let files = self.files.iter().flat_map(|files| &files.ranges);
@@ -127,6 +127,20 @@ impl HintStore {
             }
             HintMessage::Held(_) => {}
         }
+    }
+
+    /// A recovery ignores hints beyond the furthest shard, and a replica reports empty slices as durable without logging
+    /// them. So it logs its position before it stores a hint. Returns whether hints still wait.
+    pub fn store_waiting_hints(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
+        let Some((sequencer, hints)) = self.waiting_hints.take() else { return false };
+        let logged_index = replica.log_writer.durable.resume_index;
+        if hints.iter().filter_map(HintRange::from_hint).all(|range| range.last.index <= logged_index) {
+            self.start_job(context, replica.generation, sequencer, |files| files.store_hints(hints));
+            return false;
+        }
+        replica.log_writer.append_position(&replica.state);
+        self.waiting_hints = Some((sequencer, hints));
+        true
     }
 
     fn start_job(

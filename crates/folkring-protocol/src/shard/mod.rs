@@ -223,6 +223,7 @@ impl Shard {
         let upstream = self.subscriber.get_upstream(context);
         let is_written_behind =
             upstream.is_some_and(|source| context.map().is_machine_log_of(source, context.node_id));
+        let has_waiting_hints = self.hints.store_waiting_hints(context, &mut self.replica);
         self.replica.log_writer.poll(
             context,
             self.replica.generation,
@@ -230,8 +231,10 @@ impl Shard {
             is_written_behind,
         );
         let revision = self.replica.state.revision();
-        let is_awaited =
-            !is_written_behind || self.required_revision > revision || self.reader.is_waiting_after(revision);
+        let is_awaited = !is_written_behind
+            || has_waiting_hints
+            || self.required_revision > revision
+            || self.reader.is_waiting_after(revision);
         if let Some(upstream) = upstream.filter(|_| is_awaited)
             && self.delivery_request_pacer.try_acquire(context, PROMPT_DELIVERY_DURATION / 2)
         {
