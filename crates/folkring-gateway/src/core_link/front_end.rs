@@ -5,13 +5,14 @@ use std::task::Poll;
 use std::time::Instant;
 
 use folkring_api::classify_result;
-use folkring_book::{UnixMillis, WriteResult};
+use folkring_book::WriteResult;
 use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
 use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
 use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
 use slab::Slab;
 use tokio::sync::{mpsc, watch};
 
+use super::log_clock::{LogClock, LogTimeSample};
 use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
 use crate::feed::LogEvent;
 use crate::metrics::{Metrics, WriteRecorder};
@@ -34,7 +35,8 @@ pub struct FrontEnd {
     unsent_origin: Option<Arc<BatchOrigin>>,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
-    log_time: watch::Sender<Option<(UnixMillis, Instant)>>,
+    log_time: watch::Sender<Option<LogTimeSample>>,
+    log_clock: LogClock,
     recorder: WriteRecorder,
     timing_sampler: TimingSampler,
     ticks: Arc<TickSchedule>,
@@ -64,6 +66,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         log_events,
         view,
         log_time,
+        log_clock: LogClock::default(),
         recorder,
         timing_sampler: TimingSampler::default(),
         ticks: handle.ticks.clone(),
@@ -134,6 +137,7 @@ impl FrontEnd {
             has_changed
         });
         let now = Instant::now();
+        self.log_clock.observe_turn(is_ready, now);
         for output in core.drain_outputs() {
             match output {
                 GatewayOutput::Write { ticket, result, stage_times } => {
@@ -144,7 +148,7 @@ impl FrontEnd {
                     drop(self.reads.remove(ticket as usize).send(result))
                 }
                 GatewayOutput::Batch(batch, summary) => {
-                    self.log_time.send_replace((batch.log_time > 0).then_some((batch.log_time, now)));
+                    self.log_time.send_replace(self.log_clock.observe_entry(batch.log_time, now));
                     drop(self.log_events.send(LogEvent::Batch {
                         batch,
                         summary,

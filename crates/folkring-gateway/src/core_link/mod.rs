@@ -5,6 +5,7 @@
 //! routes each result back by its ticket.
 
 mod front_end;
+mod log_clock;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -18,6 +19,7 @@ use folkring_protocol::{ClusterMap, Settings, StageTimes};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::front_end::{FrontEnd, create_link};
+use self::log_clock::{LogTimeSample, extrapolate_time};
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::Fleet;
 use crate::intake::{SubmissionPermit, WriteGroup};
@@ -70,8 +72,7 @@ pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
     cancels: mpsc::UnboundedSender<Submission>,
     pub view: watch::Receiver<CoreView>,
-    /// The time of the last log entry, and when that entry arrived.
-    log_time: watch::Receiver<Option<(UnixMillis, Instant)>>,
+    log_time: watch::Receiver<Option<LogTimeSample>>,
     pub ticks: Arc<TickSchedule>,
 }
 
@@ -101,8 +102,7 @@ impl Batch {
 impl CoreHandle {
     /// Does not depend on this machine's wall clock. `None` before the first log entry.
     pub fn estimate_log_time(&self) -> Option<UnixMillis> {
-        let (log_time, received_at) = (*self.log_time.borrow())?;
-        Some(log_time + received_at.elapsed().as_millis() as u64)
+        self.log_time.borrow().map(|sample| extrapolate_time(sample, Instant::now()))
     }
 
     pub async fn submit_write(
