@@ -145,7 +145,9 @@ impl ClusterMap {
     ) -> Result<(), String> {
         let known_limit = get_limits(self).get(&subject).copied();
         if known_limit < Some(limit) {
-            check_capacity("subjects", get_limits(self).len(), known_limit.is_some())?;
+            check_capacity("subjects", get_limits(self).len(), known_limit.is_some()).map_err(|error| {
+                format!("{error}; revoke each token_id instead, or replace all tokens with `folkring cluster rotate-keys`")
+            })?;
             self.record_revocation(&subject);
             get_limits(self).insert(subject, limit);
         }
@@ -235,16 +237,30 @@ mod tests {
         assert_eq!(map.revocations.tokens.len(), 1);
     }
 
-    /// Entries of subjects never expire, so a full table refuses every further subject permanently.
     #[test]
-    #[should_panic(expected = "the limit of 50000 revoked subjects is reached")]
-    fn known_issue_subject_revocation_fails_after_50_000_subjects() {
+    fn full_subject_table_refuses_only_new_subjects_and_names_the_alternatives() {
         let mut map = ClusterMap::default();
-        for index in 0..=50_000 {
+        for index in 0..50_000 {
             assert_eq!(map.revoke_subject_by_version(index.to_string().into(), 0), Ok(()));
             map.version += 1;
         }
-        assert!(map.is_token_revoked(TokenIdentity { subject: "50000", ..TOKEN }));
+        let full_map = map.clone();
+        let error = map.revoke_subject_by_version(TOKEN.subject.into(), 0).unwrap_err();
+        assert!(
+            ["50000 revoked subjects", "token_id", "rotate-keys"].iter().all(|part| error.contains(part)),
+            "{error}"
+        );
+        assert!(map == full_map);
+
+        revoke_token(&mut map, 0, TOKEN.expires_at, 0);
+        assert!(map.is_token_revoked(TOKEN));
+        map.revoke_subject_by_version("7".into(), 50_000).unwrap();
+        assert!(map.is_token_revoked(TokenIdentity {
+            token_id: "later",
+            subject: "7",
+            revocation_version: 50_000,
+            ..TOKEN
+        }));
     }
 
     #[test]
