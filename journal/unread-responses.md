@@ -7,8 +7,7 @@ token was revoked.
 
 **Cause.** Requests and the results of write streams had limits, but unary responses had neither a limit nor a timeout.
 
-**Fix.** A response reserves its size whenever it may wait: for a thread that converts or encodes it, and for the socket. The
-steps of a lookup reserve nothing yet. A
+**Fix.** A response reserves its size whenever it may wait: between the steps of a lookup, for a thread that converts or encodes it, and for the socket. A
 reservation fails if the other responses exceed 128 MiB for the subject or 512 MiB for the gateway. Only the others count, so the largest valid response still succeeds.
 Members have a token each, so the second limit is needed. It spares subjects that hold under 128 KiB, or four tokens could stop all reads. A write is checked
 before it executes, because its result cannot be refused.
@@ -20,4 +19,4 @@ looks every 120 s for a response from before the previous look, and closes if it
 **Cost.** Each unary call has a few more allocations and atomic operations; this was not measured. A client that needs minutes for one response must use smaller pages.
 Feed and snapshot streams are still bounded only by their number.
 
-**Tests.** `refuses_reads_and_writes_of_a_token_whose_responses_stay_unread`, and the unit tests in `response_limit.rs`
+**Tests.** `refuses_reads_and_writes_of_a_token_whose_responses_stay_unread`, `counts_the_steps_of_concurrent_lookups_toward_the_limit_of_their_subject`, and the unit tests in `response_limit.rs`

@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Service;
+use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
 
 /// A response of this size takes well under a millisecond to encode.
@@ -201,6 +202,7 @@ impl Service {
     /// Applies `convert` to each of `records`, in a background job if they have more rows than one step.
     pub async fn convert_records<Record: Send + 'static, Converted: Send + 'static>(
         &self,
+        caller: &Caller,
         revision: Option<Revision>,
         records: Vec<Record>,
         count_rows: fn(&Record) -> usize,
@@ -210,8 +212,7 @@ impl Service {
         if total_row_count <= STEP_ROW_COUNT {
             return Ok(records.into_iter().map(convert).collect());
         }
-        let mut reservation =
-            crate::response_limit::ResponseReservation::new(Arc::default(), self.response_byte_count.clone());
+        let mut reservation = self.create_reservation(caller);
         reservation.reserve_bytes(size_of_val(&*records) + total_row_count * ROW_BYTES)?;
         let convert_all = move |pacer: &mut ThreadPacer| {
             let mut row_count = 0;

@@ -42,6 +42,7 @@ impl Service {
                 encode_value(&batches)
             }
             BackupRequest::Completed { age_ms } => {
+                self.confirm_caller(caller).await?;
                 *self.fleets.backup_time.lock() = Some(get_unix_time_ms().saturating_sub(age_ms));
                 Vec::new()
             }

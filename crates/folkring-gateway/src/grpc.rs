@@ -78,7 +78,8 @@ impl Router {
         reader: MessageReader,
     ) -> ApiResult<Response> {
         if method == "StreamWrites" {
-            return Ok(create_response(self.service.clone().stream_writes(caller, reader)));
+            let results = self.service.clone().stream_writes(caller.clone(), reader);
+            return Ok(create_response(self.service.clone().watch_stream(caller, results)));
         }
         let request = reader.read_request().await?;
         let operation = match method {
@@ -135,11 +136,17 @@ impl Router {
             "ReadBackup" => call_unary!(read_backup),
             "RevokeToken" => call_command!(revoke_token),
             "StreamSnapshot" => {
-                create_response(service.stream_snapshot(caller, Message::decode(request)?).await?)
+                let chunks =
+                    service.clone().stream_snapshot(caller.clone(), Message::decode(request)?).await?;
+                create_response(service.watch_stream(caller, chunks))
             }
-            "StreamFeed" => create_response(
-                service.stream_feed(caller, Message::decode(request)?, FeedFormat::Grpc).await?,
-            ),
+            "StreamFeed" => {
+                let frames = service
+                    .clone()
+                    .stream_feed(caller.clone(), Message::decode(request)?, FeedFormat::Grpc)
+                    .await?;
+                create_response(service.watch_stream(caller, frames))
+            }
             _ => tonic::Status::unimplemented(format!("method {method:.80} does not exist")).into_http(),
         })
     }

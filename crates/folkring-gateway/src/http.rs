@@ -236,8 +236,8 @@ async fn stream_changes(
             || ApiError::invalid_argument(format!("header Last-Event-ID {event_id:?} is not a revision"));
         request.after_revision = Some(revision.ok_or_else(create_error)?);
     }
-    let events = service.stream_feed(caller, request, FeedFormat::ServerSentEvents).await?;
-    let events = events.map(|event| {
+    let events = service.clone().stream_feed(caller.clone(), request, FeedFormat::ServerSentEvents).await?;
+    let events = service.watch_stream(caller, events).map(|event| {
         Ok::<_, std::convert::Infallible>(event.unwrap_or_else(|error| encode_error_event(&error)))
     });
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];

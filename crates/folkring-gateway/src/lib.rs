@@ -35,6 +35,7 @@ mod response_limit;
 mod result_queue;
 mod scrape;
 mod snapshot;
+mod stalled_streams;
 mod statistics;
 mod tick_feedback;
 mod timing;

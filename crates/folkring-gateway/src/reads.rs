@@ -5,7 +5,7 @@ mod fills;
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
-use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision};
+use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want};
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
@@ -116,7 +116,7 @@ impl Service {
         let mut seen_ids = std::collections::HashSet::new();
         let offer_ids: Vec<_> =
             request.offer_ids.into_iter().filter(|id| seen_ids.insert(*id)).map(OfferId).collect();
-        let (revision, offers) = self.read_offers(&offer_ids, request.revision.map(Revision)).await?;
+        let (revision, offers) = self.read_offers(caller, &offer_ids, request.revision.map(Revision)).await?;
         offers.iter().try_for_each(|offer| {
             caller.check_offer_access(offer.member_id, format_args!("offer_id {}", offer.offer_id))
         })?;
@@ -188,7 +188,7 @@ impl Service {
             }
             (&offer).into()
         };
-        self.convert_records(revision, offers, |offer| offer.wants.len(), encode_offer).await
+        self.convert_records(caller, revision, offers, |offer| offer.wants.len(), encode_offer).await
     }
 
     pub async fn list_receipts(
@@ -200,8 +200,13 @@ impl Service {
         let limit = resolve_page_size(request.page_size);
         let (receipts, _, last_revision) =
             self.read_receipts(Revision(request.after_revision), limit, false).await?;
-        let receipts =
-            self.convert_records(None, receipts, |receipt| receipt.fills.len(), |receipt| (&receipt).into());
+        let receipts = self.convert_records(
+            caller,
+            None,
+            receipts,
+            |receipt| receipt.fills.len(),
+            |receipt| (&receipt).into(),
+        );
         Ok(v1::ReceiptPage { receipts: receipts.await?, last_revision: last_revision.0 })
     }
 
@@ -238,10 +243,12 @@ impl Service {
     /// Reads in steps, because the size of the result is unknown in advance: one offer can have 1,024 alternatives.
     async fn read_offers(
         &self,
+        caller: &Caller,
         mut offer_ids: &[OfferId],
         mut named_revision: Option<Revision>,
     ) -> ApiResult<(Revision, Vec<Offer>)> {
         let (mut all_offers, mut want_count) = (Vec::new(), 0_usize);
+        let mut reservation = self.create_reservation(caller);
         loop {
             let step_length = (WANTS_PER_STEP * all_offers.len() / want_count.max(1))
                 .clamp(MIN_OFFERS_PER_STEP, OFFERS_PER_STEP);
@@ -258,6 +265,7 @@ impl Service {
             if remaining_ids.is_empty() {
                 return Ok((revision, all_offers));
             }
+            reservation.reserve_bytes(size_of_val(&*all_offers) + want_count * size_of::<Want>())?;
             (offer_ids, named_revision) = (remaining_ids, Some(revision));
         }
     }

@@ -58,7 +58,7 @@ impl Service {
 }
 
 impl ResponseReservation {
-    pub fn new(fleet: Arc<Fleet>, gateway_byte_count: Arc<AtomicUsize>) -> Self {
+    fn new(fleet: Arc<Fleet>, gateway_byte_count: Arc<AtomicUsize>) -> Self {
         Self { fleet, gateway_byte_count, byte_count: 0 }
     }
 

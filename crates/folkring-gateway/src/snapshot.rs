@@ -122,6 +122,7 @@ impl Service {
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        self.confirm_caller(&caller).await?;
         let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
         let is_shared = request.minimum_revision.is_some();
         let paced_slot_count = count_paced_slots(&slots);
@@ -164,11 +165,9 @@ impl Service {
 
     /// Returns a committed revision.
     async fn select_revision(&self, request: &v1::StreamSnapshotRequest) -> ApiResult<Revision> {
-        // Without the log, only a revision read establishes that the token revocations are recent.
-        let is_ready = self.core.view.borrow().is_ready;
         match (request.revision.map(Revision), request.minimum_revision.map(Revision)) {
             (None, None) => self.read_revision().await,
-            (Some(revision), None) if is_ready && revision <= self.feed.get_last_revision() => Ok(revision),
+            (Some(revision), None) if revision <= self.feed.get_last_revision() => Ok(revision),
             (Some(revision), None) => self.read_revision_from(revision).await.map(|_| revision),
             (None, Some(minimum_revision)) => self.select_shared_revision(minimum_revision).await,
             (Some(revision), Some(minimum_revision)) => Err(ApiError::invalid_argument(format!(

@@ -155,7 +155,12 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
                 append_value(&mut checks, &Check::Leg { offer_id, want_index: 0 });
             }
         }
-        let parts = vec![ValidationPart { replica, min_revision: revision, checks: checks.into() }];
+        let parts = vec![ValidationPart {
+            replica,
+            min_revision: revision,
+            checks: checks.into(),
+            want_limits: Vec::new(),
+        }];
         driver.send_message(Message::Validate {
             round: BatchName { proxy: replica, incarnation: 0, sequence: 0 },
             parts,

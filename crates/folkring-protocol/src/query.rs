@@ -4,6 +4,9 @@ use bytes::Bytes;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Slot, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+/// Bounds the size of a [`ShardReply::Offers`].
+pub const MAX_REPLY_WANT_COUNT: usize = 32 * folkring_book::limits::MAX_WANT_COUNT;
+
 /// A position in a scan that is ordered by slot first. `key` is opaque outside the shard; `(0, 0)` is the
 /// start of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -128,6 +131,8 @@ pub enum ShardQuery {
         limit: u32,
         includes_owner_fills: bool,
     },
+    /// Like `Offers`, but every offer in the reply has empty `wants`.
+    OffersWithoutWants(Vec<OfferId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,4 +159,6 @@ pub enum ShardReply {
     FillsExpired {
         fill_horizon: UnixMillis,
     },
+    /// The offers of a [`ShardQuery::Offers`] have more than [`MAX_REPLY_WANT_COUNT`] wants in all.
+    TooManyWants,
 }

@@ -14,6 +14,8 @@ pub struct PreparedWrite {
     pub(crate) digest: RequestDigest,
     pub(crate) request: WriteRequest,
     pub(crate) authorization: Authorization,
+    /// From the last [`Response::TooManyWants`], or 0.
+    pub(crate) reply_want_count: u16,
 }
 
 impl PreparedWrite {
@@ -22,7 +24,7 @@ impl PreparedWrite {
         request.check_structure()?;
         let body_hash = request.operation.compute_body_hash(buffer);
         let digest = RequestDigest { key: request.compute_key(), body_hash };
-        Ok(Self { digest, request, authorization: Authorization::default() })
+        Ok(Self { digest, request, authorization: Authorization::default(), reply_want_count: 0 })
     }
 
     #[inline]
@@ -59,5 +61,11 @@ pub enum Response {
         durable_revision: Revision,
         /// Covers every revocation that was acknowledged before the task arrived.
         revocation_version: u64,
+    },
+    /// The write's offer has more wants than its weight allows. The gateway admits it again.
+    TooManyWants {
+        want_count: u16,
+        /// The write can no longer be `REFUSED`.
+        may_have_committed: bool,
     },
 }

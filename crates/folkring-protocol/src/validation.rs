@@ -30,6 +30,8 @@ pub struct ValidationPart {
     pub min_revision: Revision,
     /// Encoded [`Check`]s.
     pub checks: Bytes,
+    /// In order, the index and the want limit of each check whose limit exceeds that of an ordinary write.
+    pub want_limits: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +87,10 @@ pub enum Answer {
     /// The answer is being read from disk. Repeat the check after a delay.
     Loading,
     CachePage(Box<CachePage>),
+    /// Replaces an `Offer` or an `IdFound` that exceeds the want limit of its check.
+    TooManyWants {
+        want_count: u16,
+    },
 }
 
 /// The offers in the slot of `first_id` from that id on, and then those of the slots before `end_slot`.

@@ -38,6 +38,7 @@ impl RecentLoops {
 impl Service {
     pub async fn get_activity(&self, caller: &Caller, _: v1::GetActivityRequest) -> ApiResult<v1::Activity> {
         caller.check_book_access()?;
+        self.confirm_caller(caller).await?;
         let batches = self.feed.recent_loops.lock().0.clone();
         let frames =
             Vec::from_iter(self.feed.ring.borrow().list_newest_frames().take(SAMPLED_FRAME_COUNT).cloned());

@@ -61,9 +61,9 @@ impl Service {
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.feed_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        self.confirm_caller(&caller).await?;
         let mut subscription =
             Subscription::open(self.clone(), request.after_revision.map(Revision), format).await?;
-        self.authenticator.check_validity(&caller)?;
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;

@@ -74,7 +74,7 @@ impl Service {
         let references = self.read_references(Some(page.revision), &fills).await?;
         fills.retain(|record| references.contains_key(&record.fill.offer_id));
         Ok(v1::FillPage {
-            fills: self.encode_fills(fills, references).await?,
+            fills: self.encode_fills(caller, fills, references).await?,
             next_page_token: page.next_page_token,
         })
     }
@@ -96,7 +96,7 @@ impl Service {
             // an offer would split their loops.
             if is_last_attempt || find_last_expired_fill(&fills, &references).is_none() {
                 return Ok(v1::FillPage {
-                    fills: self.encode_fills(fills, references).await?,
+                    fills: self.encode_fills(caller, fills, references).await?,
                     next_page_token,
                 });
             }
@@ -125,7 +125,7 @@ impl Service {
             return Err(ReadError::RevisionExpired { revision: after_revision, oldest_revision }.into());
         }
         Ok(v1::FillStreamPage {
-            fills: self.encode_fills(fills, references).await?,
+            fills: self.encode_fills(caller, fills, references).await?,
             last_revision: last_revision.0,
         })
     }
@@ -146,7 +146,8 @@ impl Service {
         offer_ids.dedup();
         let steps = Vec::from_iter(offer_ids.chunks(OFFERS_PER_STEP).map(<[_]>::to_vec));
         let read_step = |offer_ids| async move {
-            read_core!(let ReadResponse::Offers { offers, .. } = self, ReadRequest::Offers { offer_ids, revision });
+            let request = ReadRequest::OffersWithoutWants { offer_ids, revision };
+            read_core!(let ReadResponse::Offers { offers, .. } = self, request);
             ApiResult::Ok(Vec::from_iter(
                 offers.into_iter().map(|offer| (offer.offer_id, offer.client_reference.to_string())),
             ))
@@ -157,6 +158,7 @@ impl Service {
 
     async fn encode_fills(
         &self,
+        caller: &Caller,
         fills: Vec<MemberFill>,
         references: References,
     ) -> ApiResult<Vec<v1::FillRecord>> {
@@ -164,6 +166,6 @@ impl Service {
             client_reference: references.get(&record.fill.offer_id).cloned().unwrap_or_default(),
             ..(&record).into()
         };
-        self.convert_records(None, fills, |_| 1, encode_fill).await
+        self.convert_records(caller, None, fills, |_| 1, encode_fill).await
     }
 }

@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkring_book::{Operation, Subject};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::PreparedWrite;
 use super::proxy_link::ProxyLink;
+use super::reply_size::WANTS_PER_WEIGHT;
 use crate::{Context, Instant, Settings};
 
 /// A class is *shedding* for two of these periods after one in which it refused twice as many writes as it admitted.
@@ -70,7 +71,7 @@ impl PreparedWrite {
             Operation::Edit { edit, .. } => edit.wants.as_ref().map_or(0, |wants| wants.len()),
             _ => 0,
         };
-        1 + want_count / 16
+        1 + want_count / WANTS_PER_WEIGHT
     }
 }
 
@@ -154,8 +155,9 @@ const PROPOSALS: usize = WriteClass::Proposal as usize;
 pub(super) struct Admission {
     queues: [FairQueue; WriteClass::COUNT],
     last_class: usize,
-    /// Cancels in flight. No other write counts toward their limit.
-    cancel_tickets: FxHashSet<u64>,
+    /// Cancels in flight, with their weights. No other write counts toward their limit.
+    cancel_tickets: FxHashMap<u64, usize>,
+    cancel_weight: usize,
 }
 
 impl Admission {
@@ -173,11 +175,13 @@ impl Admission {
     pub(super) fn take_next(&mut self, context: &Context, link: &ProxyLink) -> Option<QueuedWrite> {
         let settings = &context.settings;
         let cancel_reserve = (settings.min_in_flight_requests * 2).max(settings.max_in_flight_requests / 64);
-        if self.cancel_tickets.len()
+        if self.cancel_weight
             < link.credits.get_credit_count().min(settings.max_in_flight_requests) + cancel_reserve
             && let Some(cancel) = self.queues[CANCELS].pop()
         {
-            self.cancel_tickets.insert(cancel.ticket);
+            let weight = cancel.write.compute_in_flight_weight();
+            self.cancel_tickets.insert(cancel.ticket, weight);
+            self.cancel_weight += weight;
             return Some(cancel);
         }
         if !link.has_credit(context) {
@@ -203,6 +207,6 @@ impl Admission {
     }
 
     pub(super) fn record_completion(&mut self, ticket: u64) {
-        self.cancel_tickets.remove(&ticket);
+        self.cancel_weight -= self.cancel_tickets.remove(&ticket).unwrap_or(0);
     }
 }

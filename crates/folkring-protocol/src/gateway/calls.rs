@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_book::{Revision, Slot};
+use folkring_book::limits::MAX_WANT_COUNT;
+use folkring_book::{OfferId, Revision, Slot};
 
+use super::reply_window::{ReplyWindow, WaitingQuery, estimate_reply_bytes};
 use crate::admin::AdminCommand;
-use crate::query::ShardQuery;
+use crate::query::{MAX_REPLY_WANT_COUNT, ShardQuery};
 use crate::stream::FetchRequest;
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Role, ShardId};
 
@@ -27,6 +29,8 @@ pub(super) struct Call {
     tried_nodes: Vec<NodeId>,
     candidate_count: usize,
     retry_at: Instant,
+    /// The bytes that a query holds in the window of its shard.
+    reservation: Option<(ShardId, usize)>,
 }
 
 impl Call {
@@ -49,7 +53,10 @@ impl Call {
 #[derive(Default)]
 pub(super) struct Calls {
     calls: BTreeMap<u64, Call>,
-    /// Unanswered calls by read id.
+    windows: BTreeMap<ShardId, ReplyWindow>,
+    /// The shards whose windows have gained room since the last poll.
+    released_shards: Vec<ShardId>,
+    /// Unanswered calls and waiting queries by read id.
     call_counts: BTreeMap<u64, usize>,
     last_tag: u64,
     avoided_until: BTreeMap<NodeId, Instant>,
@@ -68,15 +75,15 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
         items.for_each(|(slot, item)| groups.entry(map.get_slot_owner(slot)).or_default().push(item));
         groups
     }
+    let split_offer_ids = |offer_ids: Vec<OfferId>, build_query: fn(Vec<OfferId>) -> ShardQuery| {
+        let groups = group_by_owner(map, offer_ids.into_iter().map(|offer_id| (offer_id.slot(), offer_id)));
+        groups.into_iter().map(|(shard_id, offer_ids)| (shard_id, build_query(offer_ids))).collect()
+    };
     match query {
         ShardQuery::Scan(scan) => vec![(map.get_slot_owner(scan.cursor.slot), query)],
-        ShardQuery::Offers(offer_ids) => {
-            let groups =
-                group_by_owner(map, offer_ids.into_iter().map(|offer_id| (offer_id.slot(), offer_id)));
-            groups
-                .into_iter()
-                .map(|(shard_id, offer_ids)| (shard_id, ShardQuery::Offers(offer_ids)))
-                .collect()
+        ShardQuery::Offers(offer_ids) => split_offer_ids(offer_ids, ShardQuery::Offers),
+        ShardQuery::OffersWithoutWants(offer_ids) => {
+            split_offer_ids(offer_ids, ShardQuery::OffersWithoutWants)
         }
         ShardQuery::Receipts { slots, after_revision, limit, includes_owner_fills } => {
             let build_query = |slots: Vec<_>| ShardQuery::Receipts {
@@ -94,6 +101,18 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
 impl Calls {
     pub(super) fn start_call(&mut self, context: &mut Context, read_id: u64, request: CallRequest) {
         self.dispatch_request(context, read_id, request, &[], None);
+    }
+
+    /// Repeats a taken call whose reply was `TooManyWants`, in parts that cannot have that reply.
+    pub(super) fn split_lookup(&mut self, context: &mut Context, call: Call) {
+        let CallRequest::Query { revision, query: ShardQuery::Offers(offer_ids) } = call.request else {
+            unreachable!("only ShardQuery::Offers has the reply TooManyWants")
+        };
+        context.count_event("gateway_split_lookups");
+        for part in offer_ids.chunks(MAX_REPLY_WANT_COUNT / MAX_WANT_COUNT) {
+            let query = ShardQuery::Offers(part.to_vec());
+            self.start_call(context, call.read_id, CallRequest::Query { revision, query });
+        }
     }
 
     pub(super) fn has_calls(&self, read_id: u64) -> bool {
@@ -115,14 +134,26 @@ impl Calls {
             CallRequest::Query { revision, query } => split_query(&map, query)
                 .into_iter()
                 .map(|(shard_id, query)| {
-                    (map.get_replicas(shard_id).to_vec(), CallRequest::Query { revision, query })
+                    let reservation = Some((shard_id, estimate_reply_bytes(&query, &context.settings)));
+                    (map.get_replicas(shard_id).to_vec(), reservation, CallRequest::Query { revision, query })
                 })
                 .collect(),
-            request => vec![(map.list_nodes(Role::Sequencer).collect(), request)],
+            request => vec![(map.list_nodes(Role::Sequencer).collect(), None, request)],
         };
         let kept_tag =
-            previous_tag.filter(|_| matches!(targeted_requests[..], [(_, CallRequest::Query { .. })]));
-        for (candidates, request) in targeted_requests {
+            previous_tag.filter(|_| matches!(targeted_requests[..], [(_, _, CallRequest::Query { .. })]));
+        for (candidates, reservation, request) in targeted_requests {
+            // A repeated query has just released the reservation that it needs.
+            if let Some((shard_id, reply_bytes)) = reservation.filter(|_| kept_tag.is_none())
+                && let window = self.windows.entry(shard_id).or_default()
+                && !window.has_room(reply_bytes)
+                && let CallRequest::Query { revision, query } = request
+            {
+                context.count_event("gateway_deferred_queries");
+                window.defer_query(reply_bytes, WaitingQuery { read_id, revision, query });
+                *self.call_counts.entry(read_id).or_default() += 1;
+                continue;
+            }
             let candidate_count = candidates.len();
             let node_id = self.select_node(context, candidates, &request, tried_nodes);
             self.last_tag += 1;
@@ -140,7 +171,10 @@ impl Calls {
             let retry_at = context.now
                 + context.settings.read_attempt_timeout() * (1 + tried_nodes.len() / candidate_count) as u32;
             let tried_nodes = [tried_nodes, &[node_id]].concat();
-            self.insert_call(tag, Call { read_id, request, tried_nodes, candidate_count, retry_at });
+            self.insert_call(
+                tag,
+                Call { read_id, request, tried_nodes, candidate_count, retry_at, reservation },
+            );
         }
     }
 
@@ -165,17 +199,36 @@ impl Calls {
     fn insert_call(&mut self, tag: u64, call: Call) {
         *self.call_counts.entry(call.read_id).or_default() += 1;
         self.next_retry_at = self.next_retry_at.min(call.retry_at);
+        if let Some((shard_id, reply_bytes)) = call.reservation {
+            self.windows.entry(shard_id).or_default().reserved_bytes += reply_bytes;
+        }
         self.calls.insert(tag, call);
     }
 
     pub(super) fn take_call(&mut self, tag: u64) -> Option<Call> {
         let call = self.calls.remove(&tag)?;
-        let call_count = self.call_counts.get_mut(&call.read_id).expect("every call is counted");
+        if let Some((shard_id, reply_bytes)) = call.reservation {
+            self.windows.entry(shard_id).or_default().reserved_bytes -= reply_bytes;
+            self.released_shards.push(shard_id);
+        }
+        self.decrement_call_count(call.read_id);
+        Some(call)
+    }
+
+    fn decrement_call_count(&mut self, read_id: u64) {
+        let call_count = self.call_counts.get_mut(&read_id).expect("every call is counted");
         *call_count -= 1;
         if *call_count == 0 {
-            self.call_counts.remove(&call.read_id);
+            self.call_counts.remove(&read_id);
         }
-        Some(call)
+    }
+
+    /// Drops the waiting queries for which `is_read_open` is false.
+    pub(super) fn drop_waiting_queries(&mut self, is_read_open: impl Fn(u64) -> bool) {
+        let windows = self.windows.values_mut();
+        for read_id in Vec::from_iter(windows.flat_map(|window| window.remove_closed_reads(&is_read_open))) {
+            self.decrement_call_count(read_id);
+        }
     }
 
     /// Repeats a taken call on the next node: at once until every node has failed, and then with a delay.
@@ -207,8 +260,23 @@ impl Calls {
         self.avoided_until.remove(&leader);
     }
 
-    /// Repeats the calls that are due, and drops those for which `is_read_open` is false.
+    /// Sends the calls that are due or no longer wait, and drops those for which `is_read_open` is false.
     pub(super) fn poll(&mut self, context: &mut Context, is_read_open: impl Fn(u64) -> bool) {
+        self.repeat_due_calls(context, &is_read_open);
+        while let Some(shard_id) = self.released_shards.pop() {
+            while let Some(WaitingQuery { read_id, revision, query }) =
+                self.windows.get_mut(&shard_id).and_then(ReplyWindow::take_ready_query)
+            {
+                self.decrement_call_count(read_id);
+                if is_read_open(read_id) {
+                    self.start_call(context, read_id, CallRequest::Query { revision, query });
+                }
+            }
+        }
+        context.request_poll(self.next_retry_at);
+    }
+
+    fn repeat_due_calls(&mut self, context: &mut Context, is_read_open: impl Fn(u64) -> bool) {
         if !context.is_due(self.next_retry_at) {
             return;
         }
@@ -226,6 +294,5 @@ impl Calls {
             }
         }
         self.next_retry_at = self.calls.values().map(|call| call.retry_at).min().unwrap_or(Instant::NEVER);
-        context.request_poll(self.next_retry_at);
     }
 }

@@ -13,6 +13,8 @@ mod prepared_batch;
 mod proxy_link;
 mod read_plan;
 mod reads;
+pub(crate) mod reply_size;
+mod reply_window;
 mod request;
 mod result_pacer;
 mod stale_filter;
@@ -22,7 +24,8 @@ mod unstable_log;
 
 use std::time::Duration;
 
-use folkring_book::{Refusal, RejectionReason, Revision, WriteResult};
+use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResult};
+use rustc_hash::FxHashSet;
 
 pub use self::admission::WriteClass;
 use self::admission::{Admission, QueuedWrite};
@@ -37,12 +40,12 @@ use self::result_pacer::ResultPacer;
 pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
 use self::unstable_log::UnstableLog;
-use crate::codec::decode_values;
+use crate::codec::{decode_value, decode_values};
 use crate::query::ShardQuery;
 use crate::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
 pub use crate::task::PreparedWrite;
-use crate::task::{Response, Task, TimedResponse};
+use crate::task::{Response, Submission, Task, TimedResponse};
 use crate::{Context, Instant, Message, NodeId, Pacer, RoleMachine, StageTimes};
 
 /// Per-request counts, which each poll copies to the node's counters.
@@ -68,6 +71,8 @@ pub struct Gateway {
     filter: StaleFilter,
     joins: Joins,
     admission: Admission,
+    /// Readmitted writes whose earlier attempt may have committed.
+    uncertain_tickets: FxHashSet<u64>,
     queue_timeout_pacer: Pacer,
     proxy_link: ProxyLink,
     reads: Reads,
@@ -94,6 +99,7 @@ impl Gateway {
             filter: StaleFilter::new(0, Revision(0)),
             joins: Joins::default(),
             admission: Admission::default(),
+            uncertain_tickets: FxHashSet::default(),
             queue_timeout_pacer: Pacer::default(),
             proxy_link: ProxyLink::new(context),
             reads: Reads::default(),
@@ -189,9 +195,12 @@ impl Gateway {
         &mut self,
         ticket: u64,
         join_key: Option<JoinKey>,
-        result: WriteResult,
+        mut result: WriteResult,
         stage_times: StageTimes,
     ) {
+        if self.uncertain_tickets.remove(&ticket) && matches!(result, WriteResult::Refused(_)) {
+            result = WriteResult::Unknown(UnknownCause::Timeout);
+        }
         if let Some(key) = join_key {
             self.joins.record_result(key, &result);
         }
@@ -218,13 +227,24 @@ impl Gateway {
     fn handle_completion(
         &mut self,
         context: &mut Context,
-        Completion { caller, response, stage_times }: Completion,
+        Completion { caller, response, stage_times, submission }: Completion,
     ) {
         if let Caller::Write { ticket, .. } = caller {
             self.admission.record_completion(ticket);
         }
         let (ticket, join_key, result) = match (caller, response) {
             (Caller::Write { ticket, join_key }, Response::Write(result)) => (ticket, join_key, result),
+            (Caller::Write { ticket, .. }, Response::TooManyWants { want_count, may_have_committed }) => {
+                let (_, Task::Write(write)) = decode_value::<Submission>(&submission) else {
+                    unreachable!("the task of Caller::Write is a write")
+                };
+                self.uncertain_tickets.extend(may_have_committed.then_some(ticket));
+                return self.readmit_write(
+                    context,
+                    ticket,
+                    PreparedWrite { reply_want_count: want_count, ..write },
+                );
+            }
             (Caller::JoinCheck { check_id }, response) => {
                 return self.joins.record_check(check_id, &response);
             }
@@ -241,6 +261,15 @@ impl Gateway {
             self.statistics.unfiltered_count += u64::from(is_stale);
         }
         self.complete_write(ticket, join_key, result, stage_times);
+    }
+
+    /// Queues a write that a proxy has returned for its [`reply_size`].
+    fn readmit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        context.count_event("gateway_readmitted_writes");
+        let join_key = JoinKey::new(&write);
+        if !self.admission.try_enqueue(context, ticket, write) {
+            self.refuse_write(ticket, join_key);
+        }
     }
 
     fn follow_log(&mut self, context: &mut Context) {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::reads::Reads;
-use super::{GatewayOutput, ReadError, ReadRequest, ReadResponse};
+use super::{GatewayOutput, ReadError, ReadResponse};
 use crate::map::REPLICA_COUNT;
 use crate::query::{Scan, ScanCursor, ShardQuery, ShardReply};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Role};
@@ -238,10 +238,7 @@ impl Pages {
             self.last_id += 1;
             self.shard_reads.insert(FIRST_TICKET + self.last_id, key);
             context.count_event("gateway_pages_from_shards");
-            // The front end that first requested the page has established this.
-            reads.commit_revision = reads.commit_revision.max(key.revision);
-            let request = ReadRequest::Scan { scan: key.scan, revision: Some(key.revision) };
-            reads.start_read(context, FIRST_TICKET + self.last_id, request);
+            reads.start_page_read(context, FIRST_TICKET + self.last_id, key);
             reads.poll(context);
             self.collect_shard_reads(context, reads);
         }

@@ -33,6 +33,8 @@ pub(super) struct Completion {
     pub(super) caller: Caller,
     pub(super) response: Response,
     pub(super) stage_times: StageTimes,
+    /// The task's encoded [`crate::task::Submission`].
+    pub(super) submission: Bytes,
 }
 
 struct TaskState {
@@ -100,7 +102,7 @@ impl ProxyLink {
     }
 
     pub(super) fn submit_task(&mut self, context: &mut Context, caller: Caller, task: &Task) {
-        let weight = if let Task::Write(write) = task { write.compute_weight() } else { 0 };
+        let weight = if let Task::Write(write) = task { write.compute_in_flight_weight() } else { 0 };
         self.in_flight_weight += weight;
         self.credits.take_credits(context.now, weight);
         self.last_task_id += 1;
@@ -219,7 +221,7 @@ impl ProxyLink {
         response: Response,
         mut stage_times: StageTimes,
     ) -> Option<Completion> {
-        let SentTask { state, sent_at, .. } = self.sent.remove(&task_id)?;
+        let SentTask { state, sent_at, submission, .. } = self.sent.remove(&task_id)?;
         let latency = context.now.duration_since(state.started_at);
         stage_times.assign_remainder(Stage::ProxyNetwork, context.now.duration_since(sent_at));
         stage_times.assign_remainder(Stage::Tick, latency);
@@ -229,9 +231,12 @@ impl ProxyLink {
             Response::Write(WriteResult::Refused(_)) if state.was_resent => {
                 Response::Write(WriteResult::Unknown(UnknownCause::Timeout))
             }
+            Response::TooManyWants { want_count, .. } if state.was_resent => {
+                Response::TooManyWants { want_count, may_have_committed: true }
+            }
             response => response,
         };
-        Some(Completion { caller: state.caller, response, stage_times })
+        Some(Completion { caller: state.caller, response, stage_times, submission })
     }
 
     /// Resends overdue tasks, and returns those that have exceeded `request_timeout`.

@@ -42,7 +42,9 @@ impl ReadRequest {
     /// The revision that the caller names, which must be committed.
     pub(super) fn get_named_revision(&self) -> Option<Revision> {
         match *self {
-            Self::Offers { revision, .. } | Self::Scan { revision, .. } => revision,
+            Self::Offers { revision, .. }
+            | Self::OffersWithoutWants { revision, .. }
+            | Self::Scan { revision, .. } => revision,
             Self::Log { after_revision } | Self::Receipts { after_revision, .. } => Some(after_revision),
             _ => None,
         }
@@ -58,6 +60,10 @@ impl ReadRequest {
             Self::Offers { ref offer_ids, .. } => (
                 ReadResponse::Offers { revision, offers: Vec::new() },
                 Some(ShardQuery::Offers(offer_ids.clone())),
+            ),
+            Self::OffersWithoutWants { ref offer_ids, .. } => (
+                ReadResponse::Offers { revision, offers: Vec::new() },
+                Some(ShardQuery::OffersWithoutWants(offer_ids.clone())),
             ),
             Self::Scan { scan, .. } => {
                 let is_valid = scan.cursor.slot < scan.end_slot && scan.end_slot.index() <= SLOT_COUNT;
@@ -141,7 +147,10 @@ impl ReadRequest {
     /// Orders the merged replies.
     pub(super) fn finish_response(&self, response: &mut ReadResponse) {
         match (self, response) {
-            (Self::Offers { offer_ids, .. }, ReadResponse::Offers { offers, .. }) => {
+            (
+                Self::Offers { offer_ids, .. } | Self::OffersWithoutWants { offer_ids, .. },
+                ReadResponse::Offers { offers, .. },
+            ) => {
                 let offers_by_id: FxHashMap<_, _> =
                     offers.drain(..).map(|offer| (offer.offer_id, offer)).collect();
                 offers.extend(offer_ids.iter().filter_map(|offer_id| offers_by_id.get(offer_id).cloned()));

@@ -1,12 +1,15 @@
 //! Reads in progress. A read first fixes its revision, through the leader unless the caller names one that
 //! is known to be stable, and then asks any replica that has applied it.
+//!
+//! A read at such a revision still asks the leader for the revocation version, because a gateway that is cut off cannot
+//! tell whether its caller's token was revoked.
 
 use std::collections::BTreeMap;
 
 use folkring_book::{RequestKey, Revision, WriteResult};
 
 use super::calls::{Call, CallRequest, Calls};
-use super::{GatewayOutput, ReadError, ReadRequest, ReadResponse};
+use super::{GatewayOutput, PageKey, ReadError, ReadRequest, ReadResponse};
 use crate::query::ShardReply;
 use crate::stream::FetchReply;
 use crate::task::{Response, Task};
@@ -47,21 +50,8 @@ impl Reads {
         ticket: u64,
         request: ReadRequest,
     ) -> Option<(u64, Task)> {
-        if self.reads.len() >= context.settings.max_pending_reads {
-            self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Overloaded) });
-            return None;
-        }
-        self.last_read_id += 1;
-        let read_id = self.last_read_id;
-        let deadline = context.now + context.settings.request_timeout();
-        let read = self.reads.entry(read_id).or_insert(Read {
-            ticket,
-            request,
-            deadline,
-            response: None,
-            fallback: None,
-        });
-        match &read.request {
+        let read_id = self.insert_read(context, ticket, request)?;
+        match &self.reads[&read_id].request {
             ReadRequest::Proposal { subject, proposal_id } => {
                 return Some((read_id, Task::LookUpResult(RequestKey::new(subject, None, proposal_id))));
             }
@@ -71,14 +61,37 @@ impl Reads {
                 self.calls.start_call(context, read_id, CallRequest::Admin(command.clone()))
             }
             ReadRequest::Receipts { .. } => return Some((read_id, Task::ReadRevision)),
-            request => match request.get_named_revision() {
-                Some(revision) if revision <= self.commit_revision => {
-                    self.read_at_revision(context, read_id, revision)
-                }
-                _ => return Some((read_id, Task::ReadRevision)),
-            },
+            request => {
+                let task = match request.get_named_revision() {
+                    Some(revision) if revision <= self.commit_revision => Task::ReadRevocationVersion,
+                    _ => Task::ReadRevision,
+                };
+                return Some((read_id, task));
+            }
         }
         None
+    }
+
+    /// Needs no leader. The stream that first requested the page has confirmed its token and `key.revision`.
+    pub(super) fn start_page_read(&mut self, context: &mut Context, ticket: u64, key: PageKey) {
+        self.commit_revision = self.commit_revision.max(key.revision);
+        let request = ReadRequest::Scan { scan: key.scan, revision: Some(key.revision) };
+        if let Some(read_id) = self.insert_read(context, ticket, request) {
+            self.read_at_revision(context, read_id, key.revision);
+        }
+    }
+
+    /// Returns the read's id, or `None` if it is refused.
+    fn insert_read(&mut self, context: &Context, ticket: u64, request: ReadRequest) -> Option<u64> {
+        if self.reads.len() >= context.settings.max_pending_reads {
+            self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Overloaded) });
+            return None;
+        }
+        self.last_read_id += 1;
+        let deadline = context.now + context.settings.request_timeout();
+        self.reads
+            .insert(self.last_read_id, Read { ticket, request, deadline, response: None, fallback: None });
+        Some(self.last_read_id)
     }
 
     pub(super) fn handle_proxy_response(&mut self, context: &mut Context, read_id: u64, response: Response) {
@@ -96,7 +109,7 @@ impl Reads {
             (Response::Revision { commit_revision, durable_revision, .. }, request) => {
                 self.commit_revision = self.commit_revision.max(commit_revision);
                 let revision = request.get_named_revision().unwrap_or(commit_revision);
-                if revision <= commit_revision {
+                if revision <= self.commit_revision {
                     let is_receipts = matches!(request, ReadRequest::Receipts { .. });
                     return self.read_at_revision(
                         context,
@@ -114,7 +127,7 @@ impl Reads {
             (Response::Write(result), ReadRequest::Proposal { .. }) => {
                 Ok(ReadResponse::Proposal(Some(Box::new(result))))
             }
-            (Response::Write(_), _) => Err(ReadError::Unavailable),
+            (Response::Write(_) | Response::TooManyWants { .. }, _) => Err(ReadError::Unavailable),
         };
         self.finish_read(read_id, result);
     }
@@ -170,6 +183,10 @@ impl Reads {
             Message::QueryReply { reply: ShardReply::FillsExpired { fill_horizon }, .. } => {
                 call.cancel_query(context, tag, Some(from));
                 return self.finish_read(call.read_id, Err(ReadError::FillsExpired { fill_horizon }));
+            }
+            Message::QueryReply { reply: ShardReply::TooManyWants, .. } => {
+                call.cancel_query(context, tag, Some(from));
+                return self.calls.split_lookup(context, call);
             }
             Message::QueryReply { reply, .. } => {
                 call.cancel_query(context, tag, Some(from));
@@ -229,6 +246,7 @@ impl Reads {
                 self.handle_proxy_response(context, read_id, response);
             }
         }
+        let read_count = self.reads.len();
         while let Some(mut oldest) = self.reads.first_entry()
             && context.is_due(oldest.get().deadline)
         {
@@ -239,6 +257,9 @@ impl Reads {
                 _ => read.fallback.take().unwrap_or(Err(ReadError::Unavailable)),
             };
             self.finish_read(read_id, result);
+        }
+        if self.reads.len() < read_count {
+            self.calls.drop_waiting_queries(|read_id| self.reads.contains_key(&read_id));
         }
         self.calls.poll(context, |read_id| self.reads.contains_key(&read_id));
     }

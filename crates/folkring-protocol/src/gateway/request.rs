@@ -18,6 +18,11 @@ pub enum ReadRequest {
         offer_ids: Vec<OfferId>,
         revision: Option<Revision>,
     },
+    /// Like `Offers`, and answered with that variant, but every offer has empty `wants`.
+    OffersWithoutWants {
+        offer_ids: Vec<OfferId>,
+        revision: Option<Revision>,
+    },
     /// One page, gathered from as many shards as it takes.
     Scan {
         scan: Scan,

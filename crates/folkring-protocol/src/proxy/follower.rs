@@ -218,8 +218,12 @@ impl LogFollower {
         // Cursors also rotate after a failure, so a plain rotation could give one of them the same replica every time.
         let rank = (self.failed_page_count.wrapping_mul(0x9e37_79b9) >> 16) as usize % REPLICA_COUNT;
         let replica = selector.rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
-        let part =
-            ValidationPart { replica, min_revision: cache.revision(), checks: encode_value(&check).into() };
+        let part = ValidationPart {
+            replica,
+            min_revision: cache.revision(),
+            checks: encode_value(&check).into(),
+            want_limits: Vec::new(),
+        };
         self.page_count += 1;
         let sequence = FIRST_PAGE_SEQUENCE + self.page_count;
         let name = BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence };

@@ -84,7 +84,10 @@ impl Proxy {
             true => self.lookup_counts.id_miss_count += 1,
             false => self.lookup_counts.other_miss_count += 1,
         }
-        self.validator.enqueue_request(context, request);
+        match request.check_want_limit() {
+            Some(response) => self.responder.respond(context, request, response),
+            None => self.validator.enqueue_request(context, request),
+        }
     }
 
     /// Looks up the requests whose revision has arrived, and sends those past their deadline to the shards.

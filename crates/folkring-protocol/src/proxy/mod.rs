@@ -220,6 +220,9 @@ impl Proxy {
             context.count_event("proxy_revoked_writes_refused");
             return self.refuse_request(context, request, Refusal::Unavailable);
         }
+        if let Some(response) = request.check_want_limit() {
+            return self.responder.respond(context, request, response);
+        }
         match decide_next_step(&request, self.commit_revision) {
             Decision::Certify => self.submitter.add_candidate_or_rival(context, request),
             Decision::CertifyRejection { rejection, is_permanent } => {

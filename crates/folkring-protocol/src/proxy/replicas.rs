@@ -74,8 +74,12 @@ impl ReplicaSelector {
             return;
         }
         self.suspects.retain(|replica, _| context.map().nodes.contains_key(replica));
-        let build_part =
-            |&replica| ValidationPart { replica, min_revision: commit_revision, checks: Default::default() };
+        let build_part = |&replica| ValidationPart {
+            replica,
+            min_revision: commit_revision,
+            checks: Default::default(),
+            want_limits: Vec::new(),
+        };
         let round = name(context);
         self.last_probe = Some((round, context.now));
         send_parts(context, round, group_parts(context, self.suspects.keys().map(build_part).collect()));

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::cache::Cache;
 use super::cancel_all::build_completion_key;
 use crate::batch::Position;
+use crate::gateway::reply_size::DEFAULT_WANT_LIMIT;
 use crate::message::Origin;
 use crate::task::{Response, Task};
 use crate::validation::{Answer, Check};
@@ -112,6 +113,17 @@ impl RequestState {
         hit_count == self.observations.len()
     }
 
+    /// Returns the response for a write whose weight is too low for the offer that an observation shows.
+    #[inline]
+    pub(super) fn check_want_limit(&self) -> Option<Response> {
+        let want_count =
+            self.observations.iter().map(|observation| observation.answer.count_wants()).max()?;
+        (want_count > self.task.compute_want_limit()).then_some(Response::TooManyWants {
+            want_count: want_count as u16,
+            may_have_committed: self.may_have_committed,
+        })
+    }
+
     pub(super) fn build_refusal(&self, refusal: Refusal) -> Response {
         Response::Write(match self.may_have_committed {
             true => WriteResult::Unknown(UnknownCause::Timeout),
@@ -121,6 +133,12 @@ impl RequestState {
 }
 
 impl Task {
+    /// No other task than a write reads an offer's wants.
+    #[inline]
+    pub(super) fn compute_want_limit(&self) -> usize {
+        if let Self::Write(write) = self { write.compute_want_limit() } else { DEFAULT_WANT_LIMIT }
+    }
+
     /// Whether the task must observe everything that was acknowledged before it arrived, although the
     /// certifier cannot check that.
     pub(super) fn needs_read_revision(&self) -> bool {
@@ -161,7 +179,10 @@ impl Task {
         let write = match self {
             Self::Write(write) => write,
             Self::LookUpResult(key) => return visit(Check::Id(*key)),
-            Self::Expire(offer_ids) => return offer_ids.iter().copied().map(Check::Offer).for_each(visit),
+            // An expiry needs only the state, which the answer for a leg has without all the wants.
+            Self::Expire(offer_ids) => {
+                return offer_ids.iter().for_each(|&offer_id| visit(Check::Leg { offer_id, want_index: 0 }));
+            }
             Self::ReadRevision | Self::ReadRevocationVersion => return,
         };
         visit(match &write.request.operation {

@@ -143,9 +143,9 @@ impl Responder {
                 self.has_stable_inputs(context, request)
             }
             Response::Revision { commit_revision, .. } => *commit_revision <= self.stable_revision,
-            Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(_)) | Response::ResultNotFound => {
-                true
-            }
+            Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(_))
+            | Response::ResultNotFound
+            | Response::TooManyWants { .. } => true,
         }
     }
 

@@ -13,6 +13,7 @@ use super::allocate_batch_name;
 use super::replicas::{ReplicaSelector, Suspicion};
 use super::request::{Observation, Request};
 use crate::codec::{append_value, decode_values};
+use crate::gateway::reply_size::DEFAULT_WANT_LIMIT;
 use crate::map::REPLICA_COUNT;
 use crate::relay::{group_parts, send_parts};
 use crate::validation::{BatchName, Check, ValidationPart, ValidationReply};
@@ -27,12 +28,14 @@ const COLLECTED_TICK_COUNT: u32 = 4;
 #[derive(Default)]
 struct PartBuilder {
     checks: Vec<u8>,
+    want_limits: Vec<(usize, usize)>,
     targets: Vec<(u16, u16)>,
     min_revision: Revision,
 }
 
 struct Part {
     checks: Bytes,
+    want_limits: Vec<(usize, usize)>,
     /// The request index and observation index of each check.
     targets: Vec<(u16, u16)>,
     min_revision: Revision,
@@ -182,8 +185,12 @@ impl Validator {
                 self.failed.push(request);
                 continue;
             }
+            let want_limit = request.task.compute_want_limit();
             for (shard_id, observation_index, check) in &checks {
                 let builder = &mut builders[shard_id.index()];
+                if want_limit > DEFAULT_WANT_LIMIT {
+                    builder.want_limits.push((builder.targets.len(), want_limit));
+                }
                 append_value(&mut builder.checks, check);
                 builder.targets.push((requests.len() as u16, *observation_index as u16));
                 builder.min_revision = builder.min_revision.max(request.min_revision);
@@ -197,6 +204,7 @@ impl Validator {
             (0..).map(ShardId).zip(builders).filter(|(_, builder)| !builder.targets.is_empty());
         let parts = used_builders.map(|(shard_id, builder)| Part {
             checks: builder.checks.into(),
+            want_limits: builder.want_limits,
             targets: builder.targets,
             min_revision: builder.min_revision,
             replicas: self.selector.rank_replicas(context, shard_id),
@@ -225,6 +233,7 @@ impl Round {
                 replica,
                 min_revision: part.min_revision,
                 checks: part.checks.clone(),
+                want_limits: part.want_limits.clone(),
             });
             part.next_attempt_at =
                 context.now + selector.get_hedge_delay(context) * (1 << part.attempt_count.min(8));

@@ -13,7 +13,9 @@ use super::member_listing::read_member_fills;
 use super::state::ShardState;
 use crate::DiskLane;
 use crate::Settings;
-use crate::query::{ColumnChunk, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+use crate::query::{
+    ColumnChunk, MAX_REPLY_WANT_COUNT, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply,
+};
 
 /// It is called again, with the archive, if it needs that.
 pub type ReadReply = Box<dyn Fn(&HistoryReader) -> ReadResult<ShardReply> + Send>;
@@ -37,7 +39,7 @@ impl ShardState {
             ShardQuery::Scan(scan) => {
                 !matches!(scan.table, ScanTable::Fills { .. } | ScanTable::MemberFills(_))
             }
-            ShardQuery::Offers(_) => true,
+            ShardQuery::Offers(_) | ShardQuery::OffersWithoutWants(_) => true,
             ShardQuery::Receipts { .. } => false,
         };
         if reads_offers && revision < oldest_revision {
@@ -46,9 +48,12 @@ impl ShardState {
         let required_revision = if reads_offers { revision } else { self.revision() };
         let find_receipt_position = |revision| self.metadata.horizons.find_receipt_position(revision);
         let can_read = |slot| self.slots().can_read_at(slot, required_revision);
+        let includes_wants = !matches!(query, ShardQuery::OffersWithoutWants(_));
         match query {
-            ShardQuery::Offers(offer_ids) if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) => {
-                self.plan_offer_lookup(revision, offer_ids)
+            ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids)
+                if offer_ids.iter().all(|offer_id| can_read(offer_id.slot())) =>
+            {
+                self.plan_offer_lookup(revision, offer_ids, includes_wants)
             }
             ShardQuery::Scan(scan) if scan.cursor.slot < scan.end_slot && can_read(scan.cursor.slot) => {
                 let mut slots = (scan.cursor.slot.0..scan.end_slot.0).map(Slot);
@@ -71,7 +76,7 @@ impl ShardState {
                     read_receipts(history, &slots, after_revision, revision, limit, includes_owner_fills)
                 })
             }
-            ShardQuery::Offers(offer_ids) => {
+            ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids) => {
                 self.refuse_query(required_revision, offer_ids.iter().map(|offer_id| offer_id.slot()))
             }
             ShardQuery::Scan(scan) => self.refuse_query(required_revision, [scan.cursor.slot].into_iter()),
@@ -98,23 +103,42 @@ impl ShardState {
         QueryPlan::Read(lane, self.create_history_reader(), Box::new(read_reply))
     }
 
-    fn plan_offer_lookup(&self, revision: Revision, mut offer_ids: Vec<OfferId>) -> QueryPlan {
+    fn plan_offer_lookup(
+        &self,
+        revision: Revision,
+        mut offer_ids: Vec<OfferId>,
+        includes_wants: bool,
+    ) -> QueryPlan {
         let horizon = self.metadata.horizons.fill_time;
         // Hiding by time makes the answer independent of when this replica compacts.
         let decode_offer =
             move |entry: HistoryEntry<'_>| (entry.time_ms >= horizon).then(|| decode_closed_offer(entry));
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
         let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
+        let select_fields = move |offer: StoredOffer| match includes_wants {
+            true => offer,
+            false => StoredOffer { wants: Default::default(), ..offer },
+        };
+        let count_wants = |offer: &Option<StoredOffer>| offer.as_ref().map_or(0, |offer| offer.wants.len());
+        let mut want_count = 0;
         for (index, offer_id) in offer_ids.into_iter().enumerate() {
             let offer = self.offers.get_offer_at(offer_id, revision).map(|record| record.to_stored_offer());
             // An offer that is not in the store was closed before every readable revision.
-            offers.push(offer.or_else(|| {
+            let offer = offer.or_else(|| {
                 let entry = self.history.find_recent_entry(build_closed_offer_key(offer_id));
                 reads.extend(entry.is_none().then_some((index, offer_id)));
                 entry.and_then(decode_offer)
-            }));
+            });
+            offers.push(offer.map(select_fields));
+            want_count += count_wants(&offers[index]);
+            if want_count > MAX_REPLY_WANT_COUNT {
+                return QueryPlan::Reply(ShardReply::TooManyWants);
+            }
         }
-        let build_reply = |offers: Vec<Option<StoredOffer>>| {
+        let build_reply = move |offers: Vec<Option<StoredOffer>>| {
+            if offers.iter().map(count_wants).sum::<usize>() > MAX_REPLY_WANT_COUNT {
+                return ShardReply::TooManyWants;
+            }
             ShardReply::Offers(offers.into_iter().flatten().map(StoredOffer::into_offer).collect())
         };
         if reads.is_empty() {
@@ -129,7 +153,7 @@ impl ShardState {
                 offers[*index] = closed_offers
                     .get(offer_id)
                     .filter(|closed| closed.1 >= horizon)
-                    .map(|closed| closed.0.clone());
+                    .map(|closed| select_fields(closed.0.clone()));
             }
             Ok(build_reply(offers))
         })

@@ -48,7 +48,9 @@ pub struct Reader {
 /// Whether `query` is part of a download, export, backup or copy, rather than a read that a user is waiting for.
 fn is_bulk_query(query: &ShardQuery) -> bool {
     match query {
-        ShardQuery::Offers(offer_ids) => offer_ids.len() > MAX_INTERACTIVE_ITEM_COUNT as usize,
+        ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids) => {
+            offer_ids.len() > MAX_INTERACTIVE_ITEM_COUNT as usize
+        }
         ShardQuery::Scan(Scan {
             table: ScanTable::MemberOffers(_) | ScanTable::MemberFills(_),
             limit,
@@ -63,7 +65,9 @@ fn is_bulk_query(query: &ShardQuery) -> bool {
 /// The sender continues from the cursor or revision in the reply.
 fn limit_step(query: &mut ShardQuery) {
     match query {
-        ShardQuery::Offers(_) | ShardQuery::Scan(Scan { table: ScanTable::OfferColumns, .. }) => {}
+        ShardQuery::Offers(_)
+        | ShardQuery::OffersWithoutWants(_)
+        | ShardQuery::Scan(Scan { table: ScanTable::OfferColumns, .. }) => {}
         ShardQuery::Scan(Scan { limit, .. }) | ShardQuery::Receipts { limit, .. } => {
             *limit = MAX_STEP_ITEM_COUNT.min(*limit)
         }
@@ -89,7 +93,7 @@ fn estimate_cpu_time(reply: &ShardReply) -> Duration {
 /// An upper bound of the offers that `query` visits, plus a fixed cost.
 fn estimate_cost(query: &ShardQuery) -> usize {
     32 + match query {
-        ShardQuery::Offers(offer_ids) => offer_ids.len(),
+        ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids) => offer_ids.len(),
         ShardQuery::Scan(scan) => scan.limit as usize,
         ShardQuery::Receipts { .. } => 0,
     }

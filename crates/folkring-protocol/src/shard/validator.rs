@@ -16,7 +16,8 @@ use super::history_jobs::HistoryOutcome;
 use super::loader::LoadedValue;
 use super::replica::{JobOutcome, Replica};
 use super::state::ShardState;
-use crate::codec::{append_value, decode_values};
+use crate::codec::{append_value, decode_value, decode_values};
+use crate::gateway::reply_size::DEFAULT_WANT_LIMIT;
 use crate::validation::{
     Answer, BatchName, CachePage, Check, IdTimes, PageCursor, ValidationPart, ValidationReply,
     append_offer_answer, append_page_offer,
@@ -26,6 +27,8 @@ use crate::{Context, DiskLane, Instant, NodeId};
 const LOADS_PER_JOB: usize = 8;
 const MAX_PENDING_COUNT: usize = 4096;
 const PREFETCH_GROUP_SIZE: usize = 32;
+/// The wants of a larger answer are compared with the limit of its check.
+const MAX_UNCOUNTED_ANSWER_BYTES: usize = 512;
 /// A cache page has this many bytes for each offer of `shard_step_count`.
 const PAGE_BYTES_PER_OFFER: usize = 32;
 
@@ -69,9 +72,8 @@ impl Validator {
             }
             let PendingPart { sender, round, part, .. } = pending;
             let mut probes = Vec::new();
-            let answers = (is_serving && is_applied).then(|| {
-                state.answer_checks(&part.checks, context.settings.shard_step_count, &mut probes).into()
-            });
+            let answers = (is_serving && is_applied)
+                .then(|| state.answer_checks(&part, context.settings.shard_step_count, &mut probes).into());
             if answers.is_none() {
                 context.count_event("shard_validations_refused");
             }
@@ -106,10 +108,26 @@ fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis)
     Answer::Offer { state, identity, wants, closed_at }
 }
 
+/// Replaces the last answer, which starts at `answer_offset`, if it exceeds the want limit of its check.
+fn apply_want_limit(answers: &mut Vec<u8>, answer_offset: usize, part: &ValidationPart, check_index: usize) {
+    let limit_index = part.want_limits.binary_search_by_key(&check_index, |&(index, _)| index);
+    let want_count = decode_value::<Answer>(&answers[answer_offset..]).count_wants();
+    if want_count > limit_index.map_or(DEFAULT_WANT_LIMIT, |index| part.want_limits[index].1) {
+        answers.truncate(answer_offset);
+        append_value(answers, &Answer::TooManyWants { want_count: want_count as u16 });
+    }
+}
+
 impl ShardState {
-    fn answer_checks(&mut self, checks: &[u8], step_count: usize, probes: &mut Vec<IdProbe>) -> Vec<u8> {
-        let mut answers = Vec::with_capacity(3 * checks.len());
-        let mut checks = decode_values::<Check>(checks);
+    fn answer_checks(
+        &mut self,
+        part: &ValidationPart,
+        step_count: usize,
+        probes: &mut Vec<IdProbe>,
+    ) -> Vec<u8> {
+        let mut answers = Vec::with_capacity(3 * part.checks.len());
+        let mut checks = decode_values::<Check>(&part.checks);
+        let mut check_index = 0;
         loop {
             let group: SmallVec<[Check; PREFETCH_GROUP_SIZE]> =
                 checks.by_ref().take(PREFETCH_GROUP_SIZE).collect();
@@ -121,13 +139,18 @@ impl ShardState {
                 Check::Id(_) | Check::OpenOffers { .. } | Check::CachePage(_) => None,
             }));
             for &check in &group {
+                let answer_offset = answers.len();
                 match self.find_record(check) {
                     Some(record) => append_offer_answer(&mut answers, check, record),
                     None => {
-                        let answer = self.answer_check(check, step_count, answers.len(), probes);
+                        let answer = self.answer_check(check, step_count, answer_offset, probes);
                         append_value(&mut answers, &answer)
                     }
                 }
+                if answers.len() - answer_offset > MAX_UNCOUNTED_ANSWER_BYTES {
+                    apply_want_limit(&mut answers, answer_offset, part, check_index);
+                }
+                check_index += 1;
             }
         }
     }

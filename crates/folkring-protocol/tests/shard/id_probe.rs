@@ -19,7 +19,12 @@ fn first_validation_shows_that_a_text_id_is_new_and_never_that_a_stored_one_is()
     let (replica, mut checks) = (cluster.get_first_replica(), Vec::new());
     keys.for_each(|key| append_value(&mut checks, &Check::Id(key)));
     cluster.stalled_lane = Some(DiskLane::Read);
-    let parts = vec![ValidationPart { replica, min_revision: cluster.get_revision(), checks: checks.into() }];
+    let parts = vec![ValidationPart {
+        replica,
+        min_revision: cluster.get_revision(),
+        checks: checks.into(),
+        want_limits: Vec::new(),
+    }];
     let round = BatchName { proxy: NodeId(0), incarnation: 0, sequence: 0 };
     let Message::Validated { replies, .. } =
         cluster.call_replica(replica, Message::Validate { round, parts })

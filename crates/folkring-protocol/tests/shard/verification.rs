@@ -28,8 +28,12 @@ impl Cluster {
     pub fn send_checks(&mut self, replica: NodeId, checks: &[Check]) -> Option<Vec<Answer>> {
         let mut encoded = Vec::new();
         checks.iter().for_each(|check| append_value(&mut encoded, check));
-        let parts =
-            vec![ValidationPart { replica, min_revision: self.get_revision(), checks: encoded.into() }];
+        let parts = vec![ValidationPart {
+            replica,
+            min_revision: self.get_revision(),
+            checks: encoded.into(),
+            want_limits: Vec::new(),
+        }];
         let round = BatchName { proxy: NodeId(0), incarnation: 0, sequence: 0 };
         let Message::Validated { replies, .. } =
             self.call_replica(replica, Message::Validate { round, parts })

@@ -17,6 +17,7 @@ mod fixture;
 mod fuzzing;
 mod gray_faults;
 mod known_issues;
+mod large_replies;
 mod log_distribution;
 mod log_time;
 mod machine_log;

@@ -123,3 +123,25 @@ fn retry_of_a_committed_write_fails_on_an_isolated_machine_that_lacks_the_revoca
         assert!(!matches!(fixture.execute_proposal(Some(gateway)), WriteResult::Committed(_)));
     }
 }
+
+#[test]
+fn gateway_that_missed_a_revocation_refuses_a_read_at_a_named_revision() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+    fixture.run_for(SECOND);
+    let (outdated, current) = (fixture.gateways[0], fixture.gateways[1]);
+    let (linearizable_read, revision_read) =
+        (fixture.build_read(None), fixture.build_read(Some(fixture.cluster.log.get_last_revision())));
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        envelope.to == outdated
+            && (carries_log(&envelope.message) || matches!(envelope.message, Message::Map(_)))
+    });
+    let command = AdminCommand::RevokeToken { token_id: "leaked".into(), expires_at: u64::MAX };
+    fixture.execute_read(ReadRequest::Admin(command), Some(current)).unwrap();
+    assert_eq!(fixture.execute_read(linearizable_read, Some(outdated)), Err(ReadError::Unavailable));
+    fixture.assert_branch_reached("gateway_reads_deferred_for_revocations");
+    assert_eq!(
+        fixture.execute_read(revision_read, Some(outdated)),
+        Err(ReadError::Unavailable),
+        "a gateway that lacks a revocation refuses a read at a named revision"
+    );
+}

@@ -108,7 +108,7 @@ fn fill_stream_has_loop_and_owner_fills_once_in_revision_order() {
 }
 
 /// The fields of a post with the most wants, each of the greatest size.
-fn create_large_terms(member_id: u64) -> Value {
+pub fn create_large_terms(member_id: u64) -> Value {
     let limit = (1_u64 << 62).to_string();
     let create_want =
         |index: u32| json!({ "good": (1 << 31) + index, "limit_give": limit, "limit_receive": limit });
