@@ -34,6 +34,14 @@ impl Consensus {
             && self.membership.compute_majority_value(|voter| self.is_surviving(voter).into()) == 1
     }
 
+    /// Whether the node of every voter runs, with or without its log.
+    pub fn are_all_voters_running(&self) -> bool {
+        let running = self.list_live_sequencers();
+        self.membership
+            .list_voters()
+            .all(|voter| running.iter().any(|live| live.raft_id.node_id() == voter.node_id()))
+    }
+
     pub fn find_last_generation(&self) -> LogGeneration {
         let terms = self.peers.values().filter_map(|peer| Some(peer.sender.log_end?.0));
         LogGeneration::from_term(terms.fold(self.term(), u64::max))

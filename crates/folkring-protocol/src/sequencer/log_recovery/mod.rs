@@ -2,10 +2,10 @@
 //!
 //! A write is acknowledged only after a majority of each touched shard has synced it, so the shards have what the
 //! surviving sequencers may lack. The sequencer with the longest log pauses the replicas and takes a `survey` of
-//! their positions. If a majority of the voters still have logs, and no replica is beyond the longest, that log
-//! simply continues. Otherwise the sequencer reads the replicas' last slices, and `merge` turns them into the
-//! snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and the
-//! replicas have stored their parts of it through a `reservation`.
+//! their positions. If a majority of the voters still have logs, every voter and replica runs, and no replica is beyond
+//! the longest log, that log simply continues. Otherwise the sequencer reads the replicas' last slices, and `merge` turns
+//! them into the snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and
+//! the replicas have stored their parts of it through a `reservation`.
 //!
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
@@ -151,7 +151,10 @@ impl LogRecovery {
             return Ok(None);
         }
         let survey = Survey::new(context.map(), &self.states, consensus.log())?;
-        if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() {
+        // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
+        let is_any_node_absent = !is_complete || !consensus.are_all_voters_running();
+        if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
+        {
             consensus.accept_surviving_disks(context);
             return Ok(Some(context.map().version.max(consensus.applied().map.version)));
         }

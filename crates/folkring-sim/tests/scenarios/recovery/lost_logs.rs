@@ -359,6 +359,37 @@ fn replica_is_not_replaced_while_it_is_one_of_two_holders_of_an_acknowledged_wri
     );
 }
 
+/// A fill commits on two sequencers and reaches only the replicas of the first one's machine. That machine is down when the
+/// second sequencer starts from an older disk.
+#[test]
+fn revision_that_only_an_absent_machine_has_is_not_issued_again() {
+    run_scenario(|fixture| {
+        let [absent, rolled_back, lagging]: [NodeId; 3] = fixture.list_sequencers().try_into().unwrap();
+        let absent_nodes = fixture.cluster.list_machine_nodes(fixture.get_machine(absent));
+        fixture.run_for(SECOND);
+        fixture.cluster.crash_node(lagging, CrashKind::PowerLoss);
+        let old_disk = fixture.cluster.hosts[&rolled_back].disk.take_snapshot();
+        let mut storage_nodes = [list_replicas(fixture), fixture.list_machine_logs()].concat();
+        storage_nodes.retain(|node_id| !absent_nodes.contains(node_id));
+        block_log(fixture, storage_nodes);
+        let (operation, lost_revision) =
+            (fixture.build_fill(1), fixture.cluster.log.get_last_revision().next());
+        let fill = fixture.workload.create_request(operation);
+        fixture.submit_write(&fill, None);
+        fixture.run_for(400 * MILLISECOND);
+        assert_eq!(fixture.cluster.log.get_last_revision(), lost_revision);
+        fixture.cycle_cluster_power();
+        absent_nodes.iter().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::PowerLoss));
+        fixture.cluster.get_damaged_disk(rolled_back).restore_snapshot(&old_disk);
+        fixture.cluster.network.clear_faults();
+        fixture.run_for(2 * SECOND);
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        assert!(expect_commit(fixture.execute_write(&fill, None)).revision > lost_revision);
+        fixture.cluster.clear_faults();
+        fixture.wait_until_healthy();
+    });
+}
+
 #[test]
 fn node_ids_of_a_lost_map_are_not_issued_again() {
     run_configured_scenario(
