@@ -14,12 +14,17 @@ use crate::{Context, Instant, Message, NodeId, ShardId};
 /// Without new transactions, hints are extended this often per `revision_retention`. They then always reach the part of the
 /// log that the other shards still have.
 const REFRESH_COUNT: u32 = 4;
+/// Another shard becomes the witness if a majority stores no hint for this many `stream_timeout`s. Its reports can reach the
+/// leader through other nodes, but hints need a direct link and free disk space.
+const WITNESS_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Default)]
 struct WitnessReplica {
     ranges: Vec<HintRange>,
     is_reading: bool,
     awaits_reply: bool,
+    /// When the first write since the last change of `ranges` was sent.
+    unconfirmed_since: Option<Instant>,
     /// When the last write started.
     written_at: Option<Instant>,
 }
@@ -38,11 +43,14 @@ pub(in crate::sequencer) struct HintWriter {
     /// By shard: an earlier commit revision that it has yet to sync, and since when.
     lag_timers: Vec<(Revision, Instant)>,
     replicas: BTreeMap<NodeId, WitnessReplica>,
+    /// When each shard last timed out as the witness.
+    timeout_times: BTreeMap<ShardId, Instant>,
 }
 
 impl HintWriter {
     pub fn record_ranges(&mut self, from: NodeId, ranges: Vec<HintRange>) {
         if let Some(replica) = self.replicas.get_mut(&from) {
+            replica.unconfirmed_since.take_if(|_| replica.ranges != ranges);
             (replica.ranges, replica.awaits_reply) = (ranges, false);
         }
     }
@@ -51,6 +59,7 @@ impl HintWriter {
         let Some(replica) = self.replicas.get_mut(&to) else { return };
         (replica.is_reading, replica.awaits_reply) = (false, !hints.is_empty());
         if replica.awaits_reply {
+            replica.unconfirmed_since.get_or_insert(context.now);
             context.count_event("sequencer_hint_writes");
             context.send_message(to, Message::Hint(HintMessage::Store(hints)));
         }
@@ -92,11 +101,17 @@ impl HintWriter {
         };
         let candidates =
             map.list_shards().filter(|shard_id| !lagging.is_empty() && !lagging.contains(shard_id));
-        let Some(witness) = candidates.min_by_key(is_silent) else { return self.replicas.clear() };
+        let get_rank = |shard_id: &ShardId| (is_silent(shard_id), self.timeout_times.get(shard_id).copied());
+        let Some(witness) = candidates.min_by_key(get_rank) else { return self.replicas.clear() };
         let node_ids = *map.get_replicas(witness);
         self.replicas.retain(|node_id, _| node_ids.contains(node_id));
         for node_id in node_ids {
             self.start_due_write(context, log, tracker, node_id, &lagging);
+        }
+        let timeout = context.settings.stream_timeout() * WITNESS_TIMEOUT_COUNT;
+        let start_times = self.replicas.values().filter_map(|replica| replica.unconfirmed_since);
+        if start_times.filter(|&time| context.now >= time + timeout).count() > REPLICA_COUNT / 2 {
+            self.timeout_times.insert(witness, context.now);
         }
         for shard_id in lagging {
             let mut revisions =

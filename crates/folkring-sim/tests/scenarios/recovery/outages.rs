@@ -1,10 +1,10 @@
 //! Writes continue without an operator after faults that leave a majority of the sequencers and of each shard.
 
 use folkring_book::{MemberId, Operation, WriteResult};
-use folkring_protocol::{Role, map::RelayTier};
-use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, Workload};
+use folkring_protocol::{Message, Role, map::RelayTier};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, carries_log};
 
 /// Attempts 10 posts once each, at intervals of 100 ms, and returns how many commit.
 fn count_committed_posts(fixture: &mut Fixture) -> usize {
@@ -66,6 +66,33 @@ fn leader_with_a_full_disk_hands_over_once() {
     assert_eq!(count_committed_posts(fixture), 10, "posts commit while two sequencers have disk space");
     assert_eq!(fixture.cluster.collect_counters()["sequencer_handovers"], 1);
     fixture.recover_and_verify();
+}
+
+/// The first offer's shard lags with a pending cancel. Of the other two shards, only one receives hints on a majority.
+#[test]
+fn reads_continue_when_the_leader_cannot_reach_the_first_witness() {
+    for unreachable_index in [1, 2] {
+        let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
+        let (map, lagging) = (fixture.cluster.map.clone(), fixture.get_replicas());
+        let offer_id = fixture.offers[unreachable_index].offer_id;
+        let unreachable = *map.get_replicas(map.get_slot_owner(offer_id.slot()));
+        fixture.run_for(SECOND);
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
+            Message::Hint(_) => unreachable[..2].contains(&envelope.to),
+            message => carries_log(message) && lagging.contains(&envelope.to),
+        });
+        let (operation, previous_revision) =
+            (fixture.build_cancel(), fixture.cluster.log.get_last_revision());
+        let cancel = fixture.workload.create_request(operation);
+        fixture.submit_write(&cancel, None);
+        fixture.run_for(2 * SECOND);
+        assert_eq!(fixture.cluster.log.get_last_revision(), previous_revision.next());
+        let read =
+            folkring_protocol::gateway::ReadRequest::Offers { offer_ids: vec![offer_id], revision: None };
+        assert_eq!(fixture.execute_read(read, None).err(), None);
+        fixture.recover_and_verify();
+    }
 }
 
 #[test]

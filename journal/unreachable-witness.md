@@ -1,0 +1,8 @@
+# A witness that the leader could not reach
+
+The tester of the core (a model) stopped a storage group with a write pending, and broke the leader's links to a majority of the shard that it had chosen for
+[hints](hinted-handoff.md). Reads and feeds of the whole cluster stopped, although a third shard was intact.
+
+The leader chose the first shard that neither lagged nor was silent. Both facts also arrive through followers, but hints need a direct link. A witness whose majority stores
+no hint for four `stream_timeout_ms` now gives way to the shard that failed longest ago, or never. That also covers a witness with full disks, which replies but stores nothing.
+Reads wait one second for each witness that fails. The test is `reads_continue_when_the_leader_cannot_reach_the_first_witness`.
