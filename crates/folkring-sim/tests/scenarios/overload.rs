@@ -2,6 +2,7 @@
 //!
 //! The ordinary load is 4 writes per millisecond, and the role that limits the cluster can take about 6.5.
 
+mod changes;
 mod faults;
 mod load_run;
 

@@ -33,6 +33,10 @@ const MAX_PAUSE_EXPONENT: u32 = 4;
 const BUSY_LOAD_PERCENT: u8 = 65;
 const BUSY_PAUSE_FACTOR: u32 = 16;
 const SATURATED_LOAD_PERCENT: u8 = 75;
+/// The credits drain a leader's queue this often. If no round trip in that time comes within `PROMPT_MARGIN` of the peer's
+/// quorum delay, the leader's load does not explain its delay.
+const QUEUE_DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
+const PROMPT_MARGIN: Duration = Duration::from_millis(40);
 
 /// Describes one hop. The two clocks are unrelated, but their difference cancels out in the sum of both transit times.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -86,6 +90,8 @@ pub(super) struct Delays {
     is_leaving: bool,
     unsuspected_period_count: u32,
     is_overloaded: bool,
+    /// When a round trip was last within `PROMPT_MARGIN`.
+    prompt_at: Instant,
     leader_load_percent: u8,
 }
 
@@ -101,11 +107,18 @@ impl Delays {
             .map(|reverse_us| Duration::from_micros(reverse_us.wrapping_add(transit_us).into()));
         if let Some(round_trip) = round_trip.filter(|&round_trip| round_trip < MAX_ROUND_TRIP) {
             link.round_trip.record_delay(round_trip);
+            if round_trip <= link.mean_quorum_delay + PROMPT_MARGIN {
+                self.prompt_at = context.now;
+            }
         }
         if is_from_leader {
             self.futile_handover_count = timing.futile_handover_count;
             self.leader_load_percent = timing.load_percent;
         }
+    }
+
+    fn can_load_explain_delay(&self, now: Instant) -> bool {
+        now < self.prompt_at + QUEUE_DRAIN_INTERVAL
     }
 
     pub fn is_leader_busy(&self) -> bool {
@@ -130,7 +143,7 @@ impl Delays {
 }
 
 impl Consensus {
-    /// An overloaded leader does not hand over for its delay, because its successor would have the same queue.
+    /// An overloaded leader does not hand over for the delay of its queue, because its successor would have the same one.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.delays.is_overloaded = is_overloaded;
     }
@@ -191,7 +204,8 @@ impl Consensus {
             (self.delays.leading_since, self.delays.unsuspected_period_count) = (now, 0);
             self.delays.is_leaving = false;
         }
-        let is_judged = now >= self.delays.leading_since + MIN_TERM_DURATION && !self.delays.is_overloaded;
+        let is_exempt = self.delays.is_overloaded && self.delays.can_load_explain_delay(now);
+        let is_judged = now >= self.delays.leading_since + MIN_TERM_DURATION && !is_exempt;
         self.compare_voters(context, is_judged);
         if self.can_propose() && is_busy && is_judged {
             self.hand_over_if_slow(context);
@@ -222,7 +236,8 @@ impl Consensus {
             (delays.futile_handover_count, delays.is_leaving) = (0, false);
         }
         // If leading saturates every voter, each handover leaves a backlog for which no leader has a reserve.
-        let pause_factor = if context.load_percent >= BUSY_LOAD_PERCENT { BUSY_PAUSE_FACTOR } else { 1 };
+        let is_busy = context.load_percent >= BUSY_LOAD_PERCENT && delays.can_load_explain_delay(context.now);
+        let pause_factor = if is_busy { BUSY_PAUSE_FACTOR } else { 1 };
         let pause = (delays.compute_handover_pause() * pause_factor)
             .min(MIN_HANDOVER_PAUSE * 4_u32.pow(MAX_PAUSE_EXPONENT));
         if !delays.is_leaving && context.now < delays.leading_since + pause {

@@ -86,7 +86,7 @@ impl LoadRun {
         Self { alternates_gateways: true, ..Self::from_fixture(fixture) }
     }
 
-    fn from_fixture(mut fixture: Fixture) -> Self {
+    pub fn from_fixture(mut fixture: Fixture) -> Self {
         let offers = [1, 2, 3].map(|member_id| {
             match fixture
                 .commit_operation(Operation::Post(Workload::create_terms(MemberId(member_id), 1 << 30)))
