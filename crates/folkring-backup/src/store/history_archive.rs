@@ -38,19 +38,19 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 pub struct HistoryArchive {
     location: String,
     has_probe: bool,
+    /// Requests have the timeouts and retries of a backup instead of [`BASE_TIMEOUT`].
+    is_for_restore: bool,
     bucket: Arc<OnceLock<Store>>,
     last_timeout_at: Arc<Mutex<Option<Instant>>>,
 }
 
-fn open_store(location: &str, bucket: &OnceLock<Store>) -> Result<Store> {
+fn open_store(location: &str, bucket: &OnceLock<Store>, retry: RetryConfig) -> Result<Store> {
     let Some(bucket_and_prefix) = location.strip_prefix("s3://") else {
         return Store::open_directory(location, false);
     };
     if let Some(store) = bucket.get() {
         return Ok(store.clone());
     }
-    // The shard repeats a failed request, and reports the failure meanwhile.
-    let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
     let store = Store::open_bucket(AmazonS3Builder::from_env().with_retry(retry), bucket_and_prefix)?;
     Ok(bucket.get_or_init(|| store).clone())
 }
@@ -66,10 +66,16 @@ impl HistoryArchive {
         Arc::new(Self { has_probe: true, ..Self::new(location) })
     }
 
+    /// Like [`Self::create_store`], for a restore, which no client waits for and which one failed request ends.
+    pub fn create_restore_store(location: &str) -> Arc<dyn ObjectStore> {
+        Arc::new(Self { is_for_restore: true, ..Self::new(location) })
+    }
+
     fn new(location: &str) -> Self {
         Self {
             location: location.to_owned(),
             has_probe: false,
+            is_for_restore: false,
             bucket: Arc::default(),
             last_timeout_at: Arc::default(),
         }
@@ -77,8 +83,12 @@ impl HistoryArchive {
 
     /// Creates a missing directory, and checks with a marker that this process can write to `location` and read from it.
     pub fn prepare_location(location: &str) -> Result<()> {
-        let write_probe =
-            |_| Ok(write_verified_object(&*Self::create_store(location), PROBE_NAME, "probe".into())?);
+        Self::prepare_store(location, &*Self::create_store(location))
+    }
+
+    /// Like [`Self::prepare_location`], through a `store` of `location`.
+    pub fn prepare_store(location: &str, store: &dyn ObjectStore) -> Result<()> {
+        let write_probe = |_| Ok(write_verified_object(store, PROBE_NAME, "probe".into())?);
         Store::open(location, true)
             .and_then(write_probe)
             .with_context(|| format!("cannot use the archive {location}"))
@@ -92,7 +102,14 @@ impl HistoryArchive {
         let get_last_timeout = || self.last_timeout_at.lock().expect("no request has panicked");
         let build_timeout_error =
             || io::Error::new(io::ErrorKind::TimedOut, format!("{} does not respond", self.location));
-        let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S);
+        let (timeout, retry) = match self.is_for_restore {
+            true => (Duration::MAX, RetryConfig::default()),
+            // The shard repeats a failed request, and reports the failure meanwhile.
+            false => (
+                BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_S),
+                RetryConfig { max_retries: 1, ..RetryConfig::default() },
+            ),
+        };
         let wait_duration = match *get_last_timeout() {
             Some(time) if time.elapsed() < FAILURE_DURATION => return Err(build_timeout_error()),
             Some(_) => Duration::ZERO,
@@ -100,11 +117,12 @@ impl HistoryArchive {
         };
         let ((sender, receiver), location, bucket) =
             (mpsc::channel(), self.location.clone(), self.bucket.clone());
-        let request = async move { send_request(open_store(&location, &bucket)?).await };
+        let request = async move { send_request(open_store(&location, &bucket, retry)?).await };
         let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
         let last_timeout_at = self.last_timeout_at.clone();
         runtime.spawn(async move {
-            if let Ok(result) = tokio::time::timeout(timeout + FAILURE_DURATION, request).await {
+            if let Ok(result) = tokio::time::timeout(timeout.saturating_add(FAILURE_DURATION), request).await
+            {
                 let mut last_timeout_at = last_timeout_at.lock().expect("no request has panicked");
                 *last_timeout_at = None;
                 drop(sender.send(result));
@@ -142,11 +160,29 @@ impl ObjectStore for HistoryArchive {
     fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes> {
         let (path, byte_count) = (name.into(), offsets.end - offsets.start);
         self.run_request(byte_count, async move |store| {
-            Ok(store.large_objects.get_range(&path, offsets).await.map_err(StoreError)?)
+            let is_small = byte_count <= super::MAX_SMALL_OBJECT_BYTES as u64;
+            let objects = if is_small { &store.small_objects } else { &store.large_objects };
+            Ok(objects.get_range(&path, offsets).await.map_err(StoreError)?)
         })
     }
 
     fn get_marker_name(&self) -> Option<&str> {
         self.has_probe.then_some(PROBE_NAME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::tests::start_server;
+
+    #[tokio::test]
+    async fn request_of_a_restore_outlasts_the_timeout_of_a_node() {
+        let (builder, _server) =
+            start_server(vec![(200, String::new())], BASE_TIMEOUT + 2 * FAILURE_DURATION).await;
+        let bucket = Arc::new(Store::open_bucket(builder, "bucket").unwrap().into());
+        let archive = HistoryArchive { is_for_restore: true, bucket, ..HistoryArchive::new("s3://bucket") };
+        let write = tokio::task::spawn_blocking(move || archive.write_object(PROBE_NAME, Bytes::new()));
+        assert_eq!(write.await.unwrap().map_err(|error| error.to_string()), Ok(()));
     }
 }

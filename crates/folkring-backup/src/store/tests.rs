@@ -33,7 +33,7 @@ pub(crate) async fn open_unresponsive_store() -> (Store, TcpListener) {
 }
 
 /// Answers one request with each status and body, after `delay`. The task returns the request lines.
-async fn start_server(
+pub(super) async fn start_server(
     responses: Vec<(u16, String)>,
     delay: Duration,
 ) -> (AmazonS3Builder, JoinHandle<Vec<String>>) {

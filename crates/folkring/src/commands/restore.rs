@@ -89,7 +89,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             let (staging, mut restore) =
                 StagedRestore::begin(directory.clone(), map.clone(), config.clone())?;
             if let Some(location) = &config.archive {
-                restore.set_archive(HistoryArchive::create_store(location));
+                restore.set_archive(HistoryArchive::create_restore_store(location));
             }
             Ok((staging, restore))
         };
@@ -103,7 +103,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             // The restore has refused a location that lacks the backup's history. A marker in such a location, which may be
             // an unmounted mount point, would make other clusters take it for their archive.
             if let Some(location) = config.archive.as_ref().filter(|_| map.is_local) {
-                HistoryArchive::prepare_location(location)?;
+                HistoryArchive::prepare_store(location, &*HistoryArchive::create_restore_store(location))?;
             }
             staging.create_cluster().map(|()| (digest, snapshot_errors))
         });
