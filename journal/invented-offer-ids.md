@@ -15,6 +15,7 @@ upload, then the list, and later segments only for a listed offer.
 | The range of post revisions of each segment in the catalog | One long-lived offer makes the range useless. |
 
 **Cost.** One more object for each upload, a scan of its open offers in steps, and one more read for an offer that outlived its upload. An id from an
-upload of storage format 3 has no list, and is searched as before.
+upload of storage format 3 has no list, and is searched as before. Lists for those would need a migration that reads the whole archive.
 
-**Test.** `id_that_never_was_an_offer_is_refuted_without_reading_later_uploads`.
+**Test.** `id_that_never_was_an_offer_is_refuted_without_reading_later_uploads`. For the old uploads,
+`known_issue_id_that_never_was_an_offer_is_refuted_in_one_step_in_uploads_of_format_3` is expected to fail.

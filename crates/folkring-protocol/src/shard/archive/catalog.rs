@@ -536,4 +536,13 @@ mod tests {
         let error = read_objects(&[&format_3_contents[..], &[5]].concat()).unwrap_err();
         assert!(error.to_string().contains("has format version 5"), "{error}");
     }
+
+    /// The uploads of `build_archive` have no lists of open offers, like those of storage format 3.
+    #[test]
+    #[should_panic(expected = "the lookup reads later segments")]
+    fn known_issue_id_that_never_was_an_offer_is_refuted_in_one_step_in_uploads_of_format_3() {
+        let (archive, id, _) = build_archive();
+        let result = archive.search_closed_offers(id, &[build_key(0)]);
+        assert!(result.is_ok_and(|entries| entries.is_empty()), "the lookup reads later segments");
+    }
 }
