@@ -1,5 +1,6 @@
 //! Schedules queries: each waits for its revision, and one poll executes a bounded amount of them.
-//! Bulk queries also wait for the [background budget](crate::background), and other queries pass them.
+//! Bulk queries also wait for the [background budget](crate::background), and other queries pass them. Only a query that
+//! reads the disk waits for other such queries.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +28,8 @@ struct PendingQuery {
     revision: Revision,
     query: ShardQuery,
     received_at: Instant,
+    /// An earlier plan of it had to read the disk.
+    needs_disk: bool,
 }
 
 /// A bulk query whose reply is not charged yet.
@@ -56,9 +59,9 @@ fn is_bulk_query(query: &ShardQuery) -> bool {
             limit,
             ..
         }) => *limit > MAX_STEP_ITEM_COUNT,
-        ShardQuery::Scan(Scan { limit, .. }) | ShardQuery::Receipts { limit, .. } => {
-            *limit > MAX_INTERACTIVE_ITEM_COUNT
-        }
+        // Their reader must keep up with the log, and its gateway paces it.
+        ShardQuery::Receipts { .. } => false,
+        ShardQuery::Scan(Scan { limit, .. }) => *limit > MAX_INTERACTIVE_ITEM_COUNT,
     }
 }
 
@@ -82,9 +85,6 @@ fn estimate_cpu_time(reply: &ShardReply) -> Duration {
         }
         ShardReply::Scan { items: ScanItems::Fills(fills), .. } => 1_000 * fills.len(),
         ShardReply::Scan { items, .. } => 10 * items.measure().1,
-        ShardReply::Receipts { receipts, owner_fills, .. } => {
-            2_000 * receipts.len() + 1_000 * owner_fills.len()
-        }
         _ => 0,
     };
     Duration::from_nanos(20_000 + item_ns as u64)
@@ -117,7 +117,14 @@ impl Reader {
             context.count_event("shard_queries_refused");
             return context.send_message(sender, Message::QueryReply { tag, reply: ShardReply::Unavailable });
         }
-        self.pending.push_back(PendingQuery { sender, tag, revision, query, received_at: context.now });
+        self.pending.push_back(PendingQuery {
+            sender,
+            tag,
+            revision,
+            query,
+            received_at: context.now,
+            needs_disk: false,
+        });
     }
 
     /// Sends the reply that a disk job has read.
@@ -153,14 +160,18 @@ impl Reader {
             // After a longer wait, the sender would repeat the query on another replica.
             let max_pause =
                 context.settings.read_attempt_timeout().min(context.settings.shard_wait_timeout()) / 2;
-            let is_paused = is_bulk
-                && (self.bulk_read.is_some() || !context.is_background_step_due())
-                && !context.is_due(pending.received_at + max_pause);
-            if !is_refused && (!is_applied || is_paused || self.reading_count >= MAX_READING_COUNT) {
+            let pause_end = pending.received_at + max_pause;
+            let is_paused = is_bulk && !context.is_background_step_due() && !context.is_due(pause_end);
+            // Bulk reads wait behind merges and checkpoints, so they must leave room for another read.
+            let max_reading_count = MAX_READING_COUNT + usize::from(!is_bulk && self.bulk_read.is_some());
+            let is_disk_busy = self.reading_count >= max_reading_count
+                || is_bulk && self.bulk_read.is_some() && !context.is_due(pause_end);
+            if !is_refused && (!is_applied || is_paused || pending.needs_disk && is_disk_busy) {
                 index += 1;
                 continue;
             }
-            let Some(PendingQuery { sender, tag, revision, mut query, .. }) = self.pending.remove(index)
+            let Some(PendingQuery { sender, tag, revision, mut query, received_at, .. }) =
+                self.pending.remove(index)
             else {
                 break;
             };
@@ -177,7 +188,16 @@ impl Reader {
             let middle_revision =
                 replica.state.offers.oldest_revision().0.midpoint(replica.state.revision().0);
             let share_factor = if revision.0 < middle_revision { OVERDUE_SHARE_FACTOR } else { 1 };
-            match replica.state.plan_query(revision, query, &context.settings) {
+            let deferred_query = is_disk_busy.then(|| query.clone());
+            let plan = replica.state.plan_query(revision, query, &context.settings);
+            if let (QueryPlan::Read(..), Some(query)) = (&plan, deferred_query) {
+                self.pending.insert(
+                    index,
+                    PendingQuery { sender, tag, revision, query, received_at, needs_disk: true },
+                );
+                continue;
+            }
+            match plan {
                 QueryPlan::Reply(reply) => {
                     if is_bulk {
                         context.charge_background_step(estimate_cpu_time(&reply) / share_factor);

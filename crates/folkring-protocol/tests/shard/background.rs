@@ -1,7 +1,8 @@
 //! Bulk queries take only the time that clearing leaves.
 
+use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::{Message, Role, Settings};
+use folkring_protocol::{DiskLane, Message, Role, Settings, ShardId};
 
 use crate::cluster::Cluster;
 
@@ -45,4 +46,47 @@ fn bulk_queries_pause_only_while_the_log_is_busy_and_delay_no_lookup() {
     send_queries(&mut cluster);
     cluster.run_for(10);
     assert_eq!(take_answered_tags(&mut cluster), Vec::from_iter(0..=SCAN_COUNT));
+}
+
+/// Returns the reply to `query` while `export_count` earlier pages of an export wait for the background disk thread.
+fn query_behind_exports(export_count: u64, build_query: impl FnOnce(&Cluster) -> ShardQuery) -> Message {
+    let mut cluster = Cluster::with_history(1, Settings::default());
+    cluster.stalled_lane = Some(DiskLane::Background);
+    let gateway = cluster.map.list_nodes(Role::Gateway).next().unwrap();
+    let (replica, revision) = (cluster.get_first_replica(), cluster.generator.position.revision);
+    for tag in 1..=export_count {
+        let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: 0 }, 10_000));
+        let node = &mut cluster.processes.get_mut(&replica).unwrap().node;
+        node.handle_message(gateway, Message::Query { tag, revision, query });
+    }
+    cluster.run_for(300);
+    let query = build_query(&cluster);
+    cluster.call_replica(replica, Message::Query { tag: 0, revision, query })
+}
+
+#[test]
+fn download_does_not_wait_for_reads_of_history() {
+    for table in [ScanTable::Offers, ScanTable::OfferColumns] {
+        let reply = query_behind_exports(4, |_| ShardQuery::Scan(Scan::new(table, 10_000)));
+        assert!(matches!(reply, Message::QueryReply { tag: 0, reply: ShardReply::Scan { .. } }), "{reply:?}");
+    }
+}
+
+#[test]
+fn step_of_a_page_of_receipts_does_not_wait_for_the_background_disk_thread() {
+    for export_count in [0, 4] {
+        let reply = query_behind_exports(export_count, |cluster| {
+            let slots = (0..SLOT_COUNT as u16).map(Slot);
+            ShardQuery::Receipts {
+                slots: slots.filter(|&slot| cluster.map.get_slot_owner(slot) == ShardId(0)).collect(),
+                after_revision: Revision(0),
+                limit: 1_024,
+                includes_owner_fills: false,
+            }
+        });
+        assert!(
+            matches!(reply, Message::QueryReply { tag: 0, reply: ShardReply::Receipts { .. } }),
+            "{reply:?}"
+        );
+    }
 }
