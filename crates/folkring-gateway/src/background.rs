@@ -6,13 +6,14 @@
 //! - A large response is converted and serialized by code that cannot await. It runs on a thread of its own, which
 //!   sleeps between steps.
 
+use std::any::Any;
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use folkring_api::v1::Reason;
-use folkring_book::Revision;
+use folkring_api::v1::{self, Reason};
+use folkring_book::{Revision, UnixMillis};
 use folkring_host::process_usage::read_thread_cpu_time;
 use folkring_protocol::background::{BackgroundBudget, OVERDUE_SHARE_FACTOR};
 use folkring_protocol::batch::CommittedBatch;
@@ -121,18 +122,62 @@ pub fn measure_step<T>(run_step: impl FnOnce() -> T) -> (T, Duration) {
     (run_step(), read_thread_cpu_time().saturating_sub(start_time))
 }
 
+/// What limits the pauses of a response.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Urgency {
+    /// Has the revision of a listing that expires with it.
+    Listing(Option<Revision>),
+    /// A page of receipts or of the fill stream that covers this much log time.
+    LogSpan(Duration),
+}
+
+impl Urgency {
+    /// `times` are the commit times of a page's records.
+    pub fn from_commit_times(mut times: impl DoubleEndedIterator<Item = UnixMillis>) -> Self {
+        let span_ms =
+            times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first));
+        Self::LogSpan(Duration::from_millis(span_ms))
+    }
+
+    pub fn from_response(response: &dyn Any, revision: Option<Revision>) -> Self {
+        let to_ms = |seconds: i64, nanos: i32| seconds as u64 * 1_000 + nanos as u64 / 1_000_000;
+        if let Some(v1::ReceiptPage { receipts, .. }) = response.downcast_ref() {
+            let times = receipts.iter().filter_map(|receipt| receipt.committed_at.as_ref());
+            Self::from_commit_times(times.map(|time| to_ms(time.seconds, time.nanos)))
+        } else if let Some(v1::FillStreamPage { fills, .. }) = response.downcast_ref() {
+            let times = fills.iter().filter_map(|fill| fill.committed_at.as_ref());
+            Self::from_commit_times(times.map(|time| to_ms(time.seconds, time.nanos)))
+        } else {
+            Self::Listing(revision)
+        }
+    }
+
+    /// A page takes two jobs, its conversion and its encoding. With a quarter of its span for each, the pauses slow no reader
+    /// below twice the rate of the log.
+    fn compute_deadline(self) -> Option<Instant> {
+        match self {
+            Self::Listing(_) => None,
+            Self::LogSpan(span) => Instant::now().checked_add(span / 4),
+        }
+    }
+}
+
 /// Divides the work of a background thread into steps.
 pub struct ThreadPacer {
     budget: Arc<SharedBudget>,
     share_factor: u32,
     charged_cpu_time: Duration,
+    /// No pause lasts beyond this time.
+    deadline: Option<Instant>,
 }
 
 impl ThreadPacer {
     fn finish_step(&mut self) {
         let cpu_time = read_thread_cpu_time().saturating_sub(self.charged_cpu_time);
         self.charged_cpu_time += cpu_time;
-        std::thread::sleep(self.budget.charge_step(cpu_time / self.share_factor, None) - Instant::now());
+        std::thread::sleep(
+            self.budget.charge_step(cpu_time / self.share_factor, self.deadline) - Instant::now(),
+        );
     }
 }
 
@@ -170,19 +215,22 @@ impl Write for PacedBuffer<'_> {
 }
 
 impl Service {
-    /// Runs `job` on a thread with a low priority. `revision` is that of a listing which expires with it.
+    /// Runs `job` on a thread with a low priority.
     pub async fn run_background_job<T: Send + 'static>(
         &self,
-        revision: Option<Revision>,
+        urgency: Urgency,
         job: impl FnOnce(&mut ThreadPacer) -> T + Send + 'static,
     ) -> ApiResult<T> {
+        let deadline = urgency.compute_deadline();
         let permit = self.background.thread_permits.clone().acquire_owned().await;
         let max_age = self.core.view.borrow().settings.revision_retention() / 4;
-        let is_overdue = revision.is_some_and(|revision| self.feed.find_age(revision) > max_age);
+        let is_overdue =
+            matches!(urgency, Urgency::Listing(Some(revision)) if self.feed.find_age(revision) > max_age);
         let mut pacer = ThreadPacer {
             budget: self.background.thread_budget.clone(),
             share_factor: if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
             charged_cpu_time: Duration::ZERO,
+            deadline,
         };
         let (sender, receiver) = oneshot::channel();
         let run_thread = move || {
@@ -203,7 +251,7 @@ impl Service {
     pub async fn convert_records<Record: Send + 'static, Converted: Send + 'static>(
         &self,
         caller: &Caller,
-        revision: Option<Revision>,
+        urgency: Urgency,
         records: Vec<Record>,
         count_rows: fn(&Record) -> usize,
         convert: impl Fn(Record) -> Converted + Send + 'static,
@@ -226,6 +274,55 @@ impl Service {
             };
             records.into_iter().map(convert_record).collect()
         };
-        self.run_background_job(revision, convert_all).await
+        self.run_background_job(urgency, convert_all).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::MemberFill;
+    use folkring_protocol::batch::Position;
+
+    use super::*;
+
+    #[test]
+    fn pauses_of_a_page_of_the_log_end_although_the_budget_is_exhausted() {
+        let build_fill = |committed_at| {
+            v1::FillRecord::from(&MemberFill {
+                fill: Default::default(),
+                revision: Revision(1),
+                proposal_id: None,
+                committed_at,
+            })
+        };
+        let fills = Vec::from([1_900, 2_000, 2_300].map(build_fill));
+        let build_receipt =
+            |fill: &v1::FillRecord| v1::Receipt { committed_at: fill.committed_at, ..Default::default() };
+        let receipts =
+            v1::ReceiptPage { receipts: fills.iter().map(build_receipt).collect(), last_revision: 1 };
+        let urgency = Urgency::from_response(&receipts, None);
+        assert_eq!(urgency, Urgency::LogSpan(Duration::from_millis(400)));
+        assert_eq!(Urgency::from_response(&v1::FillStreamPage { fills, last_revision: 1 }, None), urgency);
+
+        // Other work has used the budget of the next hour.
+        let (shared, hour) = (Arc::new(SharedBudget::new()), Duration::from_secs(3_600));
+        let position = Position { revision: Revision(2), ..Default::default() };
+        let batch = CommittedBatch {
+            position,
+            previous: Position::default(),
+            log_time: 0,
+            transactions: Default::default(),
+            control: None,
+        };
+        shared.budget.lock().observe_batch(shared.read_clock() + hour, &batch);
+        assert!(shared.charge_step(hour, None) > Instant::now() + hour / 2);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let deadline = urgency.compute_deadline();
+            ThreadPacer { budget: shared, share_factor: 1, charged_cpu_time: Duration::ZERO, deadline }
+                .finish_step();
+            sender.send(())
+        });
+        receiver.recv_timeout(Duration::from_secs(30)).expect("the pause outlasts the page's span");
     }
 }

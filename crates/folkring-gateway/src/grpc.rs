@@ -17,7 +17,7 @@ use tower::ServiceExt;
 
 use crate::Service;
 use crate::auth::Caller;
-use crate::background::STEP_BYTES;
+use crate::background::{STEP_BYTES, Urgency};
 use crate::core_link::CoreView;
 use crate::error::ApiResult;
 use crate::feed::FeedFormat;
@@ -165,7 +165,13 @@ async fn create_read_response(
     reservation.reserve_bytes(byte_count)?;
     let response = match byte_count {
         ..=STEP_BYTES => create_unary_response(&message),
-        _ => service.run_background_job(None, move |_| create_unary_response(&message)).await?,
+        _ => {
+            service
+                .run_background_job(Urgency::from_response(&message, None), move |_| {
+                    create_unary_response(&message)
+                })
+                .await?
+        }
     };
     Ok(reservation.attach_to_response(response, byte_count))
 }

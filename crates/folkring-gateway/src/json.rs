@@ -21,7 +21,7 @@ use serde_path_to_error::{Path, Segment};
 
 use crate::Service;
 use crate::auth::Caller;
-use crate::background::PacedBuffer;
+use crate::background::{PacedBuffer, Urgency};
 use crate::error::{ApiError, ApiResult, truncate_text};
 use crate::fleets::BufferReservation;
 use crate::response_limit::ResponseReservation;
@@ -54,7 +54,7 @@ pub async fn create_read_response(
         return Ok(track_body(reservation, wrap_json_body(StatusCode::OK, buffer.bytes)));
     }
     reservation.reserve_bytes(value.encoded_len() * JSON_BYTES_PER_PROTOBUF_BYTE)?;
-    let encoded = service.run_background_job(revision, move |pacer| {
+    let encoded = service.run_background_job(Urgency::from_response(&value, revision), move |pacer| {
         let mut buffer = PacedBuffer::new(Some(pacer));
         serde_json::to_writer(&mut buffer, &value).expect("responses hold only valid enum values and times");
         buffer.bytes

@@ -11,6 +11,7 @@ use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable
 
 use crate::Service;
 use crate::auth::Caller;
+use crate::background::Urgency;
 use crate::error::{ApiError, ApiResult};
 use crate::goods_filter::GoodsFilter;
 use crate::page_token::PageToken;
@@ -188,7 +189,14 @@ impl Service {
             }
             (&offer).into()
         };
-        self.convert_records(caller, revision, offers, |offer| offer.wants.len(), encode_offer).await
+        self.convert_records(
+            caller,
+            Urgency::Listing(revision),
+            offers,
+            |offer| offer.wants.len(),
+            encode_offer,
+        )
+        .await
     }
 
     pub async fn list_receipts(
@@ -202,7 +210,7 @@ impl Service {
             self.read_receipts(Revision(request.after_revision), limit, false).await?;
         let receipts = self.convert_records(
             caller,
-            None,
+            Urgency::from_commit_times(receipts.iter().map(|receipt| receipt.committed_at)),
             receipts,
             |receipt| receipt.fills.len(),
             |receipt| (&receipt).into(),

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::{OFFERS_PER_STEP, Page, parse_order, read_core, resolve_page_size};
 use crate::Service;
 use crate::auth::Caller;
+use crate::background::Urgency;
 use crate::error::{ApiError, ApiResult};
 
 const CONCURRENT_STEP_COUNT: usize = 4;
@@ -74,7 +75,7 @@ impl Service {
         let references = self.read_references(Some(page.revision), &fills).await?;
         fills.retain(|record| references.contains_key(&record.fill.offer_id));
         Ok(v1::FillPage {
-            fills: self.encode_fills(caller, fills, references).await?,
+            fills: self.encode_fills(caller, Urgency::Listing(None), fills, references).await?,
             next_page_token: page.next_page_token,
         })
     }
@@ -96,7 +97,7 @@ impl Service {
             // an offer would split their loops.
             if is_last_attempt || find_last_expired_fill(&fills, &references).is_none() {
                 return Ok(v1::FillPage {
-                    fills: self.encode_fills(caller, fills, references).await?,
+                    fills: self.encode_fills(caller, Urgency::Listing(None), fills, references).await?,
                     next_page_token,
                 });
             }
@@ -124,8 +125,9 @@ impl Service {
         if let Some(oldest_revision) = find_last_expired_fill(&fills, &references) {
             return Err(ReadError::RevisionExpired { revision: after_revision, oldest_revision }.into());
         }
+        let urgency = Urgency::from_commit_times(fills.iter().map(|record| record.committed_at));
         Ok(v1::FillStreamPage {
-            fills: self.encode_fills(caller, fills, references).await?,
+            fills: self.encode_fills(caller, urgency, fills, references).await?,
             last_revision: last_revision.0,
         })
     }
@@ -159,6 +161,7 @@ impl Service {
     async fn encode_fills(
         &self,
         caller: &Caller,
+        urgency: Urgency,
         fills: Vec<MemberFill>,
         references: References,
     ) -> ApiResult<Vec<v1::FillRecord>> {
@@ -166,6 +169,6 @@ impl Service {
             client_reference: references.get(&record.fill.offer_id).cloned().unwrap_or_default(),
             ..(&record).into()
         };
-        self.convert_records(caller, None, fills, |_| 1, encode_fill).await
+        self.convert_records(caller, urgency, fills, |_| 1, encode_fill).await
     }
 }
