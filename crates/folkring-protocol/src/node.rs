@@ -1,11 +1,16 @@
 //! One process: a role, plus the health reports, keepalives and map updates that all roles share.
 
+mod read_monitor;
+mod unreadable_file;
+
 use std::sync::Arc;
 
 use folkring_book::UnixMillis;
 use folkring_storage::{FileSystem, StorageError};
 use thiserror::Error;
 
+use self::read_monitor::ReadMonitor;
+use self::unreadable_file::UnreadableFile;
 use crate::delay::{estimate_host_delay, estimate_own_delay};
 use crate::gateway::Gateway;
 use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
@@ -72,23 +77,42 @@ pub struct Node {
     keepalive_pacer: Pacer,
 }
 
+fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleMachine>, StartError> {
+    let spec = context.get_own_spec().ok_or(StartError::UnknownNode(config.node_id))?;
+    Ok(match spec.role {
+        Role::Gateway => Box::new(Gateway::new(context)),
+        Role::Proxy => Box::new(Proxy::new(context)),
+        Role::MACHINE_LOG => Box::new(MachineLog::open(context, config)?),
+        Role::Relay(_) => Box::new(Relay::new(context)),
+        Role::Sequencer => Box::new(Sequencer::open(context, config)?),
+        Role::Shard(shard_id) => {
+            crate::shard::inspection::mark_original_disk(config)?;
+            Box::new(Shard::open(context, config, shard_id)?)
+        }
+    })
+}
+
 impl Node {
     /// Recovers the role's state from disk, synchronously.
     pub fn open(config: NodeConfig) -> Result<Self, StartError> {
         let mut context =
             Context::new(config.node_id, config.seed, config.map.clone(), config.settings.clone());
-        let spec = context.get_own_spec().ok_or(StartError::UnknownNode(config.node_id))?;
-        let role: Box<dyn RoleMachine> = match spec.role {
-            Role::Gateway => Box::new(Gateway::new(&context)),
-            Role::Proxy => Box::new(Proxy::new(&context)),
-            Role::MACHINE_LOG => Box::new(MachineLog::open(&mut context, &config)?),
-            Role::Relay(_) => Box::new(Relay::new(&context)),
-            Role::Sequencer => Box::new(Sequencer::open(&mut context, &config)?),
-            Role::Shard(shard_id) => {
-                crate::shard::inspection::mark_original_disk(&config)?;
-                Box::new(Shard::open(&mut context, &config, shard_id)?)
-            }
+        let monitor = ReadMonitor::new(config.file_system.clone());
+        let config = NodeConfig { file_system: Arc::new(monitor.clone()), ..config };
+        let opened = match monitor.find_earlier_failure() {
+            Some(failure) => Err(failure),
+            None => match open_role(&mut context, &config) {
+                Ok(role) => Ok(role),
+                Err(error @ StartError::Storage(StorageError::Io(_))) => {
+                    Err(monitor.get_last_failure().ok_or(error)?)
+                }
+                Err(error) => return Err(error),
+            },
         };
+        let role = opened.unwrap_or_else(|failure| {
+            context.count_event("node_unreadable_files");
+            Box::new(UnreadableFile::new(monitor.file_system, failure))
+        });
         Ok(Self {
             context,
             machine_report: None,

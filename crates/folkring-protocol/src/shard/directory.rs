@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use folkring_storage::{File, FileSystem, Result, read_atomic_file, write_atomic_file};
 
+use super::Shard;
 use super::replica::Generation;
 use crate::ClusterMap;
 use crate::codec::{decode_value, encode_value};
@@ -109,5 +110,18 @@ impl Directory {
             }
         }
         Ok(())
+    }
+}
+
+impl Shard {
+    /// Returns whether `file_name` belongs to a generation of the stopped replica in `file_system`. If that is the active
+    /// one, an empty generation replaces it, and its files stay until the replica has caught up.
+    pub(crate) fn abandon_generation(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<bool> {
+        let Some(generation) = parse_generation(file_name) else { return Ok(false) };
+        let directory = Directory(file_system.clone());
+        if generation == directory.read_active_generation()? {
+            directory.activate_generation(Generation(directory.find_last_generation()?.0 + 1))?;
+        }
+        Ok(true)
     }
 }

@@ -50,22 +50,6 @@ fn replica_that_lost_its_log_segments_keeps_what_it_syncs_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "called `Result::unwrap()` on an `Err` value")]
-fn known_issue_replica_with_an_unreadable_sector_catches_up_from_an_empty_state() {
-    for (pattern, offset) in [(".checkpoint", 0), (".checkpoint", 50), (".slices-", 50)] {
-        let mut cluster = Cluster::with_history(1, create_settings());
-        cluster.run_for(2 * RETENTION_MS);
-        let replica = cluster.get_first_replica();
-        cluster.cut_power(replica);
-        let name = cluster.find_file(replica, pattern).unwrap();
-        cluster.disks[&replica].fail_reads_at(&name, offset).unwrap();
-        cluster.start_replica(replica);
-        assert_eq!(cluster.count_events("shard_corrupt_at_start"), 1);
-        cluster.assert_all_current();
-    }
-}
-
-#[test]
 fn reports_nothing_durable_before_the_sync() {
     let mut cluster = Cluster::with_history(1, create_settings());
     let revision = cluster.get_revision();

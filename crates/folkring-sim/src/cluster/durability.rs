@@ -97,7 +97,7 @@ impl Cluster {
     pub(super) fn verify_recovered_replica(&self, node_id: NodeId) {
         let host = &self.hosts[&node_id];
         let (Role::Shard(shard_id), Some(status)) = (host.role, self.get_status(node_id)) else { return };
-        if host.has_lost_synced_data {
+        if host.has_lost_synced_data || self.get_process_counter(node_id, "node_unreadable_files") > 0 {
             return;
         }
         let was_always_owned =

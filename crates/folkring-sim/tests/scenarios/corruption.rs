@@ -1,5 +1,7 @@
 //! Corruption of a sequencer's log that is found while its process runs.
 
+mod read_errors;
+
 use folkring_book::{Operation, Revision};
 use folkring_protocol::{Message, NodeId, stream::FetchRequest};
 use folkring_sim::{CrashKind, Envelope, SECOND, Workload};

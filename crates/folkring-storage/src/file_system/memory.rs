@@ -160,7 +160,9 @@ impl MemoryFileSystem {
         for inode in disk.durable.values_mut() {
             inode.lock().lose_power(&mut disk.random);
             let contents = inode.lock().durable.clone();
+            let unreadable_offset = inode.lock().unreadable_offset;
             *inode = create_inode(contents);
+            inode.lock().unreadable_offset = unreadable_offset;
         }
         disk.visible.clone_from(&disk.durable);
     }
@@ -212,10 +214,14 @@ impl MemoryFileSystem {
         Ok(())
     }
 
-    /// Until the next power loss, fails with `EIO` each read of the byte at `offset` of the file `name`.
+    /// Until [`Self::clear_read_failures`], fails with `EIO` each read of the byte at `offset` of the file `name`.
     pub fn fail_reads_at(&self, name: &str, offset: u64) -> io::Result<()> {
         self.disk.lock().find_inode(name)?.lock().unreadable_offset = Some(offset);
         Ok(())
+    }
+
+    pub fn clear_read_failures(&self) {
+        self.disk.lock().visible.values().for_each(|inode| inode.lock().unreadable_offset = None);
     }
 
     /// Corrupts one byte before the trailing zeros of a random file, and returns the file's name.

@@ -1,0 +1,136 @@
+//! Stands in for the role of a node that cannot read one of its files, and decides whether the file counts as corrupt.
+//!
+//! A read error can be transient and affect all nodes at once, as in an outage of a storage network. So the node gives up
+//! its data only if the read keeps failing while the leader finds the other holders of that data healthy. In every
+//! case the process then exits, and the next one opens the role.
+
+use std::sync::Arc;
+
+use folkring_storage::{FileSystem, Result};
+
+use super::read_monitor::{FAILED_READ_NAME, FailedRead};
+use crate::shard::Shard;
+use crate::status::{ClusterStatus, RoleStatus};
+use crate::{Context, DiskCompletion, DiskLane, Instant, Message, NodeId, Pacer, Role, RoleMachine};
+
+/// In `health_timeout`s since the start. By the first, the leader has dropped each report from before this node's failure,
+/// so two nodes cannot rely on each other. At the second, the role gets another try, since it may rarely need the file.
+const FIRST_REQUEST_TIMEOUT_COUNT: u32 = 2;
+const DEADLINE_TIMEOUT_COUNT: u32 = 3;
+const REPLACEMENT_NAME: &str = "corrupt.tmp";
+/// Longer than the header of a record file, and not a valid one.
+const CORRUPT_CONTENTS: [u8; 64] = [0xff; 64];
+
+/// The last part of the reason for which the process exits, once that is decided.
+type Decision = Result<Option<&'static str>>;
+
+pub struct UnreadableFile {
+    file_system: Arc<dyn FileSystem>,
+    failure: FailedRead,
+    are_peers_healthy: bool,
+    is_reading: bool,
+    retry_pacer: Pacer,
+}
+
+impl UnreadableFile {
+    pub fn new(file_system: Arc<dyn FileSystem>, failure: FailedRead) -> Self {
+        Self {
+            file_system,
+            failure,
+            are_peers_healthy: false,
+            is_reading: false,
+            retry_pacer: Pacer::default(),
+        }
+    }
+
+    fn describe_failure(&self) -> String {
+        let FailedRead { file_name, offset, error, .. } = &self.failure;
+        format!("cannot read file {file_name} at offset {offset}: {error}")
+    }
+}
+
+/// Whether a majority of the sequencers is healthy, and so is each other replica and machine log of this node's shards.
+fn are_peers_healthy(context: &Context, status: &ClusterStatus) -> bool {
+    let map = context.map();
+    let is_healthy = |node_id| status.nodes.iter().any(|node| node.node_id == node_id && node.is_healthy);
+    let is_own = |replica| replica == context.node_id || map.is_machine_log_of(context.node_id, replica);
+    let own_shards = map.shards.iter().filter(|shard| shard.replicas.into_iter().any(is_own));
+    let mut peers = own_shards.flat_map(|shard| shard.replicas).filter(|&replica| !is_own(replica));
+    let healthy_count = map.list_nodes(Role::Sequencer).filter(|&sequencer| is_healthy(sequencer)).count();
+    2 * healthy_count > map.list_nodes(Role::Sequencer).count()
+        && peers.all(|peer| is_healthy(peer) && map.find_machine_log(peer).is_none_or(is_healthy))
+}
+
+/// Makes the next start recover as from a corruption of `file_name`.
+fn abandon_file(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<()> {
+    if Shard::abandon_generation(file_system, file_name)? {
+        return Ok(());
+    }
+    let replacement = file_system.create_file(REPLACEMENT_NAME)?;
+    replacement.write_at(0, &CORRUPT_CONTENTS)?;
+    replacement.sync()?;
+    file_system.rename_file(REPLACEMENT_NAME, file_name)?;
+    Ok(file_system.sync_directory()?)
+}
+
+impl RoleMachine for UnreadableFile {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        if let Message::Status { tag, status } = message
+            && (tag, status.leader) == (context.incarnation, Some(from))
+        {
+            self.are_peers_healthy = are_peers_healthy(context, &status);
+        }
+    }
+
+    fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
+        match *completion.downcast::<Decision>().expect("the only job returns a Decision") {
+            Ok(None) => self.is_reading = false,
+            Ok(Some(decision)) => context.stop_node(format!("{}; {decision}", self.describe_failure())),
+            Err(error) => context.stop_node(format!("{}; {error}", self.describe_failure())),
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        if !self.retry_pacer.poll_periodic(context, context.settings.health_interval()) {
+            return;
+        }
+        let [is_request_due, is_overdue] = [FIRST_REQUEST_TIMEOUT_COUNT, DEADLINE_TIMEOUT_COUNT]
+            .map(|count| context.now >= Instant::default() + context.settings.health_timeout() * count);
+        let (map, node_id) = (context.map().clone(), context.node_id);
+        for sequencer in map.list_nodes(Role::Sequencer).filter(|&sequencer| sequencer != node_id) {
+            // An empty report only requests a newer map, which may name other peers.
+            let request = match is_request_due {
+                true => Message::GetStatus { tag: context.incarnation },
+                false => Message::Health { map_version: map.version, nodes: Vec::new() },
+            };
+            context.send_message(sequencer, request);
+        }
+        if std::mem::replace(&mut self.is_reading, true) {
+            return;
+        }
+        let (file_system, failure) = (self.file_system.clone(), self.failure.clone());
+        let are_peers_healthy = std::mem::take(&mut self.are_peers_healthy);
+        context.run_disk_job(DiskLane::Background, move || -> Decision {
+            let decision = if !failure.is_persistent(&*file_system) {
+                "the error has ended"
+            } else if are_peers_healthy {
+                abandon_file(&file_system, &failure.file_name)?;
+                "recovering from the other nodes"
+            } else if is_overdue {
+                "keeping the data until the other nodes that have it are healthy"
+            } else {
+                return Ok(None);
+            };
+            file_system.remove_file(FAILED_READ_NAME)?;
+            Ok(Some(decision))
+        });
+    }
+
+    fn get_status(&self, _context: &Context) -> RoleStatus {
+        RoleStatus::from_problem(Default::default(), Some(&self.describe_failure()))
+    }
+
+    fn get_health_recipient(&self, _context: &Context) -> Option<NodeId> {
+        None
+    }
+}
