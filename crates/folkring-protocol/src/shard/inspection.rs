@@ -203,7 +203,7 @@ pub(crate) fn mark_original_disk(config: &NodeConfig) -> Result<()> {
 
 pub(super) struct Inspection {
     has_original_disk: bool,
-    was_opened_empty: bool,
+    pub was_opened_empty: bool,
     /// The highest generation that an attempt has reserved, and the id of that attempt.
     reservation: (LogGeneration, u64),
     recovered_slices: RecoveredSlices,

@@ -30,8 +30,6 @@ impl Shard {
                 }
                 self.integrity.record_peer_hash(context, &self.replica, from, index, hash);
             }
-            // A copy would read the damaged file, which quarantines this replica beside the one that rebuilds.
-            ShardMessage::BeginCopy if self.integrity.has_failed_scrub => {}
             ShardMessage::BeginCopy if self.integrity.is_trusted() && state.slots().has_owned_slots() => {
                 self.replica.retention.pin_revision(context, state, state.revision());
                 let source = CopySource {
@@ -52,6 +50,7 @@ impl Shard {
                 }
             }
             ShardMessage::CopyRequest { tag, request } => {
+                self.copy_server.is_damage_known = self.integrity.has_failed_scrub;
                 self.copy_server.enqueue_request(from, tag, request)
             }
             ShardMessage::CopyReply { tag, applied_index, reply } => {
@@ -149,6 +148,7 @@ impl Shard {
             (self.integrity, self.importer) = Default::default();
             self.history_jobs.restart_passes();
             (self.is_log_truncated, self.has_caught_up) = (true, false);
+            self.inspection.was_opened_empty = true;
         }
         match rebuild.stage {
             RebuildStage::Failed if !rebuild.is_activating_empty_generation() => {

@@ -2,7 +2,8 @@
 
 use folkring_protocol::batch::Control;
 use folkring_protocol::shard::Shard;
-use folkring_protocol::{NodeId, Settings};
+use folkring_protocol::shard::inspection::{InspectionReply, InspectionRequest};
+use folkring_protocol::{Action, Message, NodeId, Settings};
 use folkring_storage::FileSystem;
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
@@ -105,6 +106,30 @@ fn replica_with_a_decayed_run_keeps_clearing_while_a_peer_is_down() {
 }
 
 #[test]
+fn replica_with_a_failed_scrub_serves_a_copy_unless_that_reads_the_damage() {
+    for is_still_damaged in [false, true] {
+        let mut cluster = build_cluster(0);
+        let [replica, peer, lagging] = cluster.map.shards[0].replicas;
+        cluster.cut_power(lagging);
+        cluster.commit_transactions(200);
+        cluster.run_for(5 * RETENTION_MS);
+        cluster.truncate_log();
+        cluster.cut_power(peer);
+        let disk = cluster.disks[&replica].clone();
+        cluster.list_runs(replica).iter().for_each(|name| disk.fail_reads_at(name, 50).unwrap());
+        cluster.wait_until(|cluster| cluster.count_events("shard_scrub_failures") == 1);
+        if !is_still_damaged {
+            disk.clear_read_failures();
+        }
+        cluster.start_replica(lagging);
+        cluster.run_for(10_000);
+        assert_eq!((cluster.is_healthy(replica), cluster.is_healthy(lagging)), (true, !is_still_damaged));
+        cluster.start_replica(peer);
+        cluster.wait_until_durable();
+    }
+}
+
+#[test]
 fn two_replicas_with_decayed_runs_rebuild_one_at_a_time() {
     for intact_index in 0..3 {
         let mut cluster = build_cluster(0);
@@ -143,6 +168,30 @@ fn quarantined_replica_rebuilds_without_space_for_two_copies() {
     let (mut cluster, replica) = build_cluster_with_small_disk();
     cluster.disks[&replica].corrupt_byte(cluster.list_runs(replica).last().unwrap(), 50).unwrap();
     assert_repaired_by_a_scrub(&mut cluster);
+}
+
+#[test]
+fn replica_that_removed_its_files_for_a_rebuild_reports_lost_data_to_a_log_recovery() {
+    let (mut cluster, replica) = build_cluster_with_small_disk();
+    cluster.cut_power(replica);
+    cluster.commit_transactions(200);
+    cluster.truncate_log();
+    cluster.start_replica(replica);
+    cluster.wait_until(|cluster| cluster.processes[&replica].node.get_status().role.revision.0 == 0);
+    let node = &mut cluster.processes.get_mut(&replica).unwrap().node;
+    let request = InspectionRequest::Pause { map_version: 1, generation: Default::default() };
+    let pause = Message::Inspect { attempt_id: 1, request };
+    for message in [pause.clone(), Message::Suffix { attempt_id: 1, suffix: Default::default() }, pause] {
+        node.handle_message(NodeId(1), message);
+    }
+    let has_lost_data = node.context.drain_actions().find_map(|action| match action {
+        Action::Send {
+            message: Message::Inspected { reply: InspectionReply::State { state, .. }, .. },
+            ..
+        } => Some(state.has_lost_data),
+        _ => None,
+    });
+    assert_eq!(has_lost_data, Some(true));
 }
 
 #[test]

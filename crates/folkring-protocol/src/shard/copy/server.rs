@@ -39,6 +39,8 @@ enum ReplyPlan {
 #[derive(Default)]
 pub struct CopyServer {
     pub budget: BackgroundBudget,
+    /// A failed read then only sends the peer to another source. A quarantine beside that peer would stop the shard.
+    pub is_damage_known: bool,
     pending: VecDeque<(NodeId, u64, Box<CopyRequest>)>,
     /// The peer and the tag of the request that is on the disk.
     reading: Option<(NodeId, u64)>,
@@ -61,6 +63,8 @@ impl CopyServer {
         reply: Result<CopyReply>,
     ) -> Result<()> {
         let (peer, tag) = self.reading.take().expect("a request was on the disk");
+        let reply =
+            reply.or_else(|error| self.is_damage_known.then_some(CopyReply::Unavailable).ok_or(error));
         reply.map(|reply| self.send_reply(context, state, peer, tag, reply))
     }
 
