@@ -18,3 +18,7 @@ The cluster does the first. A minority of fast clocks has no effect, and neither
 
 One case could be told apart: sequencers that restart without a reboot, since the boot clock continues. But such a restart is the documented way to make a cluster accept
 a correct forward step, so refusing it would need a new command. A majority that crashes during a step therefore accepts that step too.
+
+A second model checked this argument. It holds only while the cluster has no time source other than its machines' clocks, and only for the restart after a reboot.
+
+**Test.** `known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer` is run A, and is expected to fail.

@@ -3,6 +3,7 @@
 mod extension;
 mod layout;
 mod revocation;
+mod time_floors;
 mod time_rewinds;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::extension::MapExtension;
 pub use self::layout::{Layout, Load, Plan};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
+pub use self::time_floors::TimeFloors;
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
 define_id! { MachineId(u32) }

@@ -18,6 +18,9 @@ pub struct MapExtension {
     pub revocation_versions: RevocationVersions,
     pub time_rewinds: super::TimeRewinds,
     pub layout: super::Layout,
+    /// Stored after the fields of format 3.
+    #[serde(skip)]
+    pub time_floors: super::TimeFloors,
 }
 
 /// To change a released layout, freeze its variant's type and append another variant.
@@ -27,10 +30,15 @@ enum StoredExtension<'a> {
     Format2,
     Format2WithPendingGrowth,
     Format3(Cow<'a, MapExtension>),
+    Format4(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>),
 }
 
 pub(super) fn serialize<S: Serializer>(extension: &MapExtension, serializer: S) -> Result<S::Ok, S::Error> {
-    StoredExtension::Format3(Cow::Borrowed(extension)).serialize(serializer)
+    let stored = match extension.time_floors.iter().len() {
+        0 => StoredExtension::Format3(Cow::Borrowed(extension)),
+        _ => StoredExtension::Format4(Cow::Borrowed(extension), Cow::Borrowed(&extension.time_floors)),
+    };
+    stored.serialize(serializer)
 }
 
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<MapExtension, D::Error> {
@@ -39,6 +47,9 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
         StoredExtension::Format2 => {}
         StoredExtension::Format2WithPendingGrowth => extension.is_growth_pending = true,
         StoredExtension::Format3(stored) => extension = stored.into_owned(),
+        StoredExtension::Format4(stored, time_floors) => {
+            extension = MapExtension { time_floors: time_floors.into_owned(), ..stored.into_owned() }
+        }
     }
     Ok(extension)
 }

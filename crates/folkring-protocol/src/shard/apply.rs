@@ -37,11 +37,10 @@ impl ShardState {
             self.metadata.horizons.record_time_boundary(self.metadata.position.revision);
         }
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
-        // A restored horizon that is later than the log time came from wrong clocks, and would delete every new fill. The
-        // first entries of a log have time 0.
-        if (1..self.metadata.horizons.fill_time).contains(&batch.log_time) {
-            self.metadata.horizons.fill_time = 0;
+        if let Some(Control::Map(map)) = &batch.control {
+            self.metadata.horizons.time_floors.merge_floors(&map.extension.time_floors);
         }
+        self.metadata.horizons.reset_restored_fill_time(batch);
         match self.is_history_stored {
             true => self.history.skip_to_revision(batch.position.revision.0),
             false => self.history.mark_revision(batch.position.revision.0),

@@ -234,7 +234,7 @@ impl Maintenance {
 
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState, may_buffer: bool) -> bool {
-        let flush_time = state.history.get_newest_memtable_time().unwrap_or_default();
+        let flush_time = state.apply_time_floors(state.history.get_newest_memtable_time().unwrap_or_default());
         let can_merge =
             self.compute_data_merge_limit(context) >= context.settings.shard_memtable_bytes as u64;
         let job = match may_buffer && can_merge && !self.is_urgent(state) {
@@ -295,6 +295,7 @@ impl Maintenance {
             slots: metadata.slots.required.clone(),
             id_horizon: metadata.horizons.id_time,
             fill_horizon: metadata.horizons.fill_time,
+            time_floors: metadata.horizons.time_floors.clone(),
             deletable_offers: self.sweep.deletable_offers.clone(),
             ..RetentionPolicy::default()
         };

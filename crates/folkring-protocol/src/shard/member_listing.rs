@@ -182,10 +182,10 @@ impl ShardState {
         if !selection.includes_closed {
             return QueryPlan::Reply(range.build_reply(remaining, slot, ScanItems::Offers(offers)));
         }
-        let horizon = self.metadata.horizons.fill_time;
+        let is_retained = self.metadata.horizons.build_retention_filter(self.metadata.horizons.fill_time);
         self.plan_read(DiskLane::Read, move |history| {
             let mut range = range;
-            let entries = find_closed_offers(history, slot, selection, horizon, &mut range)?;
+            let entries = find_closed_offers(history, slot, selection, &is_retained, &mut range)?;
             let stored =
                 offers.iter().map(|offer| (offer.offer_id.post_revision().0, OfferSource::Store(offer)));
             let sources = BTreeMap::from_iter(
@@ -221,12 +221,12 @@ impl OfferSource<'_> {
     }
 }
 
-/// Shortens `range` to what one page may visit, and returns the member's offers in it that closed from `horizon` on.
+/// Shortens `range` to what one page may visit, and returns the member's offers in it whose closing `is_retained`.
 fn find_closed_offers(
     history: &HistoryReader,
     slot: Slot,
     selection: OfferSelection,
-    horizon: UnixMillis,
+    is_retained: impl Fn(Revision, UnixMillis) -> bool,
     range: &mut PageRange,
 ) -> ReadResult<Vec<OwnedEntry>> {
     let slots = SlotSet::from_iter([slot]);
@@ -251,7 +251,7 @@ fn find_closed_offers(
         }
         visited_count += 1;
         if (selection.is_closed_in_slot || get_offer_member(entry) == selection.member_id)
-            && entry.time_ms >= horizon
+            && is_retained(Revision(entry.revision), entry.time_ms)
         {
             entries.push(entry.into());
         }

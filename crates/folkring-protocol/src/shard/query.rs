@@ -109,10 +109,11 @@ impl ShardState {
         mut offer_ids: Vec<OfferId>,
         includes_wants: bool,
     ) -> QueryPlan {
-        let horizon = self.metadata.horizons.fill_time;
         // Hiding by time makes the answer independent of when this replica compacts.
-        let decode_offer =
-            move |entry: HistoryEntry<'_>| (entry.time_ms >= horizon).then(|| decode_closed_offer(entry));
+        let is_retained = self.metadata.horizons.build_retention_filter(self.metadata.horizons.fill_time);
+        let decode_offer = |entry: HistoryEntry<'_>| {
+            is_retained(Revision(entry.revision), entry.time_ms).then(|| decode_closed_offer(entry))
+        };
         offer_ids.retain(|offer_id| offer_id.post_revision() <= revision);
         let (mut offers, mut reads) = (Vec::with_capacity(offer_ids.len()), Vec::new());
         let select_fields = move |offer: StoredOffer| match includes_wants {
@@ -152,7 +153,7 @@ impl ShardState {
             for (index, offer_id) in &reads {
                 offers[*index] = closed_offers
                     .get(offer_id)
-                    .filter(|closed| closed.1 >= horizon)
+                    .filter(|closed| is_retained(closed.0.state.version, closed.1))
                     .map(|closed| select_fields(closed.0.clone()));
             }
             Ok(build_reply(offers))
@@ -192,14 +193,25 @@ impl ShardState {
             ScanTable::Fills { fill_horizon } if fill_horizon < fill_time => {
                 QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time })
             }
-            ScanTable::Fills { fill_horizon } => self.plan_read(DiskLane::Background, move |history| {
-                read_all_fills(history, revision, scan, fill_horizon)
-            }),
+            ScanTable::Fills { fill_horizon } => {
+                let is_retained = self.metadata.horizons.build_retention_filter(fill_horizon);
+                self.plan_read(DiskLane::Background, move |history| {
+                    read_all_fills(history, revision, scan, &is_retained)
+                })
+            }
             ScanTable::MemberFills(mut selection) => {
-                selection.start_time = selection.start_time.max(fill_time);
+                let is_retained = self.metadata.horizons.build_retention_filter(fill_time);
+                // The search skips the expired fills, unless a floor retains some that have earlier times.
+                if !is_retained(revision, 0) {
+                    selection.start_time = selection.start_time.max(fill_time);
+                }
                 let time_boundaries = self.metadata.horizons.list_time_boundaries();
                 self.plan_read(DiskLane::Read, move |history| {
-                    read_member_fills(history, revision, scan, selection, &time_boundaries)
+                    let mut reply = read_member_fills(history, revision, scan, selection, &time_boundaries)?;
+                    if let ShardReply::Scan { items: ScanItems::Fills(fills), .. } = &mut reply {
+                        fills.retain(|fill| is_retained(fill.revision, fill.committed_at));
+                    }
+                    Ok(reply)
                 })
             }
             ScanTable::Backup => self.plan_export(revision, scan),

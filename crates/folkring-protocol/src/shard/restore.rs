@@ -86,6 +86,7 @@ pub fn find_export_times(chunk: &[u8]) -> Option<(UnixMillis, BTreeSet<u64>)> {
 pub struct ClusterRestore {
     map: Arc<ClusterMap>,
     step_count: usize,
+    fill_retention_ms: u64,
     shards: Vec<(ShardState, Arc<dyn FileSystem>)>,
     /// For each shard, the slots that the log changes. Empty if it changes all.
     log_slots: Vec<SlotSet>,
@@ -118,6 +119,7 @@ impl ClusterRestore {
         Ok(Self {
             map,
             step_count: settings.shard_step_count,
+            fill_retention_ms: settings.fill_retention_ms,
             shards,
             log_slots: Vec::new(),
             archive: None,
@@ -169,6 +171,7 @@ impl ClusterRestore {
             }
             if let Some(Control::FillHorizon(horizon)) = batch.control {
                 state.ledger.deletion_horizon = state.ledger.deletion_horizon.max(horizon);
+                state.metadata.horizons.infer_time_floor(batch, horizon, self.fill_retention_ms);
             }
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state, &**file_system)?;

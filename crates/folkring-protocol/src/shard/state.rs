@@ -1,5 +1,7 @@
 //! The replicated state of one shard at one log position.
 
+mod stored_horizons;
+
 use std::collections::{BTreeSet, VecDeque};
 
 use folkring_book::store::OfferStore;
@@ -8,6 +10,7 @@ use folkring_storage::HistoryStore;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::stored_horizons::StoredHorizons;
 use super::copy::runs::CopiedRevisions;
 use super::history::deleted_ids::DeletedIdTimes;
 use super::history::ledger::Ledger;
@@ -15,7 +18,8 @@ use super::history::reader::HistoryReader;
 use super::loader::HistoryLoader;
 use super::slots::SlotOwnership;
 use crate::ShardId;
-use crate::batch::Position;
+use crate::batch::{CommittedBatch, Position};
+use crate::map::TimeFloors;
 
 /// No revision has these bits.
 const EPOCH_START_FLAG: u64 = 0b10 << 62;
@@ -23,6 +27,7 @@ const TIME_BOUNDARY_FLAG: u64 = 0b11 << 62;
 
 /// The parts of the history that are missing on purpose.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredHorizons", into = "StoredHorizons")]
 pub struct Horizons {
     /// UUIDv7 ids before this time may be deleted, and are not executed. The log can also lower it.
     pub id_time: UnixMillis,
@@ -34,6 +39,8 @@ pub struct Horizons {
     /// of each later epoch, with [`EPOCH_START_FLAG`]; release 0.1.0 did not record those. Also each revision
     /// after which the log time may have decreased, with [`TIME_BOUNDARY_FLAG`].
     pub restored_revisions: BTreeSet<Revision>,
+    /// `fill_time` applies to the times that these compute, not to an entry's own.
+    pub time_floors: TimeFloors,
 }
 
 impl Horizons {
@@ -44,6 +51,35 @@ impl Horizons {
         }
         self.receipt_revision = self.receipt_revision.max(other.receipt_revision);
         self.restored_revisions.extend(other.restored_revisions);
+        self.time_floors.merge_floors(&other.time_floors);
+    }
+
+    /// Returns a predicate of an entry's revision and log time, which is true if `fill_horizon` has not expired it.
+    pub fn build_retention_filter(
+        &self,
+        fill_horizon: UnixMillis,
+    ) -> impl Fn(Revision, UnixMillis) -> bool + use<> {
+        let floors = self.time_floors.clone();
+        move |revision, log_time| floors.compute_retention_time(revision, log_time) >= fill_horizon
+    }
+
+    /// A backup's log has no maps. A `batch` that is older than its own `fill_horizon` shows that one had added a floor.
+    pub fn infer_time_floor(&mut self, batch: &CommittedBatch, fill_horizon: UnixMillis, retention_ms: u64) {
+        let revision = batch.previous.revision;
+        if self.time_floors.compute_retention_time(revision.next(), batch.log_time) < fill_horizon {
+            self.time_floors.add_floor(revision, fill_horizon.saturating_add(retention_ms));
+        }
+    }
+
+    /// A restored horizon that is later than the log time came from wrong clocks, and would delete every new fill. A
+    /// rewind in the epoch of `batch` adds a floor instead. The first entries of a log have time 0.
+    pub fn reset_restored_fill_time(&mut self, batch: &CommittedBatch) {
+        let epoch = batch.position.revision.epoch();
+        if (1..self.fill_time).contains(&batch.log_time)
+            && self.time_floors.iter().all(|(revision, _)| revision.epoch() < epoch)
+        {
+            (self.fill_time, self.time_floors) = Default::default();
+        }
     }
 
     /// Records that the history ends at `last_revision` and continues in `epoch`.
@@ -158,7 +194,12 @@ impl ShardState {
 
     /// No entry in the memtables is newer, unless the log time was set back.
     pub fn get_flush_time(&self) -> UnixMillis {
-        self.metadata.log_time.max(self.imported_log_time)
+        self.apply_time_floors(self.metadata.log_time.max(self.imported_log_time))
+    }
+
+    /// The retention time of the newest entry, if that has `log_time`.
+    pub fn apply_time_floors(&self, log_time: UnixMillis) -> UnixMillis {
+        self.metadata.horizons.time_floors.compute_retention_time(self.revision(), log_time)
     }
 
     /// The runs and the archive hold all history before this revision.

@@ -245,6 +245,8 @@ impl ShardState {
                 None => return Answer::Loading,
             },
         };
+        let closed_at =
+            self.metadata.horizons.time_floors.compute_retention_time(offer.state.version, closed_at);
         if closed_at < horizon {
             return Answer::OfferMissing;
         }

@@ -10,5 +10,6 @@ mod movement;
 mod recovery;
 mod retention;
 mod scrub;
+mod time_floors;
 mod verification;
 mod write_volume;

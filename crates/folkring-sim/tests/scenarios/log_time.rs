@@ -200,12 +200,15 @@ fn count_member_fills(fixture: &mut Fixture, member_id: MemberId) -> usize {
 
 /// The clocks are either corrected after they were ahead, or are behind and then corrected.
 #[test]
-#[should_panic(expected = "the new offer has expired")]
-fn known_issue_log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
+fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
     const RETENTION_MS: u64 = 30_000;
     for (first_offset_ms, second_offset_ms) in [(YEAR_MS, 0), (0, -YEAR_MS)] {
         run_configured_scenario(
-            |config| config.settings.fill_retention_ms = RETENTION_MS,
+            |config| {
+                config.settings.fill_retention_ms = RETENTION_MS;
+                // A replica returns a closed offer from memory for this long, whatever the fill horizon is.
+                config.settings.revision_retention_ms = RETENTION_MS / 3;
+            },
             |fixture| {
                 let expired_offer = fixture.offers[0].clone();
                 fixture.cancel_first_offer();
@@ -218,12 +221,20 @@ fn known_issue_log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expir
                 let Offer { member_id, offer_id, .. } = offer;
                 fixture.run_for(SECOND);
                 assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the new offer has expired");
-                fixture.commit_operation(Operation::Fill { member_id, offer_id, quantity: 1 });
-                fixture.commit_operation(Operation::Cancel { member_id, offer_id });
+                let fill =
+                    fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
+                let fill = WriteRequest { request_id: uuid::Uuid::from_u128(7).into(), ..fill };
+                let expected = expect_commit(fixture.execute_write(&fill, None));
+                for _ in 0..2 {
+                    fixture.commit_operation(Operation::Cancel { member_id, offer_id });
+                    fixture.change_leader();
+                    fixture.wait_until_healthy();
+                }
 
                 fixture.cluster.step_all_clocks(0);
                 fixture.run_for(SECOND);
                 restart_with_clock_offset(fixture, 0);
+                assert_eq!(expect_commit(fixture.execute_write(&fill, None)), expected);
                 assert_eq!(count_member_fills(fixture, member_id), 1);
                 fixture.commit_operation(Operation::Cancel { member_id, offer_id });
                 let offer_ids = vec![expired_offer.offer_id, offer_id];
@@ -232,9 +243,25 @@ fn known_issue_log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expir
                     panic!("the read returned {result:?}")
                 };
                 assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.offer_id)), [offer_id]);
+
+                // The fill ages only once the clocks have reached the time from which the log was set back.
+                fixture.run_for((RETENTION_MS + 2_000) * MILLISECOND);
+                assert_eq!(count_member_fills(fixture, member_id), usize::from(first_offset_ms > 0));
             },
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the offer expired 30 days early")]
+fn known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer() {
+    run_scenario(|fixture| {
+        let offer = post_expiring_offer(fixture, 30 * DAY_MS);
+        restart_with_clock_offset(fixture, YEAR_MS);
+        fixture.cluster.step_all_clocks(0);
+        fixture.run_for(SECOND);
+        assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the offer expired 30 days early");
+    });
 }
 
 #[test]

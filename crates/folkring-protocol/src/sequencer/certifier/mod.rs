@@ -61,6 +61,7 @@ pub struct Output<'a> {
 pub struct Certifier {
     /// Includes a rewind that has not committed yet.
     pub time_rewinds: crate::map::TimeRewinds,
+    pub time_floors: crate::map::TimeFloors,
     /// The times that the log time has reached and the clocks have not, if the leader can set it back. An offer with
     /// such an expiry would be due at once, so its post or edit is validated again until the leader has done that.
     pub disputed_times: std::ops::Range<UnixMillis>,
@@ -96,6 +97,7 @@ impl Certifier {
             offer_buffer: Vec::new(),
             terms_buffer: Vec::new(),
             time_rewinds: Default::default(),
+            time_floors: Default::default(),
             disputed_times: 0..0,
             is_rewind_required: false.into(),
             can_copy_dependencies: false,
@@ -220,9 +222,15 @@ impl Certifier {
     ) -> Result<(), Failure> {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
-        if matches!(header.kind, CandidateKind::Cancel { min_close_time } if min_close_time < conditions.fill_horizon)
-        {
-            return Err(Failure::Revalidate(self.revision));
+        if let CandidateKind::Cancel { min_close_time } = header.kind {
+            let offer = &offers[0].candidate;
+            let min_close_revision =
+                if offer.state.is_open() { offer.validated_at.next() } else { offer.state.version };
+            if self.time_floors.compute_retention_time(min_close_revision, min_close_time)
+                < conditions.fill_horizon
+            {
+                return Err(Failure::Revalidate(self.revision));
+            }
         }
         self.resolve_offers(header, offers, conditions.log_time)?;
         // Logging an edit can evict the terms that it inherits, so they are copied.

@@ -104,12 +104,7 @@ impl Leader {
         consensus: &mut Consensus,
     ) -> Option<ClusterMap> {
         let clock_time = consensus.compute_time_upper_bound(context);
-        // The fill horizon never decreases, so a fill with an earlier time would be deleted too soon.
-        let min_time = match self.horizons.fill.time {
-            0 => 0,
-            horizon => horizon.saturating_add(context.settings.fill_retention_ms),
-        };
-        if !(min_time..self.log_time.saturating_sub(CLOCK_TOLERANCE_MS)).contains(&clock_time) {
+        if clock_time >= self.log_time.saturating_sub(CLOCK_TOLERANCE_MS) {
             self.reset_rewind_state();
             return None;
         }
@@ -131,6 +126,11 @@ impl Leader {
         let rewind = TimeRewind { revision: self.certifier.revision(), log_time: self.log_time };
         map.extension.time_rewinds.add_rewind(rewind);
         self.certifier.time_rewinds = map.extension.time_rewinds.clone();
+        // Otherwise the fill horizon has not yet counted any of the time that is taken back.
+        if self.horizons.fill.time > clock_time.saturating_sub(context.settings.fill_retention_ms) {
+            map.extension.time_floors.add_floor(rewind.revision, rewind.log_time);
+            self.certifier.time_floors = map.extension.time_floors.clone();
+        }
         self.log_time = clock_time;
         self.reset_rewind_state();
         Some(map)

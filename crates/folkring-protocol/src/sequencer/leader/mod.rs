@@ -75,6 +75,7 @@ impl Leader {
             certifier.move_start_revision = state.position.revision;
         }
         certifier.time_rewinds = state.map.extension.time_rewinds.clone();
+        certifier.time_floors = state.map.extension.time_floors.clone();
         let mut durability = DurabilityTracker::default();
         durability.update_map(context, state);
         durability.advance_stable_revision(state, consensus.stable_revision());

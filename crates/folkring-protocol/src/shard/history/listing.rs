@@ -64,7 +64,7 @@ pub fn read_all_fills(
     history: &HistoryReader,
     revision: Revision,
     mut scan: Scan,
-    fill_horizon: UnixMillis,
+    is_retained: impl Fn(Revision, UnixMillis) -> bool,
 ) -> ReadResult<ShardReply> {
     let (mut fills, mut window_count, mut was_by_member) = (Vec::new(), 0, false);
     while scan.limit > 0 && scan.cursor.slot < scan.end_slot && window_count < MAX_WINDOW_COUNT {
@@ -78,7 +78,7 @@ pub fn read_all_fills(
         let (new_fills, cursor) = read_fills(history, revision, scan)?;
         scan = Scan { cursor, limit: scan.limit - new_fills.len() as u32, ..scan };
         window_count += usize::from(is_by_revision);
-        fills.extend(new_fills.into_iter().filter(|fill| fill.committed_at >= fill_horizon));
+        fills.extend(new_fills.into_iter().filter(|fill| is_retained(fill.revision, fill.committed_at)));
     }
     Ok(ShardReply::Scan { items: ScanItems::Fills(fills), next_cursor: scan.cursor })
 }

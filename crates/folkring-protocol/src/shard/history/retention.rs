@@ -8,7 +8,7 @@ use folkring_storage::HistoryEntry;
 use super::decoding::is_loop_result;
 use super::deleted_ids::DeletedIdTimes;
 use super::keys::{Table, parse_closed_offer_key, parse_key};
-use crate::map::SlotSet;
+use crate::map::{SlotSet, TimeFloors};
 use crate::shard::sweep::DeletableOffers;
 
 /// The time of an entry's request id, if it is before `id_horizon`.
@@ -21,6 +21,7 @@ pub struct RetentionPolicy {
     pub slots: SlotSet,
     pub id_horizon: UnixMillis,
     pub fill_horizon: UnixMillis,
+    pub time_floors: TimeFloors,
     /// `None` keeps every closed offer.
     pub deletable_offers: Option<Arc<DeletableOffers>>,
     /// An output: the newest receipt or owner's fill that was dropped for its age.
@@ -38,7 +39,8 @@ impl RetentionPolicy {
 
     #[inline]
     pub fn should_retain(&mut self, entry: &HistoryEntry<'_>) -> bool {
-        let ((slot, table), is_recent) = (parse_key(entry.key), entry.time_ms >= self.fill_horizon);
+        let time = self.time_floors.compute_retention_time(Revision(entry.revision), entry.time_ms);
+        let ((slot, table), is_recent) = (parse_key(entry.key), time >= self.fill_horizon);
         if !is_recent && matches!(table, Table::Receipts | Table::OwnerFills) {
             self.receipt_horizon = self.receipt_horizon.max(Revision(entry.revision));
         }
@@ -49,7 +51,7 @@ impl RetentionPolicy {
                 // The result of its loop refers to it.
                 Table::Receipts => is_recent || self.should_retain_id(entry),
                 Table::ClosedOffers => (self.deletable_offers.as_ref())
-                    .is_none_or(|offers| !offers.contains(parse_closed_offer_key(entry.key), entry.time_ms)),
+                    .is_none_or(|offers| !offers.contains(parse_closed_offer_key(entry.key), time)),
                 Table::Fills | Table::OwnerFills => is_recent,
             }
     }

@@ -1,0 +1,66 @@
+//! The layout of [`Horizons`], which is embedded in other positional records and so cannot gain a field.
+//!
+//! Format 4 appends [`SEPARATOR`] and the time floors to its list. Values of earlier formats decode unchanged.
+
+use folkring_book::{Revision, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use super::Horizons;
+use crate::map::TimeFloors;
+
+/// No value of `Horizons::restored_revisions` has all bits set.
+const SEPARATOR: u64 = u64::MAX;
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredHorizons {
+    id_time: UnixMillis,
+    fill_time: UnixMillis,
+    receipt_revision: Revision,
+    values: Vec<u64>,
+}
+
+impl From<Horizons> for StoredHorizons {
+    fn from(horizons: Horizons) -> Self {
+        let Horizons { id_time, fill_time, receipt_revision, restored_revisions, time_floors } = horizons;
+        let mut values = Vec::from_iter(restored_revisions.iter().map(|revision| revision.0));
+        values.extend((time_floors.iter().len() > 0).then_some(SEPARATOR));
+        values.extend(time_floors.iter().flat_map(|(revision, time)| [revision.0, time]));
+        Self { id_time, fill_time, receipt_revision, values }
+    }
+}
+
+impl From<StoredHorizons> for Horizons {
+    fn from(StoredHorizons { id_time, fill_time, receipt_revision, values }: StoredHorizons) -> Self {
+        let mut lists = values.splitn(2, |&value| value == SEPARATOR);
+        let restored_revisions = lists.next().into_iter().flatten().copied().map(Revision).collect();
+        let mut time_floors = TimeFloors::default();
+        for pair in lists.next().unwrap_or_default().chunks_exact(2) {
+            time_floors.add_floor(Revision(pair[0]), pair[1]);
+        }
+        Self { id_time, fill_time, receipt_revision, restored_revisions, time_floors }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::codec::{decode_value, encode_value};
+
+    #[test]
+    fn horizons_of_format_3_decode_unchanged_and_floors_survive_encoding() {
+        let revisions = BTreeSet::from([Revision(4), Revision(5)]);
+        let stored = encode_value(&(1_u64, 2_u64, Revision(3), &revisions, 6_u64));
+        let (mut horizons, next_value): (Horizons, u64) = decode_value(&stored);
+        assert_eq!((horizons.fill_time, &horizons.restored_revisions, next_value), (2, &revisions, 6));
+
+        horizons.time_floors.add_floor(Revision(10), 900);
+        horizons.time_floors.add_floor(Revision(20), 300);
+        let decoded: Horizons = decode_value(&encode_value(&horizons));
+        assert_eq!(decoded.restored_revisions, revisions);
+        let compute_time =
+            |(revision, time)| decoded.time_floors.compute_retention_time(Revision(revision), time);
+        assert_eq!([(10, 7), (11, 7), (21, 7), (21, 901)].map(compute_time), [7, 900, 900, 901]);
+    }
+}
