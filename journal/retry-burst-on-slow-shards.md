@@ -1,22 +1,23 @@
-# Seeds in which a burst of retries gets no result in time
+# A burst of retries on slow shards got no result in time
 
-This is not fixed.
-
-## How it showed
-
-Seeds 90032918, 90051515, 90060834, 90072494, 90091619 and 90093865 of commit `4081e11` end with a write that times out after the last fault. All six have
-memtables of 500 bytes, two items per step and disks of up to 20 ms, so a shard stores only some tens of writes per second. Bulk expiries leave 2,435 to 5,693 writes
+**Found by** random seeds of the simulator. Seeds 90032918, 90051515, 90060834, 90072494, 90091619 and 90093865 of commit `4081e11` ended with a write that timed out after
+the last fault. All six have memtables of 500 bytes, two items per step and disks of up to 20 ms. Bulk expiries leave 2,435 to 5,693 writes
 unresolved, and the simulator repeats them all at once, each with a timeout of 30 s.
 
-## What is known
+**Cause.** The size of a flush's step follows the inserts since its previous step. When the memtables are full, the replica stops applying the log, so there are no inserts, and
+the flush for which everything waits takes the smallest steps. Each is a disk job that alternates with those of merges and checkpoints. Seed 90091619 therefore committed
+only 22 to 50 writes per second throughout the burst.
 
-Seed 90032918 commits about 40 writes per second under that burst, and 43 per second if the writes are repeated in groups of 100, which takes 133 s. So the test asks
-for more than the simulated disks can do. But in 90091619 the commits fell from 30 to about 5 per second at the end of the burst, against 28 in groups. That may be an
-overload that sustains itself, and its cause is unknown.
+**Wrong guesses.** That rate was first taken for the limit of the simulated disks. A fall in the rate at the end of the burst suggested work for clients that had given up.
+Repeating the writes in groups of 100 made the seeds pass, but only by changing the workload, and was not kept.
 
-With groups of 100, all six seeds pass. That change was not kept, because it removes the workload in which the unexplained fall appears.
+**Fix.** While more than three memtables wait, a flush takes the largest steps that it otherwise takes under load.
+
+**Cost.** Such a step occupies the background lane for up to 64 times as long.
+
+**Test.** `burst_of_retried_writes_on_a_slow_shard_gets_results_in_time`.
 
 ## Seed 7100061
 
-The last fault ends at 59.3 s, with two slot moves and several replacements pending. They copy two items per page and finish after 66 s, against a limit of 60 s.
+In commit `4081e11` the last fault ends at 59.3 s, with two slot moves and several replacements pending. They copy two items per page and finish after 66 s, against a limit of 60 s.
 No stall was found, and the limit is unchanged.

@@ -20,7 +20,7 @@ use super::disk_space::{DiskSpace, SLOW_TICK_COUNT, SpaceLimit};
 use super::history::recent::RecentHistory;
 use super::history::retention::RetentionPolicy;
 use super::history_task::{HistoryTask, PacedTask};
-use super::pacing::{StepPacer, stagger_threshold};
+use super::pacing::{MAX_STEP_MULTIPLE, StepPacer, stagger_threshold};
 use super::replica::{Generation, JobOutcome};
 use super::state::ShardState;
 use super::sweep::Sweep;
@@ -234,7 +234,8 @@ impl Maintenance {
 
     /// Returns whether there was anything to flush.
     fn begin_flush(&mut self, context: &mut Context, state: &mut ShardState, may_buffer: bool) -> bool {
-        let flush_time = state.apply_time_floors(state.history.get_newest_memtable_time().unwrap_or_default());
+        let flush_time =
+            state.apply_time_floors(state.history.get_newest_memtable_time().unwrap_or_default());
         let can_merge =
             self.compute_data_merge_limit(context) >= context.settings.shard_memtable_bytes as u64;
         let job = match may_buffer && can_merge && !self.is_urgent(state) {
@@ -279,9 +280,12 @@ impl Maintenance {
         }
         let metadata = &state.metadata;
         // A run is rewritten once for its age, so that must wait until its closed offers can be deleted too.
-        let rewrite_horizon = match metadata.horizons.fill_time {
-            0 => metadata.horizons.id_time,
-            _ => self.sweep.deletable_offers.as_ref().map_or(0, |offers| offers.horizon),
+        let is_fill_horizon_advancing =
+            metadata.horizons.fill_time > 0 && context.settings.fill_retention_ms > 0;
+        let rewrite_horizon = match &self.sweep.deletable_offers {
+            Some(offers) => offers.horizon,
+            None if is_fill_horizon_advancing || self.sweep.is_scanning => 0,
+            None => metadata.horizons.id_time,
         };
         let maximum_bytes = match family {
             RunFamily::Data => self.compute_data_merge_limit(context),
@@ -320,10 +324,14 @@ impl Maintenance {
 
     fn advance_history_tasks(&mut self, context: &mut Context, state: &ShardState) {
         for index in (0..self.history_tasks.len()).rev() {
-            let is_urgent = self.is_urgent(state)
-                || state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
-            let pacer = &mut self.history_tasks[index].pacer;
-            let Some(entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
+            let has_backlog = state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
+            let is_urgent = self.is_urgent(state) || has_backlog;
+            let PacedTask { task, pacer } = &mut self.history_tasks[index];
+            let Some(mut entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
+            // Steps follow the inserts, which stop while the log waits for this flush.
+            if has_backlog && task.is_flush() {
+                entry_count = entry_count.max(MAX_STEP_MULTIPLE * context.settings.shard_step_count);
+            }
             let mut paced = Box::new(self.history_tasks.swap_remove(index));
             self.run_job(context, move || {
                 let result = paced.task.run_step(entry_count);

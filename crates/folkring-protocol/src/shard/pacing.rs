@@ -15,7 +15,7 @@ const MIN_STEPS_PER_TICK: u32 = 4;
 const FLUSH_PERCENT: usize = 200;
 const DEFERRABLE_PERCENT: usize = 125;
 /// Bounds a step after a long pause, in multiples of `shard_step_count`.
-const MAX_STEP_MULTIPLE: usize = 64;
+pub const MAX_STEP_MULTIPLE: usize = 64;
 const CPU_TIME_PER_ITEM: Duration = Duration::from_nanos(300);
 
 #[derive(Debug)]

@@ -71,7 +71,7 @@ impl ReferenceScan {
 
 #[derive(Debug, Default)]
 pub struct Sweep {
-    is_scanning: bool,
+    pub is_scanning: bool,
     /// The horizon of the last complete scan.
     last_horizon: UnixMillis,
     /// Set from the end of a scan until no compaction is due.

@@ -67,6 +67,18 @@ fn only_timed_ids_of_traders_are_forgotten_and_they_never_look_absent() {
     }
 }
 
+/// That is the state after `fill_retention_ms` has been set back to 0.
+#[test]
+fn ids_are_still_deleted_after_the_fill_horizon_has_stopped() {
+    let mut cluster = Cluster::with_history(3, create_settings());
+    advance_horizons(&mut cluster, &[|_| Control::FillHorizon(1_000), Control::IdHorizon]);
+    for (key, stored) in cluster.get_model().results {
+        let answers = cluster.validate_checks(cluster.find_replica(key.slot, 0), &[Check::Id(key)]);
+        let is_kept = key.time_s.is_none() || matches!(stored.result, Ok(Effect::Receipt(_)));
+        assert_eq!(answers != Some(vec![Answer::IdExpired]), is_kept);
+    }
+}
+
 #[test]
 fn lowered_id_horizon_admits_new_ids_but_no_deleted_id() {
     let mut cluster = Cluster::with_history(3, create_settings());

@@ -1,4 +1,4 @@
-//! Open bugs. Each test asserts the correct behavior, and is expected to fail at that assertion.
+//! Shards whose history flushes limit their rate of writes.
 
 use folkring_protocol::Message;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
@@ -7,8 +7,7 @@ use crate::fixture::Fixture;
 
 /// `recover_and_verify` repeats all unresolved writes at once, and requires a result for each within the client's timeout.
 #[test]
-#[should_panic(expected = "a write returned Some(Unknown(Timeout)) after recovery")]
-fn known_issue_burst_of_retried_writes_on_a_slow_shard_times_out() {
+fn burst_of_retried_writes_on_a_slow_shard_gets_results_in_time() {
     let mut config = SimulationConfig::new(0, 3, 1);
     config.maximum_disk_latency = 80 * MILLISECOND;
     (config.settings.shard_memtable_bytes, config.settings.shard_step_count) = (500, 2);
