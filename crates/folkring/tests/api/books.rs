@@ -65,22 +65,29 @@ async fn assert_finder_omits_an_offer_cancelled_during_a_pause(has_cancelled_cal
     let client = Client::connect(options).await.unwrap();
     let finder = LoopFinder::open(&client, NonZeroUsize::MIN).await.unwrap();
     assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
-    // This book follows the finder's gateway, so each post that it has received is a frame of its own.
+    // This book follows the finder's gateway, so each write that it has received is a frame of its own.
     let book = LiveBook::open(&client).await.unwrap();
+    let (unrelated, offers) =
+        (api.post_offer(json!({ "give_good": 9, "quantity": 1000 })), api.post_ring(3, json!({})));
     let send_frames = async |frame_count| {
         for _ in 0..frame_count {
-            let offer = api.post_offer(json!({ "give_good": 9 }));
-            book.wait_for_revision(Revision(parse_u64(&offer["version"]))).await.unwrap();
+            let result = api.change_offer(&unrelated, "fill", json!({ "quantity": 1 })).expect_success();
+            book.wait_for_revision(Revision(parse_u64(&result["revision"]))).await.unwrap();
         }
     };
     if has_cancelled_call {
         send_frames(300).await;
         drop(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).now_or_never());
     }
-    let offers = api.post_ring(3, json!({}));
     send_frames(600).await;
     let cancelled = api.change_offer(&offers[0], "cancel", json!({})).expect_success();
     book.wait_for_revision(Revision(parse_u64(&cancelled["revision"]))).await.unwrap();
+    if has_cancelled_call {
+        // A call that can end idle reads the revision by itself, so this one waits for the loop of a replacement.
+        api.post_offer(json!({ "give_good": offers[0]["give_good"], "wants": offers[0]["wants"] }));
+        let loops = finder.find_loops(NonZeroUsize::MIN, StopCondition::Never).await.unwrap();
+        assert!(loops[0].iter().all(|leg| leg.offer_id.0 != parse_u64(&offers[0]["offer_id"])), "{loops:?}");
+    }
     assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
 }
 
