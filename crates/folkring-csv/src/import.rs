@@ -87,10 +87,10 @@ impl Import {
                     (file.read_batch(index)?, known_offers.read_share(index, file.batch_count())?);
                 rows.iter()
                     .zip(match_offers(&rows, &offers))
-                    .try_for_each(|(row, found)| plan.add_match(row, found))?;
+                    .try_for_each(|(row, found)| plan.add_match(row, found, &file.header))?;
             }
         }
-        plan.ignored_columns = file.ignored_columns.clone();
+        plan.ignored_columns = file.header.ignored_columns.clone();
         if plan.changed_count > 0 && !allows_edits {
             return Err(Error::InvalidFile(format!(
                 "{} of its offers are already open with other terms; pass --update to edit them, or use a new offer_ref for \
@@ -183,7 +183,7 @@ impl WriteQueue<'_> {
                     paired_offers.push(offer);
                     edits.push((row.number, offer, terms));
                 }
-                Match::Ambiguous(_) | Match::Respelled(_) => {
+                Match::Ambiguous(_) | Match::Respelled(_) | Match::PossibleRemainder(_) => {
                     unreachable!("the plan has rejected row {}", row.number)
                 }
             }

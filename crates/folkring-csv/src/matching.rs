@@ -23,6 +23,8 @@ pub(crate) enum Match<'a> {
     Ambiguous(&'a Offer),
     /// The row may describe this offer, whose `offer_ref` is spelled differently.
     Respelled(&'a Offer),
+    /// The row has no `offer_id`, and may state what remained of this closed offer before an edit of its total.
+    PossibleRemainder(&'a Offer),
 }
 
 pub(crate) fn extract_terms(offer: &Offer) -> OfferTerms {
@@ -180,6 +182,22 @@ impl<'a, 'r> Pairing<'a, 'r> {
         }
     }
 
+    fn mark_possible_remainders(&self, matches: &mut [Match<'a>]) {
+        let mut closed_offers =
+            Vec::from_iter(self.list_unpaired_offers(false).map(|index| self.offers[index].0));
+        closed_offers.sort_by_key(|offer| offer.filled_quantity);
+        let most_filled: HashMap<_, _> =
+            closed_offers.into_iter().map(|offer| (get_offer_key(offer), offer)).collect();
+        for (row, row_match) in self.rows.iter().zip(matches) {
+            if (*row_match, row.offer_id) == (Match::Absent, 0)
+                && let Some(offer) = most_filled.get(&get_key(row))
+                && (1..=offer.filled_quantity).contains(&row.filled_quantity)
+            {
+                *row_match = Match::PossibleRemainder(offer);
+            }
+        }
+    }
+
     fn get_match(&self, row_index: usize) -> Match<'a> {
         let Some((offer, hash)) = self.offer_indexes[row_index].map(|index| self.offers[index]) else {
             return Match::Absent;
@@ -280,6 +298,9 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
         .pair_by_id(&named_offers, |pairing, _, index| pairing.offers[index].0.status == OfferStatus::Open);
     let remaining_rows = pairing.list_unpaired_rows();
     pairing.pair_by_terms(false);
+    pairing.pair_by_id(&named_offers, |pairing, row_index, offer_index| {
+        (1..=pairing.offers[offer_index].0.filled_quantity).contains(&rows[row_index].filled_quantity)
+    });
     pairing.pair_closed_remainders();
     let mut matches: Vec<_> = (0..rows.len()).map(|index| pairing.get_match(index)).collect();
 
@@ -322,6 +343,7 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
                 if is_unique { Match::Different(offers[0]) } else { Match::Ambiguous(offers[0]) };
         }
     }
+    pairing.mark_possible_remainders(&mut matches);
     matches
 }
 

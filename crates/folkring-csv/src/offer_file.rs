@@ -7,7 +7,7 @@ use folkring_book::{CompactString, OfferTerms};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::cell::normalize_reference;
-use crate::header::Column;
+use crate::header::{Column, Header};
 use crate::open_offers::OfferKeys;
 use crate::reader::{Row, read_rows};
 use crate::spool::Spool;
@@ -18,15 +18,15 @@ pub struct OfferFile {
     rows: Spool<Row>,
     pub(crate) keys: OfferKeys,
     pub(crate) offer_count: u64,
-    pub(crate) ignored_columns: Vec<String>,
+    pub(crate) header: Header,
 }
 
 impl OfferFile {
     pub fn read(input: impl Read, format: FileFormat) -> Result<Self> {
         let mut rows = Spool::new();
         let add_row = |row: Row| Ok(rows.push(&normalize_reference(&row.terms.client_reference), &row)?);
-        let ignored_columns = read_rows(input, format, add_row)?;
-        let mut file = Self { rows, keys: OfferKeys::new(), offer_count: 0, ignored_columns };
+        let header = read_rows(input, format, add_row)?;
+        let mut file = Self { rows, keys: OfferKeys::new(), offer_count: 0, header };
         for index in 0..file.batch_count() {
             let offers = file.read_batch(index)?;
             let references: Vec<_> =

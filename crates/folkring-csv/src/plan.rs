@@ -5,7 +5,7 @@ use std::fmt;
 use folkring_book::{Offer, OfferStatus, OfferTerms};
 use serde::Serialize;
 
-use crate::header::{COLUMN_NAMES, Column};
+use crate::header::{COLUMN_NAMES, Column, Header};
 use crate::matching::{Match, extract_terms, resolve_terms};
 use crate::offer_file::{build_spelling_error, format_cell, list_shared_cells};
 use crate::reader::Row;
@@ -47,7 +47,7 @@ pub struct Difference {
 
 impl ImportPlan {
     /// Fails for a row that neither a post nor an edit can import.
-    pub(crate) fn add_match(&mut self, row: &Row, row_match: Match) -> crate::Result<()> {
+    pub(crate) fn add_match(&mut self, row: &Row, row_match: Match, header: &Header) -> crate::Result<()> {
         let OfferTerms { member_id, give_good, client_reference: reference, .. } = &row.terms;
         match row_match {
             Match::Absent => self.absent_count += 1,
@@ -55,6 +55,7 @@ impl ImportPlan {
             Match::Equal(_) => self.unchanged_count += 1,
             Match::Different(offer) if offer.give_good == *give_good => {
                 check_total_quantity(row, offer)?;
+                check_absent_columns(row, offer, header)?;
                 self.add_change(row, offer);
             }
             Match::Different(offer) => {
@@ -69,6 +70,14 @@ impl ImportPlan {
                 let status = if offer.status == OfferStatus::Open { "open" } else { "closed" };
                 let other = format!("{:?} of {status} offer {}", offer.client_reference, offer.offer_id);
                 return Err(build_spelling_error(row, &other));
+            }
+            Match::PossibleRemainder(offer) => {
+                let cause = format!(
+                    "this row may be the remainder of closed offer {}, whose total is now {}; remove the row, or clear \
+                     this cell to post it as a new offer",
+                    offer.offer_id, offer.quantity
+                );
+                return Err(Column::FilledQuantity.build_error(row.number, cause));
             }
             Match::Ambiguous(offer) => {
                 let cause = format!(
@@ -111,6 +120,23 @@ impl ImportPlan {
         lines.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
         lines.join("\n")
     }
+}
+
+/// A file without a column does not say whether an edit should keep that term or clear it.
+fn check_absent_columns(row: &Row, offer: &Offer, header: &Header) -> crate::Result<()> {
+    let cells = list_shared_cells(&extract_terms(offer)).into_iter().zip(list_shared_cells(&row.terms));
+    for ((column, old_value), (_, new_value)) in cells {
+        if old_value != new_value && header.field_indexes[column as usize].is_none() {
+            let cause = format!(
+                "the file lacks this column, but open offer {} has {}; add the column with that value to keep it, or \
+                 with an empty cell to clear it",
+                offer.offer_id,
+                format_cell(column, old_value)
+            );
+            return Err(column.build_error(row.number, cause));
+        }
+    }
+    Ok(())
 }
 
 /// An export states remainders, and an edit sets the lifetime total. Editing an offer to its exported quantity would

@@ -29,12 +29,12 @@ pub(crate) struct Row {
     pub terms: OfferTerms,
 }
 
-/// Calls `add_row` for each non-empty data row. Returns the names of the columns that were ignored.
+/// Calls `add_row` for each non-empty data row. Returns the header.
 pub(crate) fn read_rows(
     input: impl Read,
     format: FileFormat,
     mut add_row: impl FnMut(Row) -> Result<()>,
-) -> Result<Vec<String>> {
+) -> Result<Header> {
     let mut text = DecodeReaderBytesBuilder::new()
         .encoding(format.encoding.map(|encoding| encoding.0))
         .utf8_passthru(format.encoding.is_none())
@@ -48,13 +48,24 @@ pub(crate) fn read_rows(
     let mut reader = configure_reader(header.delimiter, header.terminator)
         .from_reader(prefix.chain(text).chain(&suffix[..]));
     let mut record = ByteRecord::new();
-    for _ in 0..header.record_count {
-        reader.read_byte_record(&mut record)?;
-    }
-    let mut number = 1;
+    let (mut number, mut record_count) = (1, 0);
+    // The number and the end offset of the first row that has fewer cells than the header.
+    let mut first_short_row = None;
     while reader.read_byte_record(&mut record)? {
+        record_count += 1;
         if record.as_slice() == END_MARKER {
-            return Ok(header.ignored_columns);
+            // After a final line ending, an empty line precedes the marker.
+            return match first_short_row {
+                Some((number, end_offset))
+                    if end_offset + END_MARKER.len() as u64 == reader.position().byte() =>
+                {
+                    Err(Error::InvalidFile(format!(
+                        "row {number}: the file may be truncated, because this row has no line ending and fewer cells \
+                         than the header; add the line ending if the row is complete"
+                    )))
+                }
+                _ => Ok(header),
+            };
         }
         // The parser skips empty lines, so the row's first line is computed from its end.
         let embedded_line_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
@@ -63,11 +74,21 @@ pub(crate) fn read_rows(
             b'\n' => reader.position().line() - embedded_line_count - u64::from(!is_unclosed),
             _ => reader.position().record(),
         };
-        if !is_unclosed
+        let parser = RowParser { format, header: &header, record: &record, number };
+        if record_count <= header.record_count {
+            if parser.resembles_offer() {
+                return Err(Error::InvalidFile(format!(
+                    "row {number}: an offer precedes the header; move the header above it"
+                )));
+            }
+        } else if !is_unclosed
             && !record.as_slice().trim_ascii().is_empty()
             && record.as_slice() != header.names.as_slice()
         {
-            add_row(RowParser { format, header: &header, record: &record, number }.parse_row()?)?;
+            add_row(parser.parse_row()?)?;
+            if record.len() < header.names.len() {
+                first_short_row.get_or_insert((number, reader.position().byte()));
+            }
         }
     }
     Err(Error::InvalidFile(format!("row {number}: a quotation mark is never closed")))
@@ -81,9 +102,20 @@ struct RowParser<'a> {
 }
 
 impl RowParser<'_> {
+    /// Whether every required number is present, valid or not.
+    fn resembles_offer(&self) -> bool {
+        let indexes = &self.header.field_indexes[Column::MemberId as usize..REQUIRED_COLUMN_COUNT];
+        let get_first_byte = |index| self.record.get(index)?.trim_ascii().first();
+        indexes.iter().flatten().all(|&index| get_first_byte(index).is_some_and(u8::is_ascii_digit))
+    }
+
     fn parse_row(&self) -> Result<Row> {
         let column_count = self.header.names.len();
-        if self.record.iter().skip(column_count).any(|cell| !cell.trim_ascii().is_empty()) {
+        // If the last column may be empty, a surplus empty cell can be that column's, shifted by an unquoted delimiter.
+        let is_last_optional =
+            !self.header.field_indexes[..REQUIRED_COLUMN_COUNT].contains(&Some(column_count - 1));
+        if self.record.iter().skip(column_count).any(|cell| is_last_optional || !cell.trim_ascii().is_empty())
+        {
             return Err(Error::InvalidFile(format!(
                 "row {}: {} cells, but the header has {column_count} columns; quote any value that contains {:?}",
                 self.number,

@@ -37,6 +37,9 @@ fn spreadsheet_variants_give_the_clean_result() {
         clean.replace('\n', ",note\n"),
         clean.replace("3000", "\"3,000\""),
         clean.trim_end().to_owned(),
+        format!("{HEADER},note\n{}", ROWS.trim_end()),
+        format!("{HEADER},note\r\n{}", ROWS.replacen('\n', ",\r\n", 2)),
+        format!("{HEADER}\n{}", ROWS.replace('\n', ",\n")),
         clean.lines().map(|line| line.rsplit(',').collect::<Vec<_>>().join(",") + "\n").collect(),
         format!("\u{feff}{clean}"),
         format!("Offers; by quantity, March\n\n{clean}"),
@@ -119,7 +122,13 @@ fn errors_name_the_row_the_column_and_the_cause() {
         (format!("{HEADER},Expiry").into(), "rename it to expires_at"),
         (format!("{HEADER},quantity").into(), "twice"),
         (format!("{HEADER}\n{}", "a,1,1,1,1,1,1\n".repeat(1025)).into(), "row 1026"),
-        (format!("{HEADER},offer_id\na,1,1,1,2,1,1,7\na,1,1,1,3,1,1").into(), "row 3, column offer_id"),
+        (format!("{HEADER},offer_id\na,1,1,1,2,1,1,7\na,1,1,1,3,1,1\n").into(), "row 3, column offer_id"),
+        (format!("Title\n\na,1,1,1.5,2,1,1\n{HEADER}\n{ROWS}").into(), "row 3: an offer precedes the header"),
+        (format!("{HEADER},note\na,1,1,1,500,2,3,4,\n").into(), "row 2: 9 cells"),
+        (
+            format!("{HEADER},lot_size\na,1,1,9,2,3,400,3\nb,1,1,9,2,3,4").into(),
+            "row 3: the file may be truncated",
+        ),
         ([HEADER.as_bytes(), b"\n\xe9,1,1,1,1,1,1"].concat(), "is not UTF-8"),
     ] {
         let message = read_offers(bytes).unwrap_err();

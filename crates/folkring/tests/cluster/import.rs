@@ -259,13 +259,45 @@ fn correction_of_a_remainder_uses_the_request_id_of_the_total() {
 }
 
 #[test]
+fn exported_remainder_is_not_posted_after_its_offer_has_closed_with_another_total() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_box(&api, 100);
+    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
+    let text_without_ids = export_text(&cluster);
+    api.post_offer(json!({ "member_id": 2, "client_reference": "box" }));
+    let text_with_ids = export_text(&cluster);
+    api.change_offer(&offer, "edit", json!({ "quantity": 80 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    assert_eq!(update_from_text(&cluster, &text_with_ids).unwrap()["added_count"], 0);
+    let message = update_from_text(&cluster, &text_without_ids).unwrap_err();
+    assert!(message.contains("row 2, column filled_quantity"), "{message}");
+    assert!(list_open_offers(&api).is_empty());
+}
+
+#[test]
+fn update_does_not_clear_a_term_for_which_the_file_has_no_column() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = api.post_offer(json!({ "member_id": 1, "client_reference": "box", "lot_size": 5 }));
+    let message = import_boxes(&cluster, &[(parse_u64(&offer["offer_id"]), 50)], "--update").unwrap_err();
+    assert!(message.contains("row 2, column lot_size: the file lacks this column"), "{message}");
+    assert_eq!(list_open_offers(&api), [offer]);
+}
+
+#[test]
 fn new_row_with_earlier_terms_of_a_corrected_sibling_is_posted_once() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     import_boxes(&cluster, &[(1, 100)], "").unwrap();
     let offer_id = parse_u64(&list_open_offers(&api)[0]["offer_id"]);
     // A post wrote the quantity 100, and an edit writes 7.
-    let files = [&[(offer_id, 7)][..], &[(offer_id, 7), (1, 100)], &[(offer_id, 8), (1, 100)], &[(offer_id, 8), (1, 100), (2, 7), (3, 8)]];
+    let files = [
+        &[(offer_id, 7)][..],
+        &[(offer_id, 7), (1, 100)],
+        &[(offer_id, 8), (1, 100)],
+        &[(offer_id, 8), (1, 100), (2, 7), (3, 8)],
+    ];
     for rows in files.into_iter().flat_map(|rows| [rows; 2]) {
         import_boxes(&cluster, rows, "--update").unwrap();
         assert_eq!(list_open_quantities(&api), Vec::from_iter(rows.iter().map(|row| row.1)));
