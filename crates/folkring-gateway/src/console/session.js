@@ -50,6 +50,13 @@ export function endSession(notice) {
   location.reload();
 }
 
+// A page in the back/forward cache has missed any sign-out since it was left.
+addEventListener("pageshow", (event) => {
+  if (!event.persisted) return;
+  document.body.replaceChildren();
+  location.reload();
+});
+
 export function takeNotice() {
   const notice = sessionStorage.getItem(NOTICE_KEY) ?? "";
   sessionStorage.removeItem(NOTICE_KEY);

@@ -259,3 +259,19 @@ fn pages_the_offers_and_fills_of_a_member_newest_first() {
     browser.click_element("#member-fills .newer");
     browser.wait_for_text("#member-fills", "page 1");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn earlier_page_of_the_history_asks_for_a_token_after_a_sign_out() {
+    let api = Api::for_admin();
+    let browser = Browser::open_console(&api);
+    for path in ["/healthz", "/"] {
+        browser.send_command("/url", json!({ "url": format!("{}{path}", api.endpoint) }));
+    }
+    browser.wait_for_text("header", "Sign out");
+    browser.click_element("#sign-out");
+    browser.wait_for_text("body", "Sign in");
+    (0..2).for_each(|_| drop(browser.send_command("/back", json!({}))));
+    let text = browser.wait_for_text("body", "Sign in");
+    assert!(!text.contains("Sign out"), "{text}");
+}
