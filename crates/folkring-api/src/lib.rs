@@ -46,3 +46,8 @@ pub fn get_status_reason(status: &tonic::Status) -> Option<v1::Reason> {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct ConversionError(pub String);
+
+/// Reads the machine id from the first DNS name of a machine's certificate.
+pub fn parse_machine_name(name: &str) -> Option<u32> {
+    name.strip_prefix("machine-")?.strip_suffix(".folkring.internal")?.parse().ok()
+}

@@ -17,6 +17,9 @@ pub type WriteObserver = Arc<dyn Fn(&Operation, &v1::WriteResult, std::time::Ins
 /// Receives a write's result and the endpoint of the last gateway that had it. It must not block.
 pub type ResultHandler = Arc<dyn Fn(v1::TaggedResult, Option<&Arc<str>>) + Send + Sync>;
 
+/// Returns the cluster's current endpoints, as far as it knows them.
+pub type EndpointSource = Arc<dyn Fn() -> Vec<String> + Send + Sync>;
+
 /// Counters since the client connected.
 #[derive(Debug, Default)]
 pub struct ClientStatistics {
@@ -33,6 +36,8 @@ pub struct ClientStatistics {
 pub struct ClientOptions {
     /// One gateway's URL suffices; the client discovers the others.
     pub endpoints: Vec<String>,
+    /// Asked every second while no known gateway answers.
+    pub endpoint_source: Option<EndpointSource>,
     pub token: CredentialSource,
     /// The authority that signed the gateways' certificates. `None` uses the system's authorities.
     pub ca_certificate_pem: Option<CredentialSource>,
@@ -63,6 +68,7 @@ impl ClientOptions {
     ) -> Self {
         Self {
             endpoints,
+            endpoint_source: None,
             token,
             ca_certificate_pem,
             client_index: None,

@@ -1,9 +1,10 @@
 //! One authenticated gRPC connection to one gateway, without retries.
 
 mod credentials;
+mod verifier;
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use folkring_api::MAX_RESPONSE_BYTES;
@@ -11,7 +12,6 @@ use folkring_api::v1::Reason;
 use folkring_api::v1::clearing_house_client::ClearingHouseClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use rustls::client::WebPkiServerVerifier;
 use tokio::net::TcpStream;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
@@ -21,7 +21,8 @@ use tower::ServiceExt;
 
 pub use self::credentials::CredentialSource;
 pub(crate) use self::credentials::decode_subject;
-use self::credentials::{Credential, parse_authorities, parse_token};
+use self::credentials::{Credential, parse_token};
+use self::verifier::GatewayVerifier;
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,8 +49,8 @@ impl Interceptor for BearerToken {
 #[derive(Clone)]
 pub struct Connector {
     token: BearerToken,
-    /// `None` uses the system's authorities.
-    verifier: Option<Arc<Credential<Arc<WebPkiServerVerifier>>>>,
+    /// Without configured authorities, the first `https` endpoint loads those of the system, if it has any.
+    verifier: Arc<OnceLock<Option<Arc<GatewayVerifier>>>>,
 }
 
 impl Connector {
@@ -61,9 +62,12 @@ impl Connector {
 
     /// Like [`Self::new`], for credentials that may be in files.
     pub fn from_sources(token: &CredentialSource, authorities: Option<&CredentialSource>) -> Result<Self> {
+        let verifier = authorities.map(GatewayVerifier::open).transpose()?;
         Ok(Self {
             token: BearerToken(Credential::open(token, parse_token)?),
-            verifier: authorities.map(|source| Credential::open(source, parse_authorities)).transpose()?,
+            verifier: Arc::new(
+                verifier.map_or_else(OnceLock::new, |verifier| Some(Arc::new(verifier)).into()),
+            ),
         })
     }
 
@@ -80,7 +84,12 @@ impl Connector {
 
     /// A connector that sends `token`, a result of [`Self::read_token`], whatever the token file holds later.
     pub(crate) fn pin_token(&self, token: AsciiMetadataValue) -> Self {
-        Self { token: BearerToken(self.token.0.pin_value(token)), ..self.clone() }
+        Self { token: BearerToken(Credential::from_value(token, parse_token)), ..self.clone() }
+    }
+
+    /// Refuses these machines' certificates in later handshakes. Returns whether one of them was accepted so far.
+    pub(crate) fn add_removed_machines(&self, machine_ids: &[u32]) -> bool {
+        matches!(self.verifier.get(), Some(Some(verifier)) if verifier.add_removed_machines(machine_ids))
     }
 
     /// Creates a connection that stubs with different tokens can share.
@@ -101,11 +110,10 @@ impl Connector {
         let mut endpoint = parse_endpoint(url)?;
         if endpoint.uri().scheme_str() == Some("https") {
             let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
-            let result = match self.verifier.clone() {
-                Some(verifier) => endpoint.tls_config_with_verifier(tls, verifier),
-                None => endpoint.tls_config(tls.with_native_roots()),
-            };
-            endpoint = result
+            let verifier = self.verifier.get_or_init(|| GatewayVerifier::from_system().map(Arc::new)).clone();
+            let verifier = verifier
+                .ok_or_else(|| reject_url(url, "needs a CA certificate, because the system has none"))?;
+            endpoint = (endpoint.tls_config_with_verifier(tls, verifier))
                 .map_err(|error| reject_url(url, &format!("has no usable TLS configuration: {error:?}")))?;
         }
         Ok(endpoint

@@ -18,7 +18,7 @@ mod write_stream;
 mod writer;
 
 pub use book_follower::{BookUpdate, LiveBook};
-pub use client::{Client, ClientOptions, ClientStatistics, ResultHandler, WriteObserver};
+pub use client::{Client, ClientOptions, ClientStatistics, EndpointSource, ResultHandler, WriteObserver};
 pub use connection::{Connector, CredentialSource, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;

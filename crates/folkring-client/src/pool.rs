@@ -4,7 +4,7 @@
 //! A gateway that fails moves to the end and gets no read until a probe succeeds.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::connection::{await_response, parse_endpoint};
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
-use crate::{ClientOptions, ClientStatistics, Connector, Error, Result, Stub};
+use crate::{ClientOptions, ClientStatistics, Connector, EndpointSource, Error, Result, Stub};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub(crate) struct Gateway {
     /// The position in the order of discovery.
     pub index: usize,
     /// For reads. Created on first use, because each stub has a TLS configuration and a task of its own.
-    stub: OnceLock<Result<Stub>>,
+    stub: Mutex<Option<Result<Stub>>>,
     is_configured: bool,
     is_healthy: AtomicBool,
     /// Whether the cluster lists it, but not for reads.
@@ -64,6 +64,7 @@ pub(crate) struct FeedAssignment {
 pub(crate) struct GatewayPool {
     pub connector: Connector,
     pub policy: RetryPolicy,
+    endpoint_source: Option<EndpointSource>,
     gateways: Mutex<Vec<Arc<Gateway>>>,
     /// Every gateway so far, by `index`. One that has left the cluster is unhealthy.
     known_gateways: Mutex<Vec<Arc<Gateway>>>,
@@ -106,6 +107,7 @@ impl GatewayPool {
         let pool = Arc::new(Self {
             connector: Connector::from_sources(&options.token, options.ca_certificate_pem.as_ref())?,
             policy: options.retry,
+            endpoint_source: options.endpoint_source.clone(),
             gateways: Mutex::default(),
             known_gateways: Mutex::default(),
             preferences: Mutex::default(),
@@ -127,7 +129,7 @@ impl GatewayPool {
     }
 
     pub fn get_stub(&self, gateway: &Gateway) -> Result<Stub> {
-        gateway.stub.get_or_init(|| self.connector.create_stub(&gateway.endpoint)).clone()
+        lock_list(&gateway.stub).get_or_insert_with(|| self.connector.create_stub(&gateway.endpoint)).clone()
     }
 
     /// Like [`Self::get_stub`], for a caller that visits all gateways. If those are many, the connection closes with the stub.
@@ -144,7 +146,7 @@ impl GatewayPool {
         if gateways.iter().all(|gateway| gateway.endpoint != endpoint) {
             parse_endpoint(&endpoint)?;
             let mut known_gateways = lock_list(&self.known_gateways);
-            let (index, stub) = (known_gateways.len(), OnceLock::new());
+            let (index, stub) = (known_gateways.len(), Mutex::default());
             let gateway = Arc::new(Gateway {
                 endpoint,
                 index,
@@ -158,6 +160,14 @@ impl GatewayPool {
             gateways.insert(position, gateway);
         }
         Ok(())
+    }
+
+    /// Only a gateway can list the others, so this is the last resort when none is healthy.
+    fn add_gateways_from_source(&self) {
+        let has_healthy_gateway = lock_list(&self.gateways).iter().any(|gateway| gateway.is_healthy());
+        if let Some(read_endpoints) = self.endpoint_source.as_ref().filter(|_| !has_healthy_gateway) {
+            read_endpoints().iter().for_each(|endpoint| drop(self.add_gateway(endpoint, false)));
+        }
     }
 
     async fn discover_gateways(&self) -> Result<()> {
@@ -182,6 +192,10 @@ impl GatewayPool {
     }
 
     fn apply_list(&self, list: &v1::GatewayList) {
+        if self.connector.add_removed_machines(&list.removed_machine_ids) {
+            // An open connection or a resumed TLS session is not verified again.
+            lock_list(&self.known_gateways).iter().for_each(|gateway| *lock_list(&gateway.stub) = None);
+        }
         let index_gateways = || -> FxHashMap<Arc<str>, usize> {
             lock_list(&self.gateways)
                 .iter()
@@ -327,7 +341,7 @@ impl GatewayPool {
     /// probe's connection closes afterwards, which keeps the connection count bounded.
     async fn probe_gateway(&self, gateway: Arc<Gateway>) {
         let Ok(mut stub) = self.connector.create_stub(&gateway.endpoint) else { return };
-        let call = stub.get_offers(v1::GetOffersRequest { offer_ids: vec![1], revision: None });
+        let call = stub.get_offers(v1::GetOffersRequest::default());
         let result = await_response(Duration::from_micros(self.policy.attempt_timeout_us), call).await;
         gateway.is_healthy.store(!result.is_err_and(|error| error.is_gateway_failure()), Ordering::Relaxed);
     }
@@ -338,6 +352,7 @@ async fn maintain_pool(pool: Weak<GatewayPool>) {
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
+        pool.add_gateways_from_source();
         let mut unhealthy = lock_list(&pool.gateways).clone();
         unhealthy.retain(|gateway| !gateway.is_healthy.load(Ordering::Relaxed));
         unhealthy.shuffle(&mut rand::rng());

@@ -61,7 +61,7 @@ impl Client {
 
     /// Returns a revision that includes every write acknowledged before the call.
     pub async fn get_revision(&self) -> Result<u64> {
-        Ok(self.get_offers(v1::GetOffersRequest { offer_ids: vec![1], revision: None }).await?.revision)
+        Ok(self.get_offers(v1::GetOffersRequest::default()).await?.revision)
     }
 
     /// Looks up one of the caller's proposals. `None` means that nothing has committed under the id so far.

@@ -24,6 +24,10 @@ impl Service {
         Ok(v1::GatewayList {
             write_endpoints,
             read_endpoints,
+            removed_machine_ids: (map.retired_machines.keys())
+                .filter(|&&machine_id| map.is_machine_removed(machine_id))
+                .map(|machine_id| machine_id.0)
+                .collect(),
             endpoints: list_endpoints(&self.cluster, &map),
             cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
         })

@@ -93,7 +93,7 @@ fn format_machine_name(machine_id: u32) -> String {
 /// Reads the first name of a verified certificate.
 fn read_machine_id(certificate: &CertificateDer) -> Option<u32> {
     let name = webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().next()?;
-    name.strip_prefix("machine-")?.strip_suffix(".folkring.internal")?.parse().ok()
+    folkring_api::parse_machine_name(name)
 }
 
 /// One machine's certificate and the authorities that it trusts.

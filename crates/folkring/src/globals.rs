@@ -1,6 +1,7 @@
 //! The options that every command accepts, before or after its name.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use folkring_client::{ClientOptions, CredentialSource};
@@ -75,11 +76,15 @@ impl Globals {
             .context("--endpoint requires --token-file FILE; create a token with `folkring token create`")?;
         let ca_file = (self.ca_file.clone())
             .or_else(|| Some(directory.ca_certificate_file()).filter(|path| uses_directory && path.exists()));
-        Ok(ClientOptions::from_sources(
+        let mut options = ClientOptions::from_sources(
             endpoints,
             CredentialSource::File(token_file),
             ca_file.map(CredentialSource::File),
-        ))
+        );
+        if self.endpoints.is_empty() {
+            options.endpoint_source = Some(Arc::new(move || directory.read_endpoints().unwrap_or_default()));
+        }
+        Ok(options)
     }
 
     /// Like [`Self::resolve_client_options`], with the present contents of the files.

@@ -10,11 +10,6 @@ use std::sync::{Arc, Mutex, PoisonError};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use folkring_api::v1::Reason;
-use rustls::client::WebPkiServerVerifier;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::{Error, Result};
@@ -59,9 +54,9 @@ impl<T: Clone> Credential<T> {
         Ok(Arc::new(Self { path, parse_text, last_value: Mutex::new(value) }))
     }
 
-    /// A credential of the same kind that always has `value`.
-    pub fn pin_value(&self, value: T) -> Arc<Self> {
-        Arc::new(Self { path: None, parse_text: self.parse_text, last_value: Mutex::new(value) })
+    /// A credential that always has `value`.
+    pub fn from_value(value: T, parse_text: Parser<T>) -> Arc<Self> {
+        Arc::new(Self { path: None, parse_text, last_value: Mutex::new(value) })
     }
 
     pub fn read_value(&self) -> T {
@@ -90,55 +85,6 @@ pub(crate) fn decode_subject(header: &AsciiMetadataValue) -> Option<Arc<str>> {
         BASE64_URL_SAFE_NO_PAD.decode(header.as_bytes().strip_prefix(b"Bearer v4.public.")?).ok()?;
     let (claims, _) = payload.split_last_chunk::<SIGNATURE_BYTES>()?;
     Some(serde_json::from_slice::<serde_json::Value>(claims).ok()?["subject"].as_str()?.into())
-}
-
-pub(super) fn parse_authorities(pem: &str) -> Result<Arc<WebPkiServerVerifier>, String> {
-    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(
-        certificates.map_err(|error| format!("the CA certificate is not valid PEM: {error}"))?,
-    );
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-    let provider = rustls::crypto::ring::default_provider();
-    WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into())
-        .build()
-        .map_err(|_| "expected at least one CA certificate in PEM format".to_owned())
-}
-
-/// Every check is that of the standard verifier for the current authorities.
-impl ServerCertVerifier for Credential<Arc<WebPkiServerVerifier>> {
-    fn verify_server_cert(
-        &self,
-        end_entity: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        server_name: &ServerName<'_>,
-        ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        self.read_value().verify_server_cert(end_entity, intermediates, server_name, ocsp_response, now)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.read_value().verify_tls12_signature(message, certificate, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.read_value().verify_tls13_signature(message, certificate, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.read_value().supported_verify_schemes()
-    }
 }
 
 #[cfg(test)]

@@ -170,3 +170,19 @@ async fn fills_prints_one_json_object_if_it_fails_after_its_first_page() {
     assert!(result["message"].as_str().unwrap().contains("revoked"), "{}", result["message"]);
     assert_eq!(result["last_revision"], result["fills"].as_array().unwrap().last().unwrap()["revision"]);
 }
+
+#[test]
+fn watch_resumes_while_every_shard_is_stopped() {
+    let cluster = start_cluster();
+    let offer = Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    let status = wait_until_healthy(cluster.directory());
+    let send_signal = |signal| {
+        for node in status.list_nodes().filter(|node| node.role == "shard") {
+            kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    };
+    send_signal(Signal::STOP);
+    let result = run_command(cluster.directory(), "watch --after-revision 0 --count 1");
+    send_signal(Signal::CONT);
+    assert_eq!(result.unwrap()["revision"], offer["version"]);
+}

@@ -3,6 +3,7 @@
 #[allow(dead_code, reason = "these tests use only a part of the console tests' helpers")]
 #[path = "../api/console/browser.rs"]
 mod browser;
+mod removed_machine;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;

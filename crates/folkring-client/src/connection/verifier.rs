@@ -1,0 +1,130 @@
+//! Verifies the gateways' certificates. That of a removed machine keeps a valid signature until the next key rotation, so
+//! the verifier also refuses the machines that the cluster has reported as removed.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rustc_hash::FxHashSet;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, RootCertStore, SignatureScheme};
+
+use super::credentials::{Credential, CredentialSource};
+use crate::Result;
+
+#[derive(Debug)]
+struct Authorities {
+    certificates: Vec<CertificateDer<'static>>,
+    verifier: Arc<WebPkiServerVerifier>,
+}
+
+#[derive(Debug, Default)]
+struct Removals {
+    /// Those that were trusted at the last use.
+    authorities: Vec<CertificateDer<'static>>,
+    machine_ids: FxHashSet<u32>,
+}
+
+#[derive(Debug)]
+pub(super) struct GatewayVerifier {
+    authorities: Arc<Credential<Arc<Authorities>>>,
+    removals: Mutex<Removals>,
+}
+
+fn parse_authorities(pem: &str) -> Result<Arc<Authorities>, String> {
+    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    build_authorities(certificates.map_err(|error| format!("the CA certificate is not valid PEM: {error}"))?)
+        .ok_or_else(|| "expected at least one CA certificate in PEM format".to_owned())
+}
+
+fn build_authorities(certificates: Vec<CertificateDer<'static>>) -> Option<Arc<Authorities>> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates.iter().cloned());
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let provider = rustls::crypto::ring::default_provider();
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build().ok()?;
+    Some(Arc::new(Authorities { certificates, verifier }))
+}
+
+fn read_machine_id(certificate: &CertificateDer) -> Option<u32> {
+    folkring_api::parse_machine_name(
+        webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().next()?,
+    )
+}
+
+impl GatewayVerifier {
+    pub fn open(source: &CredentialSource) -> Result<Self> {
+        Ok(Self { authorities: Credential::open(source, parse_authorities)?, removals: Mutex::default() })
+    }
+
+    /// Returns `None` if the system has no authority.
+    pub fn from_system() -> Option<Self> {
+        let authorities = build_authorities(rustls_native_certs::load_native_certs().certs)?;
+        Some(Self {
+            authorities: Credential::from_value(authorities, parse_authorities),
+            removals: Mutex::default(),
+        })
+    }
+
+    /// Returns whether one of them is new. A gateway with an old map cannot undo a removal.
+    pub fn add_removed_machines(&self, machine_ids: &[u32]) -> bool {
+        let mut removals = self.lock_removals(&self.authorities.read_value());
+        let old_count = removals.machine_ids.len();
+        removals.machine_ids.extend(machine_ids);
+        removals.machine_ids.len() > old_count
+    }
+
+    /// Each step of a key rotation keeps an authority. If none remains, the ids name machines of another cluster, such as a
+    /// restored one.
+    fn lock_removals(&self, Authorities { certificates, .. }: &Authorities) -> MutexGuard<'_, Removals> {
+        let mut removals = self.removals.lock().unwrap_or_else(PoisonError::into_inner);
+        if !certificates.iter().any(|certificate| removals.authorities.contains(certificate)) {
+            removals.machine_ids.clear();
+        }
+        removals.authorities.clone_from(certificates);
+        removals
+    }
+}
+
+/// Every check is that of the standard verifier for the current authorities, except that for removed machines.
+impl ServerCertVerifier for GatewayVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let authorities = self.authorities.read_value();
+        if read_machine_id(end_entity)
+            .is_some_and(|id| self.lock_removals(&authorities).machine_ids.contains(&id))
+        {
+            return Err(rustls::CertificateError::Revoked.into());
+        }
+        authorities.verifier.verify_server_cert(end_entity, intermediates, server_name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.authorities.read_value().verifier.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.authorities.read_value().verifier.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.authorities.read_value().verifier.supported_verify_schemes()
+    }
+}

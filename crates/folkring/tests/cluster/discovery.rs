@@ -1,0 +1,48 @@
+//! Clients that are suspended while every gateway that they know is closed.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::api::{Api, wait_until};
+use crate::support::*;
+
+fn assert_suspended_watch_continues_on_new_machines(has_explicit_endpoint: bool) {
+    let cluster = start_cluster();
+    let (directory, api) = (cluster.directory(), Api::for_gateway(&cluster, 0));
+    let old_status = wait_until_healthy(directory);
+    let mut command = build_command("watch --json --after-revision 0 --count 2 --directory");
+    command.arg(directory.path()).args(has_explicit_endpoint.then(|| format!("--endpoint={}", api.endpoint)));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    api.post_offer(json!({}));
+    lines.next().unwrap().unwrap();
+
+    kill_process(Pid::from_child(&child), Signal::STOP).unwrap();
+    run_command(directory, "cluster add-machines --count 3").unwrap();
+    wait_until_healthy(directory);
+    for machine_id in ALL_MACHINES {
+        run_command(directory, &format!("cluster remove-machine {machine_id}")).unwrap();
+    }
+    wait_until(|| !old_status.list_nodes().filter_map(|node| node.pid).any(is_running));
+    let post =
+        run_command(directory, "offer post --member-id 1 --give-good 1 --quantity 1 --want 2:1:1").unwrap();
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    wait_until(|| child.try_wait().unwrap().is_some());
+    let event: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+    assert!(child.wait().unwrap().success(), "the client found no gateway: {event}");
+    assert_eq!(event["revision"], post["revision"]);
+}
+
+#[test]
+fn suspended_command_finds_the_new_gateways_in_the_cluster_directory() {
+    assert_suspended_watch_continues_on_new_machines(false);
+}
+
+#[test]
+#[should_panic(expected = "the client found no gateway")]
+fn known_issue_suspended_client_with_explicit_endpoints_finds_no_new_gateway() {
+    assert_suspended_watch_continues_on_new_machines(true);
+}

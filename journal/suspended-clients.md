@@ -1,0 +1,14 @@
+# A client that missed the replacement of every gateway
+
+**Found by** the developer of [an earlier fix](gateway-discovery.md) (a model). A command that was suspended while all its gateways closed never reached the cluster again,
+although a new command did.
+
+**Cause.** Commands read the endpoints from the cluster's directory only at their start.
+
+**Fix.** While no known gateway answers, a client asks its `endpoint_source` every second. For a command, that reads the directory again. It has no other cost.
+
+**What remains.** A client with only explicit endpoints, all of whose machines are gone, has nobody to ask, and a new client with the same options fails too. It keeps trying
+them, so a DNS name that follows the gateways avoids this.
+
+**Tests:** `suspended_command_finds_the_new_gateways_in_the_cluster_directory`, and `known_issue_suspended_client_with_explicit_endpoints_finds_no_new_gateway`,
+which is expected to fail.
