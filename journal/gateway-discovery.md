@@ -11,6 +11,6 @@ sequencer or a shard, and a removed machine cannot keep one.
 
 **Cost.** After growth or an election, closing a gateway and finishing a removal take up to 10 s longer.
 
-**What remains.** A client that is suspended or cut off for that whole time, while every gateway that it knows closes, must connect again.
+**What remains.** A client can be [suspended](suspended-clients.md) or cut off for that whole time.
 
 **Test:** `gateways_close_only_after_clients_could_discover_their_successors`.

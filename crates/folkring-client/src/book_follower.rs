@@ -25,7 +25,8 @@ pub enum BookUpdate {
 
 impl Client {
     /// Returns the updates for a replica that the caller owns; [`LiveBook`] applies them by itself.
-    /// An error reports an outage longer than the request timeout. Updates continue if it is transient.
+    /// An error reports an interruption longer than the request timeout, or downloads that outlast their revisions.
+    /// Updates continue if it is transient.
     pub fn follow_book(&self) -> mpsc::Receiver<Result<BookUpdate>> {
         self.follow_book_for_goods(Vec::new())
     }
@@ -35,12 +36,13 @@ impl Client {
         let (sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
         let client = self.clone();
         tokio::spawn(async move {
+            let mut progress = DownloadProgress::default();
             loop {
                 let error = tokio::select! {
-                    Err(error) = forward_updates(&client, &goods, &sender) => error,
+                    Err(error) = forward_updates(&client, &goods, &sender, &mut progress) => error,
                     () = sender.closed() => return,
                 };
-                if error.reason != Reason::RevisionExpired
+                if let Some(error) = progress.select_reported_error(error)
                     && (sender.send(Err(error.clone())).await.is_err() || !error.is_transient())
                 {
                     return;
@@ -63,13 +65,46 @@ impl Client {
     }
 }
 
+#[derive(Default)]
+struct DownloadProgress {
+    has_snapshot: bool,
+    /// The downloads that have started since the last snapshot.
+    attempt_count: u32,
+}
+
+impl DownloadProgress {
+    /// An expired revision only needs another download, unless that has been tried already.
+    fn select_reported_error(&self, error: Error) -> Option<Error> {
+        if error.reason != Reason::RevisionExpired {
+            return Some(error);
+        }
+        let message =
+            format!("the download of the book takes longer than revision_retention_ms: {}", error.message);
+        (self.attempt_count > 1).then(|| Error::new(Reason::Unavailable, message))
+    }
+}
+
 async fn forward_updates(
     client: &Client,
     goods: &[u32],
     sender: &mpsc::Sender<Result<BookUpdate>>,
+    progress: &mut DownloadProgress,
 ) -> Result<()> {
     let mut feed = client.follow_feed(None).with_goods(goods.to_vec());
-    let (book, buffered_frames) = bootstrap_replica(client, goods, &mut feed).await?;
+    progress.attempt_count += 1;
+    let report_outdated_replica = async {
+        let timeout = std::time::Duration::from_micros(client.pool.policy.request_timeout_us);
+        tokio::time::sleep(timeout).await;
+        let message =
+            format!("the feed's position has expired, and no new snapshot has arrived within {timeout:.1?}");
+        let _ = sender.send(Err(Error::new(Reason::Unavailable, message))).await;
+        std::future::pending().await
+    };
+    let (book, buffered_frames) = tokio::select! {
+        result = bootstrap_replica(client, goods, &mut feed) => result?,
+        never = report_outdated_replica, if progress.has_snapshot => never,
+    };
+    *progress = DownloadProgress { has_snapshot: true, attempt_count: 0 };
     let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
     let mut buffered_frames = buffered_frames.into_iter();
     loop {
@@ -182,4 +217,13 @@ fn apply_update(replica: &RwLock<BookReplica>, update: BookUpdate) -> Revision {
         BookUpdate::Frame { changes, last_revision } => replica.apply_frame(&changes, last_revision),
     }
     replica.revision()
+}
+
+#[test]
+fn expired_revision_is_reported_as_an_outage_from_the_second_download_on() {
+    let reasons = [0, 1, 2].map(|attempt_count| {
+        let progress = DownloadProgress { has_snapshot: false, attempt_count };
+        progress.select_reported_error(Error::new(Reason::RevisionExpired, "")).map(|error| error.reason)
+    });
+    assert_eq!(reasons, [None, None, Some(Reason::Unavailable)]);
 }

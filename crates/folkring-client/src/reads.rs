@@ -1,5 +1,7 @@
 //! Unary reads, retried across gateways.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
@@ -8,11 +10,30 @@ use crate::connection::await_response;
 use crate::retry::RetryState;
 use crate::{Client, Result, Stub};
 
+/// A retry does not reduce `page_size` below this.
+const MIN_RETRY_PAGE_SIZE: u32 = 100;
+
 macro_rules! define_reads {
     ($($(#[$documentation:meta])* $name:ident($request:ident) -> $response:ident;)*) => {$(
         $(#[$documentation])*
         pub async fn $name(&self, request: v1::$request) -> Result<v1::$response> {
             self.call_with_retry(request, |mut stub, request| async move { stub.$name(request).await }).await
+        }
+    )*};
+}
+
+/// Each retry requests a quarter of the page, because a slow link may never deliver the whole within a timeout.
+macro_rules! define_page_reads {
+    ($($(#[$documentation:meta])* $name:ident($request:ident) -> $response:ident;)*) => {$(
+        $(#[$documentation])*
+        pub async fn $name(&self, request: v1::$request) -> Result<v1::$response> {
+            let next_page_size = AtomicU32::new(request.page_size);
+            self.call_with_retry(request, |mut stub, request| {
+                let page_size = next_page_size.load(Relaxed);
+                next_page_size.store(page_size.min(MIN_RETRY_PAGE_SIZE).max(page_size / 4), Relaxed);
+                async move { stub.$name(v1::$request { page_size, ..request }).await }
+            })
+            .await
         }
     )*};
 }
@@ -36,9 +57,7 @@ impl Client {
         }
     }
 
-    define_reads! {
-        /// Reads offers at one revision, closed offers included.
-        get_offers(GetOffersRequest) -> OfferList;
+    define_page_reads! {
         /// Reads one page of the open offers.
         get_snapshot(GetSnapshotRequest) -> OfferPage;
         /// Reads one page of a member's offers.
@@ -51,6 +70,11 @@ impl Client {
         read_fill_stream(ReadFillStreamRequest) -> FillStreamPage;
         /// Reads one page of receipts in revision order.
         list_receipts(ListReceiptsRequest) -> ReceiptPage;
+    }
+
+    define_reads! {
+        /// Reads offers at one revision, closed offers included.
+        get_offers(GetOffersRequest) -> OfferList;
         /// Lists the endpoints of all gateways.
         list_gateways(ListGatewaysRequest) -> GatewayList;
         /// Describes the client's token.

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use folkring_book::Revision;
-use folkring_client::{Client, ClientOptions, LiveBook};
+use folkring_client::{BookUpdate, Client, ClientOptions, LiveBook};
 use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
 use folkring_solver::{LoopFinder, StopCondition};
 use futures::FutureExt;
@@ -99,4 +99,44 @@ async fn finder_that_was_not_called_for_many_frames_returns_no_cancelled_offer()
 #[tokio::test(flavor = "multi_thread")]
 async fn finder_returns_no_cancelled_offer_after_a_cancelled_call_and_a_pause() {
     assert_finder_omits_an_offer_cancelled_during_a_pause(true).await;
+}
+
+#[tokio::test]
+async fn follower_reports_a_new_download_that_exceeds_the_request_timeout() {
+    let cluster = start_cluster(&["revision_retention_ms=200", "sequencer_segment_bytes=1000000"]);
+    let api = Api::for_gateway(&cluster, 0);
+    let mut options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    options.retry.request_timeout_us = 0;
+    let mut updates = Client::connect(options).await.unwrap().follow_book();
+    while updates.recv().await.unwrap().is_err() {}
+
+    // These calls block the runtime's only thread until neither the log nor a gateway has the follower's position.
+    let restart_machines = || {
+        cluster.inject_fault(&[0, 1, 2], Fault::Kill).unwrap();
+        cluster.recover_machines(&[0, 1, 2]).unwrap();
+        wait_until(|| api.build_get("/v1/offers").call().is_ok_and(|response| response.status() == 200));
+    };
+    restart_machines();
+    let want = json!({ "good": u32::MAX, "limit_give": i64::MAX, "limit_receive": i64::MAX });
+    let post_large_offer =
+        || drop(api.post("/v1/offers", create_post(json!({ "wants": vec![&want; 1024] }))));
+    (0..50).for_each(|_| post_large_offer());
+    restart_machines();
+    for gateway in (0..3).map(|index| Api::for_gateway(&cluster, index)) {
+        wait_until(|| {
+            post_large_offer();
+            gateway
+                .build_get("/v1/changes?after_revision=0")
+                .call()
+                .is_ok_and(|response| response.status() == 410)
+        });
+    }
+    loop {
+        match updates.recv().await.unwrap() {
+            Err(error) if error.message.contains("no new snapshot") => break assert!(error.is_transient()),
+            update => {
+                assert!(!matches!(update, Ok(BookUpdate::Snapshot(_))), "no error preceded the snapshot")
+            }
+        }
+    }
 }

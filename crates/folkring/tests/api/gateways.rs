@@ -137,3 +137,22 @@ async fn feed_of_a_client_without_writes_leaves_a_late_gateway_without_a_gap() {
         result = tokio::time::timeout(Duration::from_secs(60), follow_feed) => result.unwrap(),
     }
 }
+
+#[tokio::test]
+async fn read_that_timed_out_is_repeated_with_a_smaller_page() {
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    let mut options = ClientOptions::new(vec![api.endpoint], api.token, None);
+    options.retry.request_timeout_us = TIMEOUT.as_micros() as u64;
+    let client = Client::connect(options).await.unwrap();
+    post_offers(&client, 200).await;
+    cluster.inject_fault(&[0, 1, 2], Fault::Pause).unwrap();
+    let mut read =
+        Box::pin(client.get_snapshot(v1::GetSnapshotRequest { page_size: 400, ..Default::default() }));
+    // The first attempt starts in the first of these waits, so it has timed out after the second.
+    for _ in 0..2 {
+        assert!(tokio::time::timeout(Duration::from_millis(2_100), &mut read).await.is_err());
+    }
+    cluster.recover_machines(&[0, 1, 2]).unwrap();
+    assert!((1..=100).contains(&read.await.unwrap().offers.len()));
+}
