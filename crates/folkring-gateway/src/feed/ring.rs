@@ -24,7 +24,7 @@ pub struct Ring {
     entries: VecDeque<Entry>,
     byte_count: usize,
     /// `None` until the gateway follows the log.
-    last_revision: Option<Revision>,
+    pub last_revision: Option<Revision>,
     /// Incremented after each heartbeat interval without a frame.
     pub heartbeat_count: u64,
     /// The number of consecutive heartbeats at which the gateway did not follow the log.

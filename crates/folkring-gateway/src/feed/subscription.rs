@@ -36,6 +36,7 @@ const MAX_BACKLOG_FRAME_ROW_COUNT: usize = 1024;
 
 struct Subscription {
     service: Arc<Service>,
+    caller: Arc<Caller>,
     ring: watch::Receiver<Ring>,
     position: Revision,
     /// Frames read from the log that follow `position`, each with the log time of its last entry.
@@ -63,7 +64,8 @@ impl Service {
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
         self.confirm_caller(&caller).await?;
         let mut subscription =
-            Subscription::open(self.clone(), request.after_revision.map(Revision), format).await?;
+            Subscription::open(self.clone(), caller.clone(), request.after_revision.map(Revision), format)
+                .await?;
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;
@@ -89,6 +91,7 @@ impl Service {
 impl Subscription {
     async fn open(
         service: Arc<Service>,
+        caller: Arc<Caller>,
         after_revision: Option<Revision>,
         format: FeedFormat,
     ) -> ApiResult<Self> {
@@ -102,6 +105,7 @@ impl Subscription {
         let max_disconnected_heartbeat_count = if format == FeedFormat::Grpc { 1 } else { 15 };
         let mut subscription = Self {
             service,
+            caller,
             ring,
             position,
             backlog: VecDeque::new(),
@@ -198,6 +202,10 @@ impl Subscription {
         read_core!(let ReadResponse::Log(batches) = self.service, ReadRequest::Log { after_revision: self.position });
         self.service.metrics.feed_log_read_count.inc();
         self.backlog = build_frames(self.position, &batches).await;
+        // The gateway's map lacks any revocation in the part of the log that it has not received.
+        if self.backlog.back().map(|(frame, _)| frame.last_revision) > self.ring.borrow().last_revision {
+            self.service.confirm_caller(&self.caller).await?;
+        }
         Ok(())
     }
 }

@@ -20,6 +20,7 @@ mod import;
 mod layout;
 mod lifecycle;
 mod restore;
+mod revoked_feed;
 mod role_driver;
 mod stored_cluster;
 mod support;
