@@ -75,6 +75,13 @@ impl DiskSpace {
         if self.is_low { 0 } else { self.free_bytes / 2 / self.replica_count.max(1) }
     }
 
+    /// Whether replaced runs of this size must be freed before more are written. The replicas on the disk can use a
+    /// quarter of the space above the reserve for them.
+    pub fn exceeds_obsolete_limit(&self, settings: &Settings, obsolete_bytes: u64) -> bool {
+        obsolete_bytes
+            > self.free_bytes.saturating_sub(settings.disk_reserve_bytes) / 4 / self.replica_count.max(1)
+    }
+
     pub fn complete_check(&mut self, settings: &Settings, free_bytes: Result<u64>) -> Result<()> {
         self.is_checking = false;
         let free_bytes = free_bytes?;

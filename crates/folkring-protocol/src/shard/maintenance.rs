@@ -270,7 +270,10 @@ impl Maintenance {
     }
 
     fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState, family: RunFamily) {
-        if family == RunFamily::Data && state.history.is_compacting(family) {
+        // The input of a compaction stays on the disk until the next checkpoint.
+        if family == RunFamily::Data && state.history.is_compacting(family)
+            || self.disk_space.exceeds_obsolete_limit(&context.settings, state.history.get_obsolete_bytes())
+        {
             return;
         }
         if family == RunFamily::Data

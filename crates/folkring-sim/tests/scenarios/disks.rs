@@ -1,8 +1,8 @@
 //! Nodes that return with an empty, old, corrupt or failing disk.
 
-use folkring_book::WriteResult;
-use folkring_protocol::Message;
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_book::{Effect, Offer, Operation, Slot, WriteResult};
+use folkring_protocol::{Message, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_storage::{FileSystem, MemoryDiskSnapshot};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
@@ -87,6 +87,51 @@ fn durable_report_of_a_lost_disk_does_not_count_toward_a_majority() {
         fixture.run_for(SECOND);
         assert_eq!(fixture.clients.get_result(request_index), None);
     });
+}
+
+#[test]
+fn slot_move_needs_less_free_space_than_the_history_of_its_source() {
+    const RESERVE_BYTES: u64 = 20_000;
+    let mut config = SimulationConfig::new(0, 3, 3);
+    config.shrink_retention();
+    (config.settings.disk_reserve_bytes, config.settings.shard_checkpoint_log_bytes) =
+        (RESERVE_BYTES, 10_000);
+    let fixture = &mut Fixture::new(config);
+    let Offer { member_id, offer_id, .. } = fixture.offers[0];
+    for index in 0..3_000 {
+        let Effect::Offer(offer) =
+            fixture.commit_operation(Operation::Post(Workload::create_terms(member_id, 1)))
+        else {
+            unreachable!()
+        };
+        fixture.commit_operation(Operation::Cancel { member_id, offer_id: offer.offer_id });
+        for replica in fixture.get_replicas().into_iter().filter(|_| index % 100 == 0) {
+            let disk = &fixture.cluster.hosts[&replica].disk;
+            disk.set_capacity(disk.get_used_bytes() + 7 * RESERVE_BYTES);
+        }
+    }
+    let (slot, replica) = (offer_id.slot(), fixture.get_replicas()[0]);
+    let (map, used_bytes) =
+        (fixture.cluster.map.clone(), fixture.cluster.hosts[&replica].disk.get_used_bytes());
+    assert!(used_bytes > 10 * RESERVE_BYTES, "the history has only {used_bytes} bytes");
+    let source = map.get_slot_owner(slot);
+    let empty_slot =
+        (0..).map(Slot).find(|&other| other != slot && map.get_slot_owner(other) == source).unwrap();
+    let command = AdminCommand::MoveSlots {
+        first_slot: empty_slot,
+        last_slot: empty_slot,
+        shard_id: ShardId((source.0 + 1) % 3),
+    };
+    let count_written_bytes =
+        |fixture: &mut Fixture| fixture.cluster.get_process_counter(replica, "shard_history_written_bytes");
+    let initial_bytes = count_written_bytes(fixture);
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    for _ in 0..2_000 {
+        fixture.run_for(50 * MILLISECOND);
+        let free_bytes = fixture.cluster.hosts[&replica].disk.get_free_bytes().unwrap();
+        assert!(free_bytes >= RESERVE_BYTES, "only {free_bytes} bytes are free");
+    }
+    assert!(count_written_bytes(fixture) - initial_bytes > used_bytes / 2, "the history was not rewritten");
 }
 
 #[test]

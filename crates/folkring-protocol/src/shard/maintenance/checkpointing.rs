@@ -36,6 +36,7 @@ impl Maintenance {
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
             || can_free_space
+            || self.disk_space.exceeds_obsolete_limit(&context.settings, state.history.get_obsolete_bytes())
             || self
                 .local_history_limit
                 .is_some_and(|limit| state.history.get_obsolete_bytes() > limit / 100 * 2 * MERGE_PERCENT)
