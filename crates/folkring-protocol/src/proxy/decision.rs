@@ -181,7 +181,9 @@ impl WriteDecider<'_> {
         else {
             return Ok(());
         };
-        let is_final = proposal.dry_run || state.is_rejection_permanent(&operation, &cause);
+        // Only the leader knows whether a recovery can still revive an attempt from before the expiry.
+        let is_due = state.is_open() && state.is_due_to_expire(observation.log_time);
+        let is_final = proposal.dry_run || !is_due && state.is_rejection_permanent(&operation, &cause);
         if !is_final || !self.is_current_cause(&cause) {
             return Ok(());
         }

@@ -70,6 +70,9 @@ pub struct Certifier {
     /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
     pub can_copy_dependencies: bool,
     pub unstable_versions: Vec<Revision>,
+    /// Until a shard has synced the start of this term, a recovery of a lost log can keep an entry that the term has
+    /// replaced. That entry may have spent an offer before it became due, so such a rejection would not be final.
+    pub is_term_unstable: bool,
     /// The destination of a slot move stores the slot's transactions only after this revision, so it may lack such a version.
     pub move_start_revision: Revision,
     /// The size of the newer terms that the current batch has inherited from edits.
@@ -102,6 +105,7 @@ impl Certifier {
             is_rewind_required: false.into(),
             can_copy_dependencies: false,
             unstable_versions: Vec::new(),
+            is_term_unstable: false,
             move_start_revision: Revision(0),
             merged_terms_bytes: 0,
             slot_loads: vec![0; SLOT_COUNT],
@@ -293,6 +297,13 @@ impl Certifier {
             let leg_index = matches!(header.kind, CandidateKind::Loop { .. }).then_some(index);
             let offer_time = log_time.max(self.time_rewinds.find_peak_time(candidate.state.version));
             match candidate.state.apply_operation(&candidate.operation, revision, offer_time) {
+                Err(_)
+                    if self.is_term_unstable
+                        && candidate.state.is_open()
+                        && candidate.state.is_due_to_expire(offer_time) =>
+                {
+                    return Err(Failure::Refuse(Refusal::Unavailable));
+                }
                 Err(cause) => return Err(build_rejection(candidate, cause, leg_index)),
                 // A leg that names a version newer than its validation had its price checked against other terms.
                 Ok(_) if leg_index.is_some() && offer.newer_terms_version.is_some() => {

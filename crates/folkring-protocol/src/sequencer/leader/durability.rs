@@ -175,9 +175,18 @@ impl DurabilityTracker {
 
     /// Whether a majority of the replicas of any shard has synced a map with at least `map_version`.
     pub fn is_map_durable(&self, map_version: u64) -> bool {
+        self.has_shard_majority(|report| report.map_version >= Some(map_version))
+    }
+
+    /// Whether a majority of the replicas of any shard has synced the log up to `index`.
+    pub fn is_index_durable(&self, index: u64) -> bool {
+        self.has_shard_majority(|report| report.durable_index >= index)
+    }
+
+    fn has_shard_majority(&self, predicate: impl Fn(&DurableReport) -> bool) -> bool {
         self.map.shards.iter().any(|shard| {
             let reports = shard.replicas.iter().filter_map(|replica| self.reports.get(replica));
-            reports.filter(|report| report.map_version >= Some(map_version)).count() > REPLICA_COUNT / 2
+            reports.filter(|report| predicate(report)).count() > REPLICA_COUNT / 2
         })
     }
 

@@ -55,6 +55,8 @@ pub(super) struct Leader {
     tick_controller: TickController,
     credits: CreditController,
     replica_lag: ReplicaLagMeter,
+    /// An index of this term.
+    start_index: u64,
 }
 
 impl Leader {
@@ -71,6 +73,7 @@ impl Leader {
             }
         }
         certifier.start_at(state.position.revision);
+        certifier.is_term_unstable = true;
         if !state.map.slot_moves.is_empty() {
             certifier.move_start_revision = state.position.revision;
         }
@@ -97,6 +100,7 @@ impl Leader {
             tick_controller: TickController::default(),
             credits: CreditController::new(context.now),
             replica_lag: ReplicaLagMeter::default(),
+            start_index: state.index(),
         }
     }
 
@@ -166,6 +170,8 @@ impl Leader {
     ) {
         let state = consensus.applied();
         self.advance_log_time(context, consensus);
+        self.certifier.is_term_unstable =
+            self.certifier.is_term_unstable && !self.durability.is_index_durable(self.start_index);
         self.certifier.can_copy_dependencies =
             self.dependencies.can_copy(self.durability.durability().stable_revision);
         let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
