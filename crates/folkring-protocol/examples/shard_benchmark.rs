@@ -169,7 +169,12 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
     driver.print_phase("check", 6 * CHECKED_LOOP_COUNT);
     let mut scan = Scan::new(ScanTable::Offers, u32::MAX);
     while scan.cursor.slot < scan.end_slot {
-        driver.send_message(Message::Query { tag: 0, revision, query: ShardQuery::Scan(scan) });
+        driver.send_message(Message::Query {
+            tag: 0,
+            generation: Default::default(),
+            revision,
+            query: ShardQuery::Scan(scan),
+        });
         let Some(ShardReply::Scan { next_cursor, .. }) = driver.last_reply.take() else {
             panic!("expected a page")
         };

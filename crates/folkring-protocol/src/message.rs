@@ -8,7 +8,7 @@ use folkring_book::{OfferId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminCommand, AdminResult};
-use crate::batch::Position;
+use crate::batch::{LogGeneration, Position};
 use crate::certification::VerdictBatch;
 use crate::pacing::Tick;
 use crate::query::{ShardQuery, ShardReply};
@@ -113,6 +113,8 @@ pub enum Message {
     /// The replica answers at `revision`, which is committed, as soon as it has applied it.
     Query {
         tag: u64,
+        /// The sender's. A replica in an earlier generation can have transactions that a recovery has dropped.
+        generation: LogGeneration,
         revision: Revision,
         query: ShardQuery,
     },

@@ -7,6 +7,7 @@ use folkring_book::{OfferId, Revision, Slot};
 
 use super::reply_window::{ReplyWindow, WaitingQuery, estimate_reply_bytes};
 use crate::admin::AdminCommand;
+use crate::batch::LogGeneration;
 use crate::query::{MAX_REPLY_WANT_COUNT, ShardQuery};
 use crate::stream::FetchRequest;
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Role, ShardId};
@@ -160,7 +161,12 @@ impl Calls {
             // Tags count down from the incarnation, because the log subscriber's count up from it.
             let tag = kept_tag.unwrap_or(context.incarnation.wrapping_sub(self.last_tag));
             let message = match request.clone() {
-                CallRequest::Query { revision, query } => Message::Query { tag, revision, query },
+                CallRequest::Query { revision, query } => Message::Query {
+                    tag,
+                    generation: LogGeneration::from_map_version(map.version),
+                    revision,
+                    query,
+                },
                 CallRequest::Log { after_revision } => {
                     Message::FetchLog { tag, request: FetchRequest::AfterRevision(after_revision) }
                 }

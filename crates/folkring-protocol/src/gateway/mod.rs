@@ -41,7 +41,7 @@ pub use self::result_pacer::STREAMED_TICKET_FLAG;
 pub use self::stale_filter::StaleFilter;
 use self::unstable_log::UnstableLog;
 use crate::codec::{decode_value, decode_values};
-use crate::query::ShardQuery;
+use crate::query::{ShardQuery, ShardReply};
 use crate::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
 use crate::stream::{GapPolicy, StreamEvent, Subscriber};
 pub use crate::task::PreparedWrite;
@@ -346,7 +346,13 @@ impl RoleMachine for Gateway {
             {
                 self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
             }
-            Message::Query { tag, revision, query: ShardQuery::Scan(scan) } => {
+            // This gateway would accept the page from a replica of its own, earlier generation.
+            Message::Query { tag, generation, .. }
+                if context.map().version < generation.first_map_version() =>
+            {
+                context.send_message(from, Message::QueryReply { tag, reply: ShardReply::Unavailable });
+            }
+            Message::Query { tag, revision, query: ShardQuery::Scan(scan), .. } => {
                 self.pages.handle_query(context, from, tag, PageKey { revision, scan });
             }
             Message::QueryReply { tag, reply } if self.pages.is_fetching(tag) => {

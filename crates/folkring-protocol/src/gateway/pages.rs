@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::reads::Reads;
 use super::{GatewayOutput, ReadError, ReadResponse};
+use crate::batch::LogGeneration;
 use crate::map::REPLICA_COUNT;
 use crate::query::{Scan, ScanCursor, ShardQuery, ShardReply};
 use crate::{ClusterMap, Context, Instant, Message, NodeId, Role};
@@ -121,9 +122,10 @@ impl Pages {
         let deadline = context.now + context.settings.read_attempt_timeout() * PEER_TIMEOUT_COUNT;
         self.fetches.insert(tag, Fetch { key, peer, deadline });
         context.count_event("gateway_pages_from_peers");
+        let generation = LogGeneration::from_map_version(context.map().version);
         context.send_message(
             peer,
-            Message::Query { tag, revision: key.revision, query: ShardQuery::Scan(key.scan) },
+            Message::Query { tag, generation, revision: key.revision, query: ShardQuery::Scan(key.scan) },
         );
     }
 

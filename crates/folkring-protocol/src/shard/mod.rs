@@ -59,6 +59,7 @@ use self::replica::{Completion, Generation, JobOutcome, Replica};
 use self::validator::Validator;
 use crate::batch::{CommittedBatch, Control};
 use crate::machine_log::PROMPT_DELIVERY_DURATION;
+use crate::query::ShardReply;
 use crate::status::RoleStatus;
 use crate::stream::{DurableReport, GapPolicy, ReportRepeater, StreamEvent, Subscriber};
 use crate::{Context, DiskCompletion, DiskLane, Message, NodeConfig, NodeId, Pacer, RoleMachine, ShardId};
@@ -344,7 +345,12 @@ impl RoleMachine for Shard {
                     parts.iter().map(|part| part.min_revision).fold(self.required_revision, Ord::max);
                 self.validator.enqueue_parts(context, from, round, parts)
             }
-            Message::Query { tag, revision, query } => {
+            Message::Query { tag, generation, .. }
+                if self.replica.state.position().index < generation.first_index() =>
+            {
+                context.send_message(from, Message::QueryReply { tag, reply: ShardReply::Unavailable })
+            }
+            Message::Query { tag, revision, query, .. } => {
                 self.reader.enqueue_query(context, from, tag, revision, query)
             }
             Message::CancelQuery { tag } => self.history_jobs.archive_reads.cancel_query(from, tag),

@@ -89,7 +89,15 @@ fn rebuild_finishes_while_its_sources_refuse_queries() {
             let refused_count = node.context.counters().get("shard_queries_refused").copied();
             for tag in 0..5_000 {
                 if node.context.counters().get("shard_queries_refused").copied() == refused_count {
-                    node.handle_message(gateway, Message::Query { tag, revision, query: query.clone() });
+                    node.handle_message(
+                        gateway,
+                        Message::Query {
+                            tag,
+                            generation: Default::default(),
+                            revision,
+                            query: query.clone(),
+                        },
+                    );
                 }
             }
         }

@@ -57,7 +57,9 @@ impl Cluster {
     }
 
     pub fn query_replica(&mut self, replica: NodeId, revision: Revision, query: ShardQuery) -> ShardReply {
-        match self.call_replica(replica, Message::Query { tag: 0, revision, query }) {
+        match self
+            .call_replica(replica, Message::Query { tag: 0, generation: Default::default(), revision, query })
+        {
             Message::QueryReply { reply, .. } => reply,
             message => panic!("expected QueryReply, received {message:?}"),
         }

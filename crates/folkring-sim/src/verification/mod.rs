@@ -10,6 +10,7 @@ use folkring_book::{Offer, OfferChange, OfferStatus, Rejection, RejectionCause, 
 use folkring_checker::{check_events, event::Header};
 use folkring_protocol::{
     Message, NodeId,
+    batch::LogGeneration,
     codec::encode_value,
     query::{ShardQuery, ShardReply},
 };
@@ -44,11 +45,12 @@ impl Simulation {
             self.cluster.log.list_offers_at(revision).filter(|offer| is_owned(offer.offer_id.slot()));
         let expected_offers: Vec<Offer> = offers.take(1_000).cloned().collect();
         let query = ShardQuery::Offers(expected_offers.iter().map(|offer| offer.offer_id).collect());
+        let generation = LogGeneration::from_map_version(self.cluster.map.version);
         self.cluster.probe_replies.clear();
         self.cluster.schedule_input(
             0,
             replica,
-            Input::Message(PROBE_NODE_ID, Message::Query { tag, revision, query }),
+            Input::Message(PROBE_NODE_ID, Message::Query { tag, generation, revision, query }),
         );
         let deadline = self.cluster.now + 500 * MILLISECOND;
         while self.cluster.probe_replies.is_empty() && self.run_next_event(deadline) {}

@@ -1,7 +1,9 @@
 //! Nothing is shown or spent that the loss of the sequencers' logs can drop, and a shard without a majority stops neither the
 //! feed nor the recovery.
 
-use folkring_book::{Effect, Offer, Operation, Proposal, Revision, VersionCheck, WriteResult};
+use folkring_book::{
+    Effect, Offer, OfferTerms, Operation, Proposal, RejectionReason, Revision, VersionCheck, WriteResult,
+};
 use folkring_protocol::{
     Message, NodeId, Role, ShardId,
     admin::AdminCommand,
@@ -11,7 +13,10 @@ use folkring_protocol::{
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
 use folkring_storage::FileSystem;
 
-use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
+use crate::fixture::{
+    Fixture, carries_candidates, carries_log, expect_commit, expect_rejection, run_configured_scenario,
+    run_scenario,
+};
 use crate::surviving_disks::{block_log, lose_log, recover_from_shards};
 
 /// The first ends before the leader writes hints, the second before it fences the shard, and the third after that.
@@ -84,6 +89,127 @@ fn rejection_is_final_after_the_loss_of_all_logs() {
             },
         );
     }
+}
+
+/// The machine logs keep the first attempt, which a recovery would commit as long as no shard knows the new term.
+#[test]
+fn loop_is_not_rejected_as_expired_before_a_shard_knows_the_term_that_replaced_it() {
+    run_scenario(|fixture| {
+        fixture.run_for(SECOND);
+        let now_ms = fixture.cluster.get_true_time();
+        fixture.workload.id_time_ms = Some(now_ms);
+        let terms = Workload::create_terms(fixture.offers[0].member_id, 100);
+        let post = Operation::Post(OfferTerms { expires_at: Some(now_ms + 3_000), ..terms });
+        let Effect::Offer(expiring) = fixture.commit_operation(post) else { unreachable!() };
+        fixture.offers[0] = expiring;
+        let operation = Operation::Propose(Workload::create_proposal(&fixture.offers, 10));
+        fixture.proposal = fixture.workload.create_request(operation);
+        fixture.run_for(SECOND);
+        // Each proxy learns that the offers are stable.
+        for gateway in fixture.gateways.clone() {
+            let read = fixture.build_read(None);
+            fixture.execute_read(read, Some(gateway)).unwrap();
+        }
+
+        let (leader, gateway) = (fixture.list_sequencers()[0], fixture.gateways[0]);
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Sequencer(_))
+        });
+        fixture.submit_proposal(Some(gateway));
+        fixture.run_for(50 * MILLISECOND);
+        fixture.cluster.crash_node(leader, CrashKind::PowerLoss);
+        let replicas = fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
+        let storage_nodes = Vec::from_iter(replicas.chain(fixture.list_machine_logs()));
+        for drops_candidates in [true, false] {
+            let storage_nodes = storage_nodes.clone();
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                carries_log(&envelope.message) && storage_nodes.contains(&envelope.to)
+                    || drops_candidates && carries_candidates(envelope)
+            });
+            fixture.run_for(3 * SECOND);
+        }
+        let request_index = fixture.submit_proposal(Some(gateway));
+        fixture.run_for(SECOND);
+        let retry_result = fixture.clients.get_result(request_index).cloned();
+        assert!(!matches!(retry_result, Some(WriteResult::Rejected(_))), "the retry gave {retry_result:?}");
+        fixture.cluster.clear_faults();
+        assert_eq!(expect_rejection(fixture.execute_proposal(None)), RejectionReason::OfferClosed);
+    });
+}
+
+#[test]
+fn hint_is_kept_although_its_witness_had_no_data_to_log() {
+    for delay in (0..4).map(|index| index * 250 * MILLISECOND) {
+        run_scenario(|fixture| {
+            // The replicas of two machines then sync for themselves.
+            let machine_logs = fixture.list_machine_logs();
+            machine_logs[..2]
+                .iter()
+                .for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::PowerLoss));
+            fixture.run_for(SECOND + delay);
+            block_log(fixture, fixture.get_replicas().into());
+            let (operation, revision) =
+                (fixture.build_cancel(), fixture.cluster.log.get_last_revision().next());
+            let (cancel, gateway) = (fixture.workload.create_request(operation), fixture.gateways[0]);
+            fixture.submit_write(&cancel, Some(gateway));
+            fixture.wait_until("the cancel commits", |simulation| {
+                simulation.cluster.log.get_last_revision() == revision
+            });
+            let read = ReadRequest::Offers { offer_ids: Vec::new(), revision: Some(revision) };
+            fixture.execute_read(read, None).expect("the cancel becomes stable");
+            fixture.cycle_cluster_power();
+            let absent_machine = fixture.get_machine(machine_logs[2]);
+            for replica in fixture.cluster.map.clone().shards.iter().flat_map(|shard| shard.replicas) {
+                if fixture.get_machine(replica) == absent_machine {
+                    fixture.cluster.crash_node(replica, CrashKind::PowerLoss);
+                }
+            }
+            let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+            lose_log(fixture, &sequencers);
+            fixture.execute_disk_acceptance().unwrap().unwrap();
+            fixture.post_offers(3);
+            assert_eq!(read_first_offer(fixture).version, revision);
+        });
+    }
+}
+
+#[test]
+fn replica_that_missed_the_recovery_shows_no_dropped_write() {
+    run_scenario(|fixture| {
+        let [first, second, absent] = fixture.get_replicas();
+        fixture.run_for(SECOND);
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::Hint(_))
+                || carries_log(&envelope.message) && [first, second].contains(&envelope.to)
+        });
+        let operation = fixture.build_cancel();
+        let (cancel, gateway) = (fixture.workload.create_request(operation), fixture.gateways[0]);
+        fixture.submit_write(&cancel, Some(gateway));
+        fixture.run_for(SECOND);
+        let revision = fixture.cluster.log.get_last_revision();
+        let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+        fixture.cycle_cluster_power();
+        fixture.cluster.crash_node(absent, CrashKind::PowerLoss);
+        lose_log(fixture, &sequencers);
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        fixture.post_offers(3);
+        assert_eq!(read_first_offer(fixture), fixture.offers[0], "the cancel was not dropped");
+
+        // The replica returns, and learns of nothing but queries.
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            envelope.to == absent && !matches!(envelope.message, Message::Query { .. })
+        });
+        fixture.cluster.restart_node(absent);
+        fixture.run_for(10 * SECOND);
+        assert!(fixture.cluster.get_status(absent).unwrap().revision >= revision);
+        for gateway in fixture.gateways.clone() {
+            let read = fixture.build_read(Some(revision));
+            let result = fixture.execute_read(read, Some(gateway));
+            let Ok(ReadResponse::Offers { offers, .. }) = result else { panic!("the read gave {result:?}") };
+            assert_eq!(offers[0], fixture.offers[0], "gateway {gateway} shows the dropped cancel");
+        }
+    });
 }
 
 #[test]
