@@ -54,10 +54,10 @@ impl Clients {
         trace!(cluster, "client: read {} result: {result:?}", read.read_id);
         if let (ReadRequest::Scan { scan, .. }, &Err(ReadError::FillsExpired { fill_horizon })) =
             (&mut read.request, &result)
+            && read.earlier_items.is_none()
         {
             scan.table = ScanTable::Fills { fill_horizon };
             let request = read.request.clone();
-            read.earlier_items = None;
             self.call_gateway(cluster, None, Purpose::Read(read), |ticket| Input::Read(ticket, request));
             return;
         }
