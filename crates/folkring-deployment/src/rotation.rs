@@ -4,8 +4,6 @@
 //! use before it loses trust. Hence three steps; after each, the operator copies the bundle to the hosts
 //! and restarts the cluster. Each step can be repeated after an interruption.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, bail, ensure};
 use folkring_host::files::{read_text, remove_file, write_file};
 use folkring_host::operator::Operator;
@@ -68,8 +66,8 @@ pub fn rotate_keys(directory: &ClusterDirectory, step: RotationStep) -> Result<(
     }
 }
 
-/// Requires that each machine that answers now also answers a peer that has a certificate of `authority` and trusts
-/// `roots_pem`. Otherwise the step would cut that machine off from the operator and from every restarted machine.
+/// Requires that each node that answers now also answers a peer that has a certificate of `authority` and trusts
+/// `roots_pem`. Otherwise the step would cut that node off from the operator and from every restarted machine.
 fn check_machine_access(
     directory: &ClusterDirectory,
     authority: &CertificateAuthority,
@@ -88,9 +86,8 @@ fn check_machine_access(
     let next_operator = Operator::new(&directory.get_bundle(), map.clone())?
         .with_credentials(MachineCredentials::from_pem(roots_pem, &certificate)?);
     let reports = next_operator.with_long_timeout().fetch_reports(map.nodes.keys().copied())?;
-    let reachable_machines = BTreeSet::from_iter(reports.keys().map(|node_id| map.nodes[node_id].machine_id));
-    let other_nodes = map.nodes.iter().filter(|(_, node)| !reachable_machines.contains(&node.machine_id));
-    let reports = operator.with_long_timeout().fetch_reports(other_nodes.map(|(&node_id, _)| node_id))?;
+    let other_nodes = map.nodes.keys().copied().filter(|node_id| !reports.contains_key(node_id));
+    let reports = operator.with_long_timeout().fetch_reports(other_nodes)?;
     match reports.keys().next() {
         None => Ok(()),
         Some(node_id) => bail!(
