@@ -14,7 +14,7 @@ use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::batch::LogGeneration;
 use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
 use folkring_protocol::status::{ClusterStatus, NodeStatus};
-use folkring_protocol::{Channel, ClusterMap, Message, NodeId, Role};
+use folkring_protocol::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -69,18 +69,24 @@ pub fn find_leader(views: &BTreeMap<NodeId, ClusterStatus>) -> Option<NodeId> {
     views.iter().find_map(|(&sender, view)| view.leader.filter(|&leader| leader == sender))
 }
 
+/// The machines whose certificates are in `bundle`. The order is random, because nodes refuse the certificate of a
+/// machine that was removed after `map`.
+fn list_certified_machines(bundle: &Bundle, map: &ClusterMap) -> Vec<MachineId> {
+    let mut machine_ids = Vec::from_iter(map.machines.keys().copied());
+    machine_ids.retain(|&machine_id| bundle.machine_certificate_file(machine_id).exists());
+    machine_ids.sort_by_cached_key(|machine_id| {
+        (map.retired_machines.contains_key(machine_id), rand::random::<u32>())
+    });
+    machine_ids
+}
+
 impl Operator {
-    /// Authenticates with a machine certificate in `bundle`. The choice is random, because nodes refuse that of
-    /// a machine that was removed after `map`.
+    /// Authenticates with a machine certificate in `bundle`.
     pub fn new(bundle: &Bundle, map: Arc<ClusterMap>) -> Result<Self> {
         let read_credentials = || {
-            let machine_id = (map.machines.keys())
-                .filter(|&&machine_id| bundle.machine_certificate_file(machine_id).exists())
-                .min_by_key(|machine_id| {
-                    (map.retired_machines.contains_key(machine_id), rand::random::<u32>())
-                })
+            let machine_id = (list_certified_machines(bundle, &map).into_iter().next())
                 .with_context(|| format!("no machine certificate in {}", bundle.path.display()))?;
-            bundle.read_credentials(*machine_id)
+            bundle.read_credentials(machine_id)
         };
         let credentials = (!map.is_local).then(read_credentials).transpose()?;
         crate::process_usage::raise_descriptor_limit();
@@ -119,7 +125,16 @@ impl Operator {
     /// Like [`Self::refresh_map`], but asks only `recipients`.
     pub fn fetch_map(&mut self, recipients: Vec<NodeId>) -> Result<bool> {
         let request = Envelope::GetMap { known_version: self.map.version };
-        let replies = self.exchange_messages(recipients, &request, |_, _| false)?;
+        let deadline = Instant::now() + self.reply_timeout;
+        let mut replies = self.exchange_messages(recipients.clone(), &request, |_, _| false)?;
+        for machine_id in list_certified_machines(&self.bundle, &self.map) {
+            if !replies.is_empty() || Instant::now() >= deadline {
+                break;
+            }
+            // Every connection has failed before the timeout, so the certificate may have been refused.
+            self.credentials = Some(self.bundle.read_credentials(machine_id)?);
+            replies = self.exchange_messages(recipients.clone(), &request, |_, _| false)?;
+        }
         let maps =
             replies.into_values().filter_map(|reply| if let Envelope::Map(map) = reply { map } else { None });
         let Some(newest) = maps.max_by_key(|map| map.version) else { return Ok(false) };

@@ -11,6 +11,9 @@ use std::process::{Child, Command, Stdio};
 
 use folkring_client::{Connector, v1};
 use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
+use folkring_deployment::fetch_cluster_status;
+use folkring_host::files::read_json;
+use folkring_host::machine::ProcessTable;
 use folkring_host::status::{ClusterStatus, NodeStatus};
 use serde_json::{Value, json};
 
@@ -139,6 +142,13 @@ fn clears_over_tls_and_replaces_a_disk_and_a_host() {
     wait_until_healthy(&ClusterDirectory::new(hosts.get_path("bundle", 1)));
     run_command(directory, "cluster remove-machine 0").unwrap();
     wait_for_status(directory, |status| status.is_healthy() && status.machines[0].machine_id == 1);
+    // A bundle that does not know of the removal offers the removed machine's certificate at random.
+    for _ in 0..20 {
+        let outdated_bundle = tempfile::tempdir().unwrap();
+        copy_directory(&hosts.get_path("bundle", 2), outdated_bundle.path());
+        let status = fetch_cluster_status(&ClusterDirectory::new(outdated_bundle.path())).unwrap();
+        assert_eq!(status.machines[0].machine_id, 1, "{:?}", status.problems);
+    }
     hosts.stop_machine(0);
     hosts.stop_machine(1);
     workload.verify_results();
@@ -311,6 +321,14 @@ fn rotation_step_is_refused_until_every_running_machine_has_loaded_the_previous_
         let command = format!("cluster rotate-keys {step}");
         hosts.distribute_bundle();
         run_command(&hosts.directory, "cluster restart 0 2").unwrap();
+        // One node of the remaining machine restarts, and thereby loads the bundle.
+        let table: ProcessTable = read_json(&hosts.get_path("data", 1).join("run/processes.json")).unwrap();
+        let start = std::time::Instant::now();
+        send_sigkill(table.nodes.values().next_back().unwrap().pid.unwrap());
+        wait_for_status(&hosts.directory, |status| {
+            let uptime_us = status.machines[1].nodes.last().unwrap().counters.get("uptime_us");
+            uptime_us.is_some_and(|&uptime_us| u128::from(uptime_us) < start.elapsed().as_micros())
+        });
         assert_command_fails(&hosts.directory, &command, "machine 1 has not loaded the previous step");
         run_command(&hosts.directory, "cluster restart 1").unwrap();
         assert!(is_accepted(&hosts.directory.read_admin_access().unwrap()));
