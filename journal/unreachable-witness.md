@@ -5,4 +5,8 @@ The tester of the core (a model) stopped a storage group with a write pending, a
 
 The leader chose the first shard that neither lagged nor was silent. Both facts also arrive through followers, but hints need a direct link. A witness whose majority stores
 no hint for four `stream_timeout_ms` now gives way to the shard that failed longest ago, or never. That also covers a witness with full disks, which replies but stores nothing.
+
+A first attempt timed each replica's unanswered writes. It passed a scenario with two broken links, but not the tester's script, because nothing is sent to a
+replica that is down. The timer now follows the majority's progress.
+
 Reads wait one second for each witness that fails. The test is `reads_continue_when_the_leader_cannot_reach_the_first_witness`.

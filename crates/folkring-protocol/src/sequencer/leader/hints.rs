@@ -23,8 +23,6 @@ struct WitnessReplica {
     ranges: Vec<HintRange>,
     is_reading: bool,
     awaits_reply: bool,
-    /// When the first write since the last change of `ranges` was sent.
-    unconfirmed_since: Option<Instant>,
     /// When the last write started.
     written_at: Option<Instant>,
 }
@@ -43,6 +41,9 @@ pub(in crate::sequencer) struct HintWriter {
     /// By shard: an earlier commit revision that it has yet to sync, and since when.
     lag_timers: Vec<(Revision, Instant)>,
     replicas: BTreeMap<NodeId, WitnessReplica>,
+    /// While a transaction waits for its hint: the witness, and the log index up to which its majority has hints.
+    progress: Option<(ShardId, u64)>,
+    progressed_at: Instant,
     /// When each shard last timed out as the witness.
     timeout_times: BTreeMap<ShardId, Instant>,
 }
@@ -50,7 +51,6 @@ pub(in crate::sequencer) struct HintWriter {
 impl HintWriter {
     pub fn record_ranges(&mut self, from: NodeId, ranges: Vec<HintRange>) {
         if let Some(replica) = self.replicas.get_mut(&from) {
-            replica.unconfirmed_since.take_if(|_| replica.ranges != ranges);
             (replica.ranges, replica.awaits_reply) = (ranges, false);
         }
     }
@@ -59,7 +59,6 @@ impl HintWriter {
         let Some(replica) = self.replicas.get_mut(&to) else { return };
         (replica.is_reading, replica.awaits_reply) = (false, !hints.is_empty());
         if replica.awaits_reply {
-            replica.unconfirmed_since.get_or_insert(context.now);
             context.count_event("sequencer_hint_writes");
             context.send_message(to, Message::Hint(HintMessage::Store(hints)));
         }
@@ -102,22 +101,30 @@ impl HintWriter {
         let candidates =
             map.list_shards().filter(|shard_id| !lagging.is_empty() && !lagging.contains(shard_id));
         let get_rank = |shard_id: &ShardId| (is_silent(shard_id), self.timeout_times.get(shard_id).copied());
-        let Some(witness) = candidates.min_by_key(get_rank) else { return self.replicas.clear() };
+        let Some(witness) = candidates.min_by_key(get_rank) else {
+            self.progress = None;
+            return self.replicas.clear();
+        };
         let node_ids = *map.get_replicas(witness);
         self.replicas.retain(|node_id, _| node_ids.contains(node_id));
         for node_id in node_ids {
             self.start_due_write(context, log, tracker, node_id, &lagging);
         }
-        let timeout = context.settings.stream_timeout() * WITNESS_TIMEOUT_COUNT;
-        let start_times = self.replicas.values().filter_map(|replica| replica.unconfirmed_since);
-        if start_times.filter(|&time| context.now >= time + timeout).count() > REPLICA_COUNT / 2 {
-            self.timeout_times.insert(witness, context.now);
-        }
+        let mut incomplete_indexes = Vec::new();
         for shard_id in lagging {
-            let mut revisions =
-                node_ids.map(|node_id| self.replicas[&node_id].find_covered_end(log, shard_id).1);
-            revisions.sort_unstable();
-            tracker.record_hinted_revision(shard_id, revisions[REPLICA_COUNT / 2]);
+            let mut ends = node_ids.map(|node_id| self.replicas[&node_id].find_covered_end(log, shard_id));
+            ends.sort_unstable();
+            let (index, revision) = ends[REPLICA_COUNT / 2];
+            tracker.record_hinted_revision(shard_id, revision);
+            incomplete_indexes.extend(tracker.has_unsynced_commit(shard_id, revision).then_some(index));
+        }
+        let progress = incomplete_indexes.into_iter().min().map(|index| (witness, index));
+        if std::mem::replace(&mut self.progress, progress) != progress || progress.is_none() {
+            self.progressed_at = context.now;
+        } else if context.now
+            >= self.progressed_at + context.settings.stream_timeout() * WITNESS_TIMEOUT_COUNT
+        {
+            self.timeout_times.insert(witness, context.now);
         }
     }
 

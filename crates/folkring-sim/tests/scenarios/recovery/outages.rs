@@ -71,12 +71,15 @@ fn leader_with_a_full_disk_hands_over_once() {
 /// The first offer's shard lags with a pending cancel. Of the other two shards, only one receives hints on a majority.
 #[test]
 fn reads_continue_when_the_leader_cannot_reach_the_first_witness() {
-    for unreachable_index in [1, 2] {
+    for (unreachable_index, down_count) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
         let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
         let (map, lagging) = (fixture.cluster.map.clone(), fixture.get_replicas());
         let offer_id = fixture.offers[unreachable_index].offer_id;
         let unreachable = *map.get_replicas(map.get_slot_owner(offer_id.slot()));
-        fixture.run_for(SECOND);
+        for &replica in &unreachable[..down_count] {
+            fixture.cluster.crash_node(replica, CrashKind::PowerLoss);
+        }
+        fixture.run_for(2 * SECOND);
         fixture.stall_machine_logs();
         fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
             Message::Hint(_) => unreachable[..2].contains(&envelope.to),
