@@ -11,3 +11,4 @@ It costs one byte per message. The tests are `leader_with_a_full_disk_hands_over
 
 The tester also suspected that a leader which is cut off from all proxies keeps leading. We cut it off from all proxies or all storage nodes, in either or both directions, on
 3 to 54 simulated machines. Writes resumed within 4.3 s in all 36 cases without a change. `writes_resume_when_the_leader_is_cut_off_from_all_proxies_or_all_storage` keeps 12 of them.
+The suspicion was right for [a cluster with one proxy](only-proxy-cut-off.md).

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Context, Instant, NodeId};
+use crate::{Context, Instant, NodeId, Role};
 
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 
@@ -39,10 +39,13 @@ impl LeaderReachability {
         }
         let delay = timeout * (1 << self.request_count.min(MAX_BACKOFF_EXPONENT));
         let overdue = self.searches.iter().filter(|(_, search)| now >= search.started_at + delay);
+        let is_overdue = |proxy| overdue.clone().any(|(&node_id, _)| node_id == proxy);
+        let are_all_proxies_overdue = context.map().list_nodes(Role::Proxy).all(is_overdue);
         let mut machine_ids =
             overdue.filter_map(|(node_id, _)| Some(context.map().nodes.get(node_id)?.machine_id));
-        // The cluster works without any one machine.
-        let is_due = machine_ids.next().is_some_and(|first| machine_ids.any(|other| other != first));
+        // The cluster works without any one machine, unless that has its only proxy.
+        let is_due = are_all_proxies_overdue
+            || machine_ids.next().is_some_and(|first| machine_ids.any(|other| other != first));
         if is_due {
             self.searches.clear();
             (self.request_count, self.last_request_at) = (self.request_count + 1, now);

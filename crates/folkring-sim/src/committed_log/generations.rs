@@ -14,6 +14,9 @@ use folkring_protocol::{ClusterMap, ShardId};
 use super::{CommittedLog, LoggedTransaction};
 use crate::Microseconds;
 
+/// Half of the least gap between the revisions of two generations.
+const MAX_PENDING_REVISION_COUNT: u64 = 1 << 31;
+
 /// A generation that the reference log has not entered yet.
 #[derive(Debug, Default)]
 struct LaterGeneration {
@@ -85,7 +88,9 @@ impl CommittedLog {
         if let Some(source) = source.filter(|&source| source > self.generations.current) {
             self.enter_generation(now, source);
         }
-        // A generation between the two has reached no shard.
+        // A generation between the two has reached no shard. The checks fail if a client has seen one of its transactions.
+        let skipped_revisions = Revision(self.last_revision.0 + MAX_PENDING_REVISION_COUNT)..start_revision;
+        self.pending.retain(|revision, _| !skipped_revisions.contains(revision));
         let end_index = LogGeneration(self.generations.current.0 + 1).first_index();
         let revisions = self.positions.range(..end_index).map(|(_, position)| position.revision);
         // The last transactions may have been seen only in slices that the recovery has given new indexes.

@@ -25,6 +25,8 @@ struct WitnessReplica {
     awaits_reply: bool,
     /// When the last write started.
     written_at: Option<Instant>,
+    /// The log index that it was to reach. A write has a limited size, so it can end earlier.
+    end_index: u64,
 }
 
 impl WitnessReplica {
@@ -138,7 +140,8 @@ impl HintWriter {
     ) {
         let (replica, settings) = (self.replicas.entry(node_id).or_default(), &context.settings);
         let lacks_transactions = |&shard_id: &ShardId| {
-            tracker.has_unsynced_commit(shard_id, replica.find_covered_end(log, shard_id).1)
+            let (index, revision) = replica.find_covered_end(log, shard_id);
+            index < replica.end_index || tracker.has_unsynced_commit(shard_id, revision)
         };
         let interval = if replica.awaits_reply {
             settings.stream_timeout()
@@ -161,7 +164,7 @@ impl HintWriter {
         let after_indexes = after_indexes.filter(|&(_, index)| index < end_index).collect();
         replica.is_reading = log.start_hint_read(context, node_id, after_indexes, end_index);
         if replica.is_reading {
-            replica.written_at = Some(context.now);
+            (replica.written_at, replica.end_index) = (Some(context.now), end_index);
         }
     }
 }

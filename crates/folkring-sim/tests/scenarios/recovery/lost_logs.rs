@@ -2,8 +2,11 @@
 
 mod repeated;
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use folkring_book::{
-    Effect, Good, MemberId, OfferTerms, Operation, Want,
+    Effect, Good, MemberId, OfferTerms, Operation, Revision, Want,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
 use folkring_protocol::{
@@ -12,6 +15,7 @@ use folkring_protocol::{
     batch::Control,
     codec::encode_value,
     gateway::ReadRequest,
+    hints::HintMessage,
     stream::{FetchReply, FetchRequest, PublisherMessage},
 };
 use folkring_sim::{
@@ -388,6 +392,66 @@ fn revision_that_only_an_absent_machine_has_is_not_issued_again() {
         fixture.cluster.clear_faults();
         fixture.wait_until_healthy();
     });
+}
+
+/// No write waits for the destination of a move, so only the periodic extension writes its hints. They must still reach the
+/// part of the log that the other shards retain.
+#[test]
+fn hints_for_the_destination_of_a_move_catch_up_within_one_extension() {
+    let fixture = &mut create_fixture();
+    let (lagging, member_id, slot) =
+        (fixture.get_replicas(), fixture.offers[1].member_id, fixture.offers[1].offer_id.slot());
+    let shard_id = fixture.cluster.map.get_slot_owner(fixture.offers[0].offer_id.slot());
+    let hinted_revision = Rc::new(Cell::new(Revision(0)));
+    let recorded_revision = hinted_revision.clone();
+    fixture.stall_machine_logs();
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        if let Message::Hint(HintMessage::Held(ranges)) = &envelope.message {
+            let ranges = ranges.iter().filter(|range| range.shard_id == shard_id);
+            recorded_revision
+                .set(ranges.map(|range| range.last.revision).fold(recorded_revision.get(), Ord::max));
+        }
+        carries_log(&envelope.message) && lagging.contains(&envelope.to)
+    });
+    let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    fixture.commit_operation(build_large_post(member_id));
+    fixture.run_for(SECOND);
+    // This is 6 MB, and one write of hints has 4 MiB.
+    for _ in 0..3 {
+        let submit_post = |_| {
+            let request = fixture.workload.create_request(build_large_post(member_id));
+            fixture.submit_write(&request, None)
+        };
+        for request_index in Vec::from_iter((0..100).map(submit_post)) {
+            expect_commit(fixture.wait_for_result(request_index));
+        }
+    }
+    let extension_interval = fixture.cluster.config.settings.revision_retention_ms / 4 * MILLISECOND;
+    fixture.run_for(extension_interval + SECOND);
+    assert_eq!(hinted_revision.get(), fixture.cluster.log.get_last_revision());
+}
+
+#[test]
+fn write_of_a_generation_that_only_absent_replicas_have_followed_is_dropped() {
+    let fixture = &mut create_fixture();
+    let shards = fixture.cluster.map.shards.clone();
+    lose_all_logs(fixture);
+    block_log(fixture, shards.iter().flat_map(|shard| shard.replicas[1..].to_vec()).collect());
+    fixture.execute_disk_acceptance().unwrap().unwrap();
+    // The post must arrive before the shards are fenced.
+    fixture.run_for(SECOND);
+    fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+    let post = fixture.workload.create_request(Operation::Post(Workload::create_terms(MemberId(1), 1)));
+    fixture.submit_write(&post, None);
+    fixture.run_for(SECOND);
+    let lost_revision = fixture.cluster.get_status(fixture.list_sequencers()[0]).unwrap().revision;
+    assert!(fixture.cluster.log.find_transaction(lost_revision).is_some());
+    shards.iter().for_each(|shard| fixture.cluster.crash_node(shard.replicas[0], CrashKind::PowerLoss));
+    lose_all_logs(fixture);
+    recover_from_shards(fixture);
+    assert!(expect_commit(fixture.execute_write(&post, None)).revision > lost_revision);
+    fixture.recover_and_verify();
 }
 
 #[test]

@@ -46,6 +46,36 @@ fn writes_continue_and_relays_are_replaced_after_the_loss_of_a_whole_tier() {
     }
 }
 
+/// The replacement delay ends at about the time when the gateways have found another source.
+#[test]
+fn writes_continue_after_the_loss_of_all_zone_relays_with_a_short_replacement_delay() {
+    let mut config = SimulationConfig::new(0, 40, 1);
+    let plan = &mut config.topology.plan;
+    (plan.storage_group_count, plan.write_gateway_count, plan.load.feed_count) = (Some(1), Some(4), 0);
+    (config.settings.replacement_delay_ms, config.settings.revocation_timeout_ms) = (2_000, 2_000);
+    let fixture = &mut Fixture::new(config);
+    fixture.run_for(2 * SECOND);
+    let relays = fixture.cluster.list_nodes(Role::Relay(RelayTier::Zone));
+    assert_eq!(relays.len(), 3);
+    for relay in relays {
+        fixture.cluster.crash_node(relay, CrashKind::PowerLoss);
+    }
+    fixture.run_for(15 * SECOND);
+    assert_eq!(count_committed_posts(fixture), 10, "posts commit after the loss of all zone relays");
+}
+
+#[test]
+fn leader_that_the_only_proxy_cannot_reach_hands_over() {
+    let mut config = SimulationConfig::new(0, 18, 1);
+    config.topology.plan.proxy_count = Some(1);
+    let fixture = &mut Fixture::new(config);
+    let [proxy] = fixture.cluster.list_nodes(Role::Proxy)[..] else { panic!("the map has a standby proxy") };
+    let leader = fixture.list_sequencers()[0];
+    fixture.cluster.network.blocked_connections.extend([(proxy, leader), (leader, proxy)]);
+    fixture.run_for(4 * SECOND);
+    assert_eq!(count_committed_posts(fixture), 10);
+}
+
 /// A leader with a full disk accepts writes briefly before each attempt to truncate its log, so no post is retried.
 #[test]
 fn leader_with_a_full_disk_hands_over_once() {
