@@ -63,6 +63,8 @@ pub enum InspectionReply {
     Excerpt { cursor: ExcerptCursor, page: LogExcerpt, next_cursor: Option<ExcerptCursor> },
     /// The reservation and its first `page_count` pages are durable.
     Reserved { page_count: usize },
+    /// The reservation could not be stored.
+    DiskFull,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -360,8 +362,10 @@ impl Shard {
                 *reservation = (generation, attempt_id);
                 let (file_system, contents) = (self.directory.0.clone(), encode_value(reservation));
                 self.start_inspection_job(context, from, attempt_id, move || {
-                    write_atomic_file(&file_system, GENERATION_NAME, &contents)?;
-                    Ok(InspectionReply::Reserved { page_count: 0 })
+                    match write_atomic_file(&file_system, GENERATION_NAME, &contents) {
+                        Err(error) if error.is_disk_full() => Ok(InspectionReply::DiskFull),
+                        result => result.map(|()| InspectionReply::Reserved { page_count: 0 }),
+                    }
                 });
             }
             InspectionRequest::StorePage { generation, page_index, slices } => {

@@ -152,7 +152,7 @@ pub struct ShardState {
     pub imported_log_time: UnixMillis,
     /// Of the last slices that were applied or replayed. They show a log recovery which entries have committed.
     pub recent_positions: VecDeque<Position>,
-    /// The first index and the number of each of the last terms, in ascending order.
+    /// The first index and the number of each term, in ascending order.
     pub term_starts: Vec<(u64, u64)>,
 }
 

@@ -105,13 +105,16 @@ impl DurabilityTracker {
         state.map.list_shards().for_each(|shard_id| self.update_shard(context, state, shard_id));
     }
 
-    /// Whether every acknowledged write is on a majority of the planned map's replicas. A replica that the map replaces
-    /// deletes its data, and could otherwise be one of the only two that have a write.
+    /// Whether every acknowledged write is on each shard's successors, or on a majority of its planned replicas. A replica
+    /// that the map replaces deletes its data, and could otherwise be one of the only two that have a write.
     pub fn is_next_map_durable(&self, state: &AppliedState) -> bool {
         let Some(NextMap { map, start_index }) = &self.next_map else { return false };
-        map.shards.iter().zip(&state.map.shards).filter(|(next, current)| next != current).all(|(next, _)| {
-            let reports = next.replicas.iter().filter_map(|replica| self.reports.get(replica));
-            reports.filter(|report| report.durable_index >= *start_index).count() > REPLICA_COUNT / 2
+        let has_writes = |replica: &&NodeId| {
+            self.reports.get(replica).is_some_and(|report| report.durable_index >= *start_index)
+        };
+        map.shards.iter().zip(&state.map.shards).all(|(next, current)| {
+            next.replicas.iter().all(|replica| current.replicas.contains(replica) || has_writes(&replica))
+                || next.replicas.iter().filter(has_writes).count() > REPLICA_COUNT / 2
         })
     }
 

@@ -108,15 +108,22 @@ impl HintWriter {
             return self.replicas.clear();
         };
         let node_ids = *map.get_replicas(witness);
-        self.replicas.retain(|node_id, _| node_ids.contains(node_id));
+        self.replicas.retain(|node_id, _| map.nodes.contains_key(node_id));
         for node_id in node_ids {
             self.start_due_write(context, log, tracker, node_id, &lagging);
         }
         let mut incomplete_indexes = Vec::new();
         for shard_id in lagging {
-            let mut ends = node_ids.map(|node_id| self.replicas[&node_id].find_covered_end(log, shard_id));
-            ends.sort_unstable();
-            let (index, revision) = ends[REPLICA_COUNT / 2];
+            let find_majority_end = |other_id| {
+                let mut ends = map
+                    .get_replicas(other_id)
+                    .map(|node_id| Some(self.replicas.get(&node_id)?.find_covered_end(log, shard_id)));
+                ends.sort_unstable();
+                ends[REPLICA_COUNT / 2]
+            };
+            // An earlier witness may only have been slow, so its late replies count too.
+            let ends = map.list_shards().filter_map(find_majority_end);
+            let (index, revision) = ends.max().expect("start_due_write has added the witness's replicas");
             tracker.record_hinted_revision(shard_id, revision);
             incomplete_indexes.extend(tracker.has_unsynced_commit(shard_id, revision).then_some(index));
         }

@@ -100,6 +100,9 @@ impl LogRecovery {
                     self.progressed_at = context.now;
                 }
             }
+            InspectionReply::DiskFull => {
+                self.reservation.iter_mut().for_each(|reservation| reservation.record_full_disk(from))
+            }
             InspectionReply::Reserved { page_count } => {
                 if self.reservation.as_mut().is_some_and(|pending| pending.record_reply(from, page_count)) {
                     self.progressed_at = context.now;
@@ -188,6 +191,7 @@ impl LogRecovery {
             }
         }
         if let Some(reservation @ Reservation { snapshot, .. }) = &self.reservation {
+            reservation.check_disk_space(survey)?;
             if !reservation.is_complete() {
                 return Ok(None);
             }

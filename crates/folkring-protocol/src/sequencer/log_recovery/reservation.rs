@@ -1,12 +1,13 @@
 //! Reserves a generation's number on the surveyed replicas, and then stores there the slices that lead to its start.
 //!
-//! No page is sent before every replica has confirmed the number. Any later survey then finds that number, so all pages
-//! of one generation come from one attempt.
+//! No page is sent before every replica with free space has confirmed the number. Any later survey then finds that
+//! number, so all pages of one generation come from one attempt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::survey::Survey;
 use crate::batch::{CommittedBatch, LogGeneration};
+use crate::map::{REPLICA_COUNT, ShardSpec};
 use crate::sequencer::log::{Snapshot, take_page};
 use crate::shard::inspection::{InspectionRequest, MIN_PAGE_BYTES};
 use crate::{Context, Instant, NodeId};
@@ -23,6 +24,8 @@ struct PendingReplica {
 pub(super) struct Reservation {
     pub snapshot: Snapshot,
     pending_replicas: BTreeMap<NodeId, PendingReplica>,
+    /// These store nothing.
+    full_replicas: BTreeSet<NodeId>,
 }
 
 impl Reservation {
@@ -51,7 +54,7 @@ impl Reservation {
                 pending_replicas.insert(replica, pending);
             }
         }
-        Self { snapshot, pending_replicas }
+        Self { snapshot, pending_replicas, full_replicas: BTreeSet::new() }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -60,6 +63,25 @@ impl Reservation {
 
     pub fn is_awaiting(&self, replica: NodeId) -> bool {
         self.pending_replicas.contains_key(&replica)
+    }
+
+    pub fn record_full_disk(&mut self, replica: NodeId) {
+        self.full_replicas.extend(self.pending_replicas.remove(&replica).map(|_| replica));
+    }
+
+    /// A survey has a majority of every shard, so it finds a number that a majority of one shard has stored.
+    pub fn check_disk_space(&self, survey: &Survey) -> Result<(), String> {
+        let has_space =
+            |replica: &&NodeId| survey.states.contains_key(replica) && !self.full_replicas.contains(replica);
+        let has_majority =
+            |shard: &ShardSpec| shard.replicas.iter().filter(has_space).count() > REPLICA_COUNT / 2;
+        if self.full_replicas.is_empty() || survey.map.shards.iter().any(has_majority) {
+            return Ok(());
+        }
+        let node_ids = Vec::from_iter(self.full_replicas.iter().map(|replica| replica.0));
+        Err(format!(
+            "the disks of replica nodes {node_ids:?} are full; free space on them, and repeat the command"
+        ))
     }
 
     /// Returns false for a repeated reply.

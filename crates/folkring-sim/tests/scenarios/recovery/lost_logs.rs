@@ -455,6 +455,25 @@ fn write_of_a_generation_that_only_absent_replicas_have_followed_is_dropped() {
 }
 
 #[test]
+fn generation_starts_if_a_majority_of_one_shard_has_disk_space() {
+    run_scenario(|fixture| {
+        let (expected, shards) = (fixture.cancel_first_offer(), fixture.cluster.map.shards.clone());
+        lose_all_logs(fixture);
+        for &replica in shards.iter().flat_map(|shard| &shard.replicas[..2]) {
+            fixture.cluster.get_faulty_disk(replica).set_capacity(0);
+        }
+        let reason = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(reason.contains("are full"), "{reason}");
+        let capacity = folkring_storage::MemoryFileSystem::DEFAULT_CAPACITY_BYTES;
+        shards
+            .iter()
+            .for_each(|shard| fixture.cluster.get_faulty_disk(shard.replicas[1]).set_capacity(capacity));
+        recover_from_shards(fixture);
+        assert_eq!(fixture.cancel_first_offer(), expected);
+    });
+}
+
+#[test]
 fn node_ids_of_a_lost_map_are_not_issued_again() {
     run_configured_scenario(
         |config| config.machine_count = 4,

@@ -1,7 +1,9 @@
 //! Writes continue without an operator after faults that leave a majority of the sequencers and of each shard.
 
 use folkring_book::{MemberId, Operation, WriteResult};
-use folkring_protocol::{Message, Role, map::RelayTier};
+use folkring_protocol::{
+    Message, Role, admin::AdminCommand, gateway::ReadRequest, hints::HintMessage, map::RelayTier,
+};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 
 use crate::fixture::{Fixture, carries_log};
@@ -121,11 +123,60 @@ fn reads_continue_when_the_leader_cannot_reach_the_first_witness() {
         fixture.submit_write(&cancel, None);
         fixture.run_for(2 * SECOND);
         assert_eq!(fixture.cluster.log.get_last_revision(), previous_revision.next());
-        let read =
-            folkring_protocol::gateway::ReadRequest::Offers { offer_ids: vec![offer_id], revision: None };
+        let read = ReadRequest::Offers { offer_ids: vec![offer_id], revision: None };
         assert_eq!(fixture.execute_read(read, None).err(), None);
         fixture.recover_and_verify();
     }
+}
+
+/// Each shard confirms its hints only after the other has become the witness.
+#[test]
+fn reads_continue_when_every_witness_is_slow() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
+    let (lagging, offer_id) = (fixture.get_replicas(), fixture.offers[1].offer_id);
+    fixture.run_for(SECOND);
+    fixture.stall_machine_logs();
+    let mut first_witness = Vec::new();
+    fixture.cluster.network.set_filter(move |envelope| match &envelope.message {
+        Message::Hint(HintMessage::Store(_))
+            if first_witness.len() < 3 && !first_witness.contains(&envelope.to) =>
+        {
+            first_witness.push(envelope.to);
+            MessageFate::Deliver
+        }
+        Message::Hint(HintMessage::Held(_)) if first_witness.contains(&envelope.from) => MessageFate::Hold,
+        Message::Hint(HintMessage::Held(_)) => MessageFate::Drop,
+        message if carries_log(message) && lagging.contains(&envelope.to) => MessageFate::Drop,
+        _ => MessageFate::Deliver,
+    });
+    let operation = fixture.build_cancel();
+    let cancel = fixture.workload.create_request(operation);
+    fixture.submit_write(&cancel, None);
+    fixture.run_for(1_700 * MILLISECOND);
+    let late_replies = fixture.cluster.network.take_held_messages();
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        matches!(envelope.message, Message::Hint(_))
+            || carries_log(&envelope.message) && lagging.contains(&envelope.to)
+    });
+    late_replies.into_iter().for_each(|envelope| fixture.cluster.deliver_message(envelope));
+    let read = ReadRequest::Offers { offer_ids: vec![offer_id], revision: None };
+    assert_eq!(fixture.execute_read(read, None).err(), None);
+}
+
+#[test]
+fn shard_is_repaired_when_two_replicas_fail_while_the_third_is_drained() {
+    let mut config = SimulationConfig::new(0, 12, 1);
+    (config.topology.plan.storage_group_count, config.settings.replacement_delay_ms) = (Some(1), 3_000);
+    let fixture = &mut Fixture::new(config);
+    let replicas = fixture.get_replicas();
+    let command = AdminCommand::DrainMachine { machine_id: fixture.get_machine(replicas[0]) };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    replicas[1..].iter().for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::PowerLoss));
+    fixture.wait_until("all three replicas are replaced", |simulation| {
+        replicas.iter().all(|replica| !simulation.cluster.map.nodes.contains_key(replica))
+    });
+    fixture.assert_loop_cleared_once();
+    fixture.recover_and_verify();
 }
 
 #[test]
