@@ -7,4 +7,4 @@ gateway until another loop cleared.
 
 **Fix.** The search ends at the first deleted receipt. It has no cost.
 
-**Test:** `activity_succeeds_after_the_fill_retention_has_deleted_a_loop`.
+**Test:** `activity_omits_a_loop_that_the_fill_retention_has_deleted`. It restarts only the gateway, because a restarted replica can have the receipt again.

@@ -21,5 +21,4 @@ lookup of hidden offers.
 **Tests.** `no_listing_has_a_part_of_an_expired_loop_or_a_fill_without_its_reference` and
 `scans_omit_expired_fills_that_are_still_stored_and_refuse_an_earlier_horizon`.
 
-**Still open.** The tester of this fix (a model) showed that `export --fills` then never ends on a busy cluster, because it must read 64 times as fast as fills are
-written. The fix was kept, since the partial loops were a wrong answer. The export could read the fill stream instead, which is always ahead of the horizon.
+**Replaced in part.** The tester of this fix (a model) showed that `export --fills` then never ends on a busy cluster. Such a listing is now [in revision order](listing-with-fill-retention.md).

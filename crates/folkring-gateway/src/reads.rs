@@ -1,12 +1,13 @@
 //! Unary reads of offers, fills and receipts.
 
 mod fills;
+mod retained_fills;
 
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want};
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
 use crate::Service;
@@ -25,8 +26,6 @@ const MIN_RECEIPTS_PER_STEP: usize = 1024;
 /// A larger cluster clears more loops, and a follower must keep up with them.
 const RECEIPTS_PER_STEP_AND_SHARD: usize = 128;
 const MAX_LISTED_WANT_COUNT: usize = 1_000_000;
-/// The first page of all fills starts again once to learn the fill horizon, and once for each step of that horizon.
-const MAX_PAGE_RESTART_COUNT: usize = 4;
 
 /// Submits a read and binds the fields of the response variant that answers it.
 macro_rules! read_core {
@@ -218,6 +217,10 @@ impl Service {
         Ok(v1::ReceiptPage { receipts: receipts.await?, last_revision: last_revision.0 })
     }
 
+    fn compute_receipt_step_length(&self) -> usize {
+        MIN_RECEIPTS_PER_STEP.max(RECEIPTS_PER_STEP_AND_SHARD * self.core.view.borrow().map.shards.len())
+    }
+
     /// Returns receipts, owners' fills and the revision up to which both are complete. Reads in steps, because all shards
     /// reply at once and the event loop decodes and merges their replies.
     async fn read_receipts(
@@ -226,8 +229,7 @@ impl Service {
         limit: u32,
         includes_owner_fills: bool,
     ) -> ApiResult<(Vec<Receipt>, Vec<MemberFill>, Revision)> {
-        let shard_count = self.core.view.borrow().map.shards.len();
-        let step_length = MIN_RECEIPTS_PER_STEP.max(RECEIPTS_PER_STEP_AND_SHARD * shard_count);
+        let step_length = self.compute_receipt_step_length();
         let (mut all_receipts, mut all_fills, mut remaining_count) = (Vec::new(), Vec::new(), limit as usize);
         loop {
             let limit = remaining_count.min(step_length) as u32;
@@ -299,19 +301,7 @@ impl Service {
             revision =
                 (!is_current_epoch || !matches!(table, ScanTable::MemberFills(_))).then_some(token.revision);
         }
-        let mut remaining_restart_count = if page_token.is_empty() { MAX_PAGE_RESTART_COUNT } else { 0 };
-        let response = loop {
-            match self.core.try_read(ReadRequest::Scan { scan, revision }).await {
-                Err(ReadError::FillsExpired { fill_horizon }) if remaining_restart_count > 0 => {
-                    scan.table = ScanTable::Fills { fill_horizon };
-                    remaining_restart_count -= 1;
-                }
-                result => break result?,
-            }
-        };
-        let ReadResponse::Scan { revision, items, next_cursor } = response else {
-            unreachable!("the core answers a read with the variant of the same name")
-        };
+        read_core!(let ReadResponse::Scan { revision, items, next_cursor } = self, ReadRequest::Scan { scan, revision });
         let next_page_token =
             next_cursor.map(|cursor| PageToken { table: scan.table, revision, cursor }.encode());
         Ok(Page { revision, items, next_page_token: next_page_token.unwrap_or_default() })

@@ -45,7 +45,7 @@ fn decode_time_bound(field: &str, time: Option<Timestamp>) -> ApiResult<Option<U
     ))
 }
 
-fn list_loop_fills(receipt: &Receipt) -> impl Iterator<Item = MemberFill> {
+pub(super) fn list_loop_fills(receipt: &Receipt) -> impl Iterator<Item = MemberFill> {
     let &Receipt { revision, committed_at, ref proposal_id, .. } = receipt;
     receipt.fills.iter().map(move |&fill| MemberFill {
         fill,
@@ -86,6 +86,9 @@ impl Service {
         request: v1::ListFillsRequest,
     ) -> ApiResult<v1::FillPage> {
         caller.check_history_access()?;
+        if let Some(listing) = self.open_retained_fills(&request.page_token).await? {
+            return self.list_retained_fills(caller, listing, resolve_page_size(request.page_size)).await;
+        }
         let mut is_last_attempt = false;
         loop {
             let table = ScanTable::Fills { fill_horizon: 0 };
@@ -133,7 +136,7 @@ impl Service {
     }
 
     /// Returns the references that the offers of `fills` have at `recent_revision`, by default the current one.
-    async fn read_references(
+    pub(super) async fn read_references(
         &self,
         recent_revision: Option<Revision>,
         fills: &[MemberFill],
@@ -158,7 +161,7 @@ impl Service {
         Ok(References::from_iter(references.try_concat().await?))
     }
 
-    async fn encode_fills(
+    pub(super) async fn encode_fills(
         &self,
         caller: &Caller,
         urgency: Urgency,

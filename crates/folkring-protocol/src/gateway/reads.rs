@@ -10,7 +10,7 @@ use folkring_book::{RequestKey, Revision, WriteResult};
 
 use super::calls::{Call, CallRequest, Calls};
 use super::{GatewayOutput, PageKey, ReadError, ReadRequest, ReadResponse};
-use crate::query::ShardReply;
+use crate::query::{ShardQuery, ShardReply};
 use crate::stream::FetchReply;
 use crate::task::{Response, Task};
 use crate::{Context, Instant, Message, NodeId};
@@ -167,6 +167,7 @@ impl Reads {
         let Some(call) = self.calls.take_call(tag) else { return };
         let Some(read) = self.reads.get_mut(&call.read_id) else { return };
         let revision = match call.request {
+            CallRequest::Query { query: ShardQuery::Receipts { after_revision, .. }, .. } => after_revision,
             CallRequest::Query { revision, .. } | CallRequest::Log { after_revision: revision } => revision,
             CallRequest::Status | CallRequest::Admin(_) => Revision(0),
         };

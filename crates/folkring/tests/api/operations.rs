@@ -108,35 +108,3 @@ fn runs_curl_examples_of_manual() {
     assert_eq!(fills["fills"][0]["revision"], cleared["revision"]);
     assert!(parse_u64(&event["revision"]) <= parse_u64(&cleared["revision"]));
 }
-
-#[test]
-fn activity_succeeds_after_the_fill_retention_has_deleted_a_loop() {
-    let cluster = start_cluster(&[
-        "fill_retention_ms=1000",
-        "id_retention_ms=1000",
-        "revision_retention_ms=200",
-        "shard_memtable_bytes=32768",
-        "shard_checkpoint_log_bytes=65536",
-    ]);
-    let api = Api::for_gateway(&cluster, 1);
-    let receipt = api.clear_loop(&api.post_ring(3, json!({})), 1);
-    // Writes cause the merges that delete the receipt.
-    wait_until(|| {
-        std::thread::scope(|scope| {
-            for _ in 0..16 {
-                scope.spawn(|| (0..10).for_each(|_| drop(api.post_offer(json!({})))));
-            }
-        });
-        api.get("/v1/receipts").status == 410
-    });
-    // A restarted gateway has no recent loops in memory.
-    cluster.inject_fault(&[0], folkring_deployment::local::Fault::Kill).unwrap();
-    cluster.recover_machines(&[0]).unwrap();
-    let api = Api::for_gateway(&cluster, 0);
-    wait_until(|| api.build_get("/v1/offers").call().is_ok_and(|response| response.status() == 200));
-    wait_until(|| api.get("/v1/fleets?whole_cluster=true").body["fleets"][0].is_object());
-    wait_until(|| api.get("/v1/activity").status != 503);
-    // The restarted machine may have the receipt again, from its checkpoint or from the log.
-    let loops = api.get("/v1/activity").expect_success()["recent_loops"].take();
-    assert!(loops == json!([]) || loops == json!([receipt]), "{loops}");
-}

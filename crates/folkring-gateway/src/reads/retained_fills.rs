@@ -1,0 +1,132 @@
+//! The listing of all fills in a cluster whose fills expire.
+//!
+//! A listing by member has the legs of a loop on different pages, and the loop may expire between those. This one is in
+//! revision order and has each loop on one page, so it can continue however far the fill horizon has advanced.
+
+use std::time::Duration;
+
+use folkring_api::v1;
+use folkring_book::{MemberFill, Revision, Slot};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanCursor, ScanTable};
+use rustc_hash::FxHashSet;
+use tokio::time::Instant;
+
+use super::fills::list_loop_fills;
+use crate::Service;
+use crate::auth::Caller;
+use crate::background::Urgency;
+use crate::error::ApiResult;
+use crate::page_token::PageToken;
+
+/// Receipts end at the durable revision, which stops while a shard has no majority.
+const DURABILITY_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state of a listing, which its page token holds.
+#[derive(Clone, Copy)]
+pub(super) struct RetainedFillListing {
+    /// That of the first page, and never 0.
+    fill_horizon: u64,
+    after_revision: Revision,
+    end_revision: Revision,
+}
+
+impl RetainedFillListing {
+    fn from_token(PageToken { table, revision, cursor }: PageToken) -> Option<Self> {
+        let ScanTable::Fills { fill_horizon: fill_horizon @ 1.. } = table else { return None };
+        Some(Self { fill_horizon, after_revision: Revision(cursor.key.0), end_revision: revision })
+    }
+
+    fn to_token(self) -> PageToken {
+        PageToken {
+            table: ScanTable::Fills { fill_horizon: self.fill_horizon },
+            revision: self.end_revision,
+            cursor: ScanCursor { slot: Slot(0), key: (self.after_revision.0, 0) },
+        }
+    }
+}
+
+impl Service {
+    /// Returns `None` if the cluster had no fill horizon at the listing's first page.
+    pub(super) async fn open_retained_fills(
+        &self,
+        page_token: &str,
+    ) -> ApiResult<Option<RetainedFillListing>> {
+        let scan = Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1);
+        if !page_token.is_empty() {
+            let token = PageToken::decode(page_token, &scan)?;
+            // A scan refuses the token of another restore epoch.
+            let is_current_epoch = token.revision.is_in_epoch(self.core.view.borrow().map.epoch);
+            return Ok(RetainedFillListing::from_token(token).filter(|_| is_current_epoch));
+        }
+        let request = ReadRequest::Scan { scan: Scan { end_slot: Slot(1), ..scan }, revision: None };
+        match self.core.try_read(request).await {
+            Ok(_) => Ok(None),
+            Err(ReadError::FillsExpired { fill_horizon }) => {
+                let end_revision = self.read_revision().await?;
+                Ok(Some(RetainedFillListing { fill_horizon, after_revision: Revision(0), end_revision }))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The page exceeds `limit` only if its first loop does.
+    pub(super) async fn list_retained_fills(
+        &self,
+        caller: &Caller,
+        listing: RetainedFillListing,
+        limit: u32,
+    ) -> ApiResult<v1::FillPage> {
+        let (mut fills, mut last_revision) = self.read_stored_fills(listing, limit).await?;
+        fills.retain(|record| {
+            record.revision <= listing.end_revision && record.committed_at >= listing.fill_horizon
+        });
+        if let Some(first_excess) = fills.get(limit as usize) {
+            last_revision = Revision(first_excess.revision.0 - 1).max(fills[0].revision);
+            fills.retain(|record| record.revision <= last_revision);
+        }
+        let references = self.read_references(None, &fills).await?;
+        let expired_fills = fills.iter().filter(|record| !references.contains_key(&record.fill.offer_id));
+        let expired_revisions = FxHashSet::from_iter(expired_fills.map(|record| record.revision));
+        fills.retain(|record| !expired_revisions.contains(&record.revision));
+        let next_page_token = (last_revision < listing.end_revision)
+            .then(|| RetainedFillListing { after_revision: last_revision, ..listing }.to_token().encode());
+        Ok(v1::FillPage {
+            fills: self.encode_fills(caller, Urgency::Listing(None), fills, references).await?,
+            next_page_token: next_page_token.unwrap_or_default(),
+        })
+    }
+
+    /// Skips the revisions of which a shard has deleted fills. Returns the next fills in revision order, and the revision up
+    /// to which they are complete.
+    async fn read_stored_fills(
+        &self,
+        RetainedFillListing { mut after_revision, end_revision, .. }: RetainedFillListing,
+        limit: u32,
+    ) -> Result<(Vec<MemberFill>, Revision), ReadError> {
+        let limit = limit.min(self.compute_receipt_step_length() as u32);
+        let deadline = Instant::now() + DURABILITY_TIMEOUT;
+        while after_revision < end_revision {
+            let request = ReadRequest::Receipts { after_revision, limit, includes_owner_fills: true };
+            match self.core.try_read(request).await {
+                Ok(ReadResponse::Receipts { receipts, owner_fills: mut fills, last_revision })
+                    if last_revision > after_revision =>
+                {
+                    fills.extend(receipts.iter().flat_map(list_loop_fills));
+                    fills.sort_by_key(|record| record.revision);
+                    return Ok((fills, last_revision));
+                }
+                Ok(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+                Ok(_) => return Err(ReadError::Unavailable),
+                Err(ReadError::RevisionExpired { oldest_revision, .. })
+                    if oldest_revision > after_revision =>
+                {
+                    after_revision = oldest_revision;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((Vec::new(), end_revision))
+    }
+}
