@@ -8,7 +8,7 @@ The command kept the generation if a majority had logs and no surveyed replica w
 absent node can then have committed entries that the survivors lack. The log now continues only if every voter runs and every replica answers. Otherwise a new
 generation starts, which the returning nodes already know how to join.
 
-A second tester (a model) then found that one full storage disk made the command fail, because every replica had to store the generation's number. A majority of one shard now suffices,
+A second tester (a model) then suspected, and the simulator confirmed, that one full storage disk made the command fail, because every replica had to store the generation's number. A majority of one shard now suffices,
 which `generation_starts_if_a_majority_of_one_shard_has_disk_space` checks.
 
 The cost is that accepting the disks while a machine is down now expires the feed positions, so subscribers take a new snapshot.

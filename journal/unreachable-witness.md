@@ -7,7 +7,7 @@ The leader chose the first shard that neither lagged nor was silent. Both facts 
 no hint for four `stream_timeout_ms` now gives way to the shard that failed longest ago, or never. That also covers a witness with full disks, which replies but stores nothing.
 
 A first attempt timed each replica's unanswered writes. It passed a scenario with two broken links, but not the tester's script, because nothing is sent to a
-replica that is down. The timer now follows the majority's progress. The leader also forgot a witness when it turned to the next, so another tester (a model) stopped
-all reads with disks that needed over a second. Late replies now count, which `reads_continue_when_every_witness_is_slow` checks.
+replica that is down. The timer now follows the majority's progress. The leader also forgot a witness when it turned to the next. Another tester (a model) suspected, and the simulator
+confirmed, that replies which take over a second then stopped all reads. Late replies now count, which `reads_continue_when_every_witness_is_slow` checks.
 
 Reads wait one second for each witness that fails. The test is `reads_continue_when_the_leader_cannot_reach_the_first_witness`.
