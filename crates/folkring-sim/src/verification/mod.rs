@@ -43,7 +43,7 @@ impl Simulation {
         let (tag, revision) = (self.cluster.event_count, self.cluster.log.get_last_revision());
         let offers =
             self.cluster.log.list_offers_at(revision).filter(|offer| is_owned(offer.offer_id.slot()));
-        let expected_offers: Vec<Offer> = offers.take(1_000).cloned().collect();
+        let mut expected_offers: Vec<Offer> = offers.take(1_000).cloned().collect();
         let query = ShardQuery::Offers(expected_offers.iter().map(|offer| offer.offer_id).collect());
         let generation = LogGeneration::from_map_version(self.cluster.map.version);
         self.cluster.probe_replies.clear();
@@ -58,6 +58,9 @@ impl Simulation {
             Some(Message::QueryReply { tag: reply_tag, reply: ShardReply::Offers(offers) })
                 if reply_tag == tag =>
             {
+                expected_offers.retain(|offer| {
+                    !self.has_passed_retention(offer, self.cluster.now) || offers.contains(offer)
+                });
                 assert_eq!(
                     offers, expected_offers,
                     "replica {replica} differs from the log at revision {revision}"
@@ -114,13 +117,18 @@ impl Simulation {
     }
 
     fn is_caused_by_retention(&self, rejection: &Rejection, received_at: Microseconds) -> bool {
-        let (log, retention_ms) = (&self.cluster.log, self.cluster.config.settings.fill_retention_ms);
-        let offer = rejection.offer_id.and_then(|offer_id| log.find_offer(offer_id));
-        let closed_offer = offer.filter(|offer| offer.status != OfferStatus::Open);
-        let closing = closed_offer.and_then(|offer| log.find_transaction(offer.version));
+        let offer = rejection.offer_id.and_then(|offer_id| self.cluster.log.find_offer(offer_id));
+        rejection.cause == RejectionCause::OfferNotFound
+            && offer.is_some_and(|offer| self.has_passed_retention(offer, received_at))
+    }
+
+    /// Whether `offer` has been closed for `fill_retention_ms` at `time`.
+    fn has_passed_retention(&self, offer: &Offer, time: Microseconds) -> bool {
+        let retention_ms = self.cluster.config.settings.fill_retention_ms;
         retention_ms > 0
-            && rejection.cause == RejectionCause::OfferNotFound
-            && closing.is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= received_at)
+            && offer.status != OfferStatus::Open
+            && (self.cluster.log.find_transaction(offer.version))
+                .is_some_and(|closing| closing.observed_at + retention_ms * MILLISECOND <= time)
     }
 
     /// Only a step of all clocks may expire an offer early, and only by a bounded time.
