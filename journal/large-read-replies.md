@@ -13,11 +13,11 @@ the size of a reply or the sum of the replies in flight, so concurrent lookups c
 | Stop reading from a link whose output is full | Two nodes can block each other, and a shard has already accepted thousands of queries. |
 | Let the gateway reserve the largest size of each reply | Chosen. |
 
-**Fix.** A gateway keeps a window of 24 MiB for each shard, and a query waits until its reply fits. A query needs eight times its size to be free, so slow
+**Fix.** A gateway keeps [two windows](slow-archive-and-reply-window.md) of 24 MiB in all for each shard, and a query waits until its reply fits. A query needs a multiple of its size to be free, so slow
 large queries do not block small ones. A reply to a lookup holds at most 32,768 wants; beyond that the shard says so, and the gateway repeats the lookup in parts of 32
 offers. A page of fills reads its offers without their wants.
 
-**Cost.** A lookup of large offers can read them twice. One gateway has about 1,000 reads of one offer, or 17 of 1,000 offers, in flight at one shard. The wire format gains a query and a reply.
+**Cost.** A lookup of large offers can read them twice. One gateway has about 1,000 reads of one offer, or about 17 of 1,000 offers, in flight at one shard. The wire format gains a query and a reply.
 
 **Tests.** `lists_the_fills_of_more_large_offers_than_a_link_can_queue`, `replies_to_concurrent_lookups_of_large_offers_fit_in_a_link` and
 `lookup_that_exceeds_the_reply_window_returns_every_offer_in_order`

@@ -172,6 +172,7 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
         driver.send_message(Message::Query {
             tag: 0,
             generation: Default::default(),
+            may_read_archive: true,
             revision,
             query: ShardQuery::Scan(scan),
         });

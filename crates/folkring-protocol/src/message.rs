@@ -115,6 +115,8 @@ pub enum Message {
         tag: u64,
         /// The sender's. A replica in an earlier generation can have transactions that a recovery has dropped.
         generation: LogGeneration,
+        /// If false, a query that needs the archive gets [`ShardReply::NeedsArchive`].
+        may_read_archive: bool,
         revision: Revision,
         query: ShardQuery,
     },

@@ -161,4 +161,6 @@ pub enum ShardReply {
     },
     /// The offers of a [`ShardQuery::Offers`] have more than [`MAX_REPLY_WANT_COUNT`] wants in all.
     TooManyWants,
+    /// The query needs archived history, and its `may_read_archive` is false.
+    NeedsArchive,
 }

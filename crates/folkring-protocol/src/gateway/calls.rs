@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkring_book::limits::MAX_WANT_COUNT;
 use folkring_book::{OfferId, Revision, Slot};
 
-use super::reply_window::{ReplyWindow, WaitingQuery, estimate_reply_bytes};
+use super::reply_window::{ReplyWindow, Reservation, WaitingQuery, WindowId, estimate_reply_bytes};
 use crate::admin::AdminCommand;
 use crate::batch::LogGeneration;
 use crate::query::{MAX_REPLY_WANT_COUNT, ShardQuery};
@@ -30,8 +30,8 @@ pub(super) struct Call {
     tried_nodes: Vec<NodeId>,
     candidate_count: usize,
     retry_at: Instant,
-    /// The bytes that a query holds in the window of its shard.
-    reservation: Option<(ShardId, usize)>,
+    /// The bytes that a query holds in a window of its shard.
+    reservation: Option<Reservation>,
 }
 
 impl Call {
@@ -54,9 +54,9 @@ impl Call {
 #[derive(Default)]
 pub(super) struct Calls {
     calls: BTreeMap<u64, Call>,
-    windows: BTreeMap<ShardId, ReplyWindow>,
-    /// The shards whose windows have gained room since the last poll.
-    released_shards: Vec<ShardId>,
+    windows: BTreeMap<WindowId, ReplyWindow>,
+    /// The windows that have gained room or a waiting query since the last poll.
+    changed_windows: Vec<WindowId>,
     /// Unanswered calls and waiting queries by read id.
     call_counts: BTreeMap<u64, usize>,
     last_tag: u64,
@@ -101,7 +101,7 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
 
 impl Calls {
     pub(super) fn start_call(&mut self, context: &mut Context, read_id: u64, request: CallRequest) {
-        self.dispatch_request(context, read_id, request, &[], None);
+        self.dispatch_request(context, read_id, request, &[], None, None);
     }
 
     /// Repeats a taken call whose reply was `TooManyWants`, in parts that cannot have that reply.
@@ -116,12 +116,42 @@ impl Calls {
         }
     }
 
+    /// Repeats a taken call whose reply was `NeedsArchive`, when the window with `may_read_archive` admits it.
+    pub(super) fn defer_archive_query(&mut self, context: &mut Context, call: Call) {
+        let mut reservation = call.reservation.expect("only a query has the reply NeedsArchive");
+        reservation.window_id.may_read_archive = true;
+        context.count_event("gateway_deferred_archive_queries");
+        self.defer_query(call.read_id, call.request, reservation);
+    }
+
+    fn defer_query(&mut self, read_id: u64, request: CallRequest, reservation: Reservation) {
+        let CallRequest::Query { revision, query } = request else {
+            unreachable!("only a query has a reservation")
+        };
+        let window = self.windows.entry(reservation.window_id).or_default();
+        window.defer_query(reservation.reply_bytes, WaitingQuery { read_id, revision, query });
+        self.changed_windows.push(reservation.window_id);
+        *self.call_counts.entry(read_id).or_default() += 1;
+    }
+
+    /// Prefers the window with `may_read_archive`, which saves a round trip, unless other queries wait for it. Returns
+    /// whether the selected window has room.
+    fn select_window(&mut self, Reservation { window_id, reply_bytes, .. }: &mut Reservation) -> bool {
+        [true, false].into_iter().any(|may_read_archive| {
+            window_id.may_read_archive = may_read_archive;
+            let window = self.windows.entry(*window_id).or_default();
+            window.has_room(*window_id, *reply_bytes) && !(may_read_archive && window.has_waiting_queries())
+        })
+    }
+
     pub(super) fn has_calls(&self, read_id: u64) -> bool {
         self.call_counts.contains_key(&read_id)
     }
 
     /// A repeated query keeps its `previous_tag`, so that the first reply of any node completes it. Otherwise a query that
     /// takes longer than `read_attempt_timeout` everywhere, as in a busy archive, would only add load.
+    ///
+    /// A query that is repeated or has waited has a `granted_reservation`, which is valid while its shard is unchanged.
     fn dispatch_request(
         &mut self,
         context: &mut Context,
@@ -129,13 +159,18 @@ impl Calls {
         request: CallRequest,
         tried_nodes: &[NodeId],
         previous_tag: Option<u64>,
+        granted_reservation: Option<Reservation>,
     ) {
         let map = context.map().clone();
         let targeted_requests = match request {
             CallRequest::Query { revision, query } => split_query(&map, query)
                 .into_iter()
                 .map(|(shard_id, query)| {
-                    let reservation = Some((shard_id, estimate_reply_bytes(&query, &context.settings)));
+                    let reservation = Some(Reservation {
+                        window_id: WindowId { shard_id, may_read_archive: false },
+                        reply_bytes: estimate_reply_bytes(&query, &context.settings),
+                        exceeds_window: false,
+                    });
                     (map.get_replicas(shard_id).to_vec(), reservation, CallRequest::Query { revision, query })
                 })
                 .collect(),
@@ -143,17 +178,18 @@ impl Calls {
         };
         let kept_tag =
             previous_tag.filter(|_| matches!(targeted_requests[..], [(_, _, CallRequest::Query { .. })]));
-        for (candidates, reservation, request) in targeted_requests {
-            // A repeated query has just released the reservation that it needs.
-            if let Some((shard_id, reply_bytes)) = reservation.filter(|_| kept_tag.is_none())
-                && let window = self.windows.entry(shard_id).or_default()
-                && !window.has_room(reply_bytes)
-                && let CallRequest::Query { revision, query } = request
-            {
-                context.count_event("gateway_deferred_queries");
-                window.defer_query(reply_bytes, WaitingQuery { read_id, revision, query });
-                *self.call_counts.entry(read_id).or_default() += 1;
-                continue;
+        for (candidates, mut reservation, request) in targeted_requests {
+            if let Some(reservation) = &mut reservation {
+                let shard_id = reservation.window_id.shard_id;
+                if let Some(granted) =
+                    granted_reservation.filter(|granted| granted.window_id.shard_id == shard_id)
+                {
+                    *reservation = granted;
+                } else if !self.select_window(reservation) {
+                    context.count_event("gateway_deferred_queries");
+                    self.defer_query(read_id, request, *reservation);
+                    continue;
+                }
             }
             let candidate_count = candidates.len();
             let node_id = self.select_node(context, candidates, &request, tried_nodes);
@@ -164,6 +200,8 @@ impl Calls {
                 CallRequest::Query { revision, query } => Message::Query {
                     tag,
                     generation: LogGeneration::from_map_version(map.version),
+                    may_read_archive: reservation
+                        .is_some_and(|reservation| reservation.window_id.may_read_archive),
                     revision,
                     query,
                 },
@@ -205,17 +243,17 @@ impl Calls {
     fn insert_call(&mut self, tag: u64, call: Call) {
         *self.call_counts.entry(call.read_id).or_default() += 1;
         self.next_retry_at = self.next_retry_at.min(call.retry_at);
-        if let Some((shard_id, reply_bytes)) = call.reservation {
-            self.windows.entry(shard_id).or_default().reserved_bytes += reply_bytes;
+        if let Some(reservation) = call.reservation {
+            self.windows.entry(reservation.window_id).or_default().add_reservation(reservation);
         }
         self.calls.insert(tag, call);
     }
 
     pub(super) fn take_call(&mut self, tag: u64) -> Option<Call> {
         let call = self.calls.remove(&tag)?;
-        if let Some((shard_id, reply_bytes)) = call.reservation {
-            self.windows.entry(shard_id).or_default().reserved_bytes -= reply_bytes;
-            self.released_shards.push(shard_id);
+        if let Some(reservation) = call.reservation {
+            self.windows.entry(reservation.window_id).or_default().release_reservation(reservation);
+            self.changed_windows.push(reservation.window_id);
         }
         self.decrement_call_count(call.read_id);
         Some(call)
@@ -269,13 +307,14 @@ impl Calls {
     /// Sends the calls that are due or no longer wait, and drops those for which `is_read_open` is false.
     pub(super) fn poll(&mut self, context: &mut Context, is_read_open: impl Fn(u64) -> bool) {
         self.repeat_due_calls(context, &is_read_open);
-        while let Some(shard_id) = self.released_shards.pop() {
-            while let Some(WaitingQuery { read_id, revision, query }) =
-                self.windows.get_mut(&shard_id).and_then(ReplyWindow::take_ready_query)
+        while let Some(window_id) = self.changed_windows.pop() {
+            while let Some((WaitingQuery { read_id, revision, query }, reservation)) =
+                self.windows.get_mut(&window_id).and_then(|window| window.take_ready_query(window_id))
             {
                 self.decrement_call_count(read_id);
                 if is_read_open(read_id) {
-                    self.start_call(context, read_id, CallRequest::Query { revision, query });
+                    let request = CallRequest::Query { revision, query };
+                    self.dispatch_request(context, read_id, request, &[], None, Some(reservation));
                 }
             }
         }
@@ -294,7 +333,14 @@ impl Calls {
             self.avoided_until.extend(call.tried_nodes.last().map(|&node_id| (node_id, avoided_until)));
             if is_read_open(call.read_id) {
                 context.count_event("gateway_read_retries");
-                self.dispatch_request(context, call.read_id, call.request, &call.tried_nodes, Some(tag));
+                self.dispatch_request(
+                    context,
+                    call.read_id,
+                    call.request,
+                    &call.tried_nodes,
+                    Some(tag),
+                    call.reservation,
+                );
             } else {
                 call.cancel_query(context, tag, None);
             }

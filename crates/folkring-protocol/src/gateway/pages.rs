@@ -125,7 +125,13 @@ impl Pages {
         let generation = LogGeneration::from_map_version(context.map().version);
         context.send_message(
             peer,
-            Message::Query { tag, generation, revision: key.revision, query: ShardQuery::Scan(key.scan) },
+            Message::Query {
+                tag,
+                generation,
+                may_read_archive: true,
+                revision: key.revision,
+                query: ShardQuery::Scan(key.scan),
+            },
         );
     }
 

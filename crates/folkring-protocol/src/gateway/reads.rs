@@ -189,6 +189,10 @@ impl Reads {
                 call.cancel_query(context, tag, Some(from));
                 return self.calls.split_lookup(context, call);
             }
+            Message::QueryReply { reply: ShardReply::NeedsArchive, .. } => {
+                call.cancel_query(context, tag, Some(from));
+                return self.calls.defer_archive_query(context, call);
+            }
             Message::QueryReply { reply, .. } => {
                 call.cancel_query(context, tag, Some(from));
                 let response = read.response.as_mut().expect("a read at a revision has a response");

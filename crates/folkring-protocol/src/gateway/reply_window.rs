@@ -2,18 +2,18 @@
 //!
 //! A reply can be thousands of times as large as its query, and a link fails when its sender has queued 32 MiB. So a
 //! query reserves the largest size of its reply, and waits here while the shard's window is full.
+//!
+//! Only a shard knows whether a query needs the archive, which can be slow. It reads the archive only for the queries in
+//! one of its two windows, so they cannot block those in the other.
 
 use std::collections::BTreeMap;
 
 use folkring_book::Revision;
 use folkring_book::limits::MAX_WANT_COUNT;
 
-use crate::Settings;
 use crate::query::{MAX_REPLY_WANT_COUNT, ScanTable, ShardQuery};
+use crate::{Settings, ShardId};
 
-const WINDOW_BYTES: usize = 24 << 20;
-/// A query needs this many times its reservation to be free, so slow large queries leave room for smaller ones.
-const HEADROOM_FACTOR: usize = 8;
 /// Upper bounds of encoded sizes. A record is a fill, or an offer without its wants.
 const WANT_BYTES: usize = 24;
 const RECORD_BYTES: usize = 256;
@@ -46,18 +46,55 @@ pub(super) struct WaitingQuery {
     pub(super) query: ShardQuery,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct WindowId {
+    pub(super) shard_id: ShardId,
+    pub(super) may_read_archive: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Reservation {
+    pub(super) window_id: WindowId,
+    pub(super) reply_bytes: usize,
+    /// One query at a time is sent without room, so that smaller ones cannot starve it.
+    pub(super) exceeds_window: bool,
+}
+
 #[derive(Default)]
 pub(super) struct ReplyWindow {
     /// By the queries that are sent and unanswered.
-    pub(super) reserved_bytes: usize,
+    reserved_bytes: usize,
+    /// The reservations with `exceeds_window`, which `reserved_bytes` omits.
+    excess_count: usize,
     /// By reservation and then by arrival. `max_pending_reads` bounds the reads that they belong to.
     waiting: BTreeMap<(usize, u64), WaitingQuery>,
     arrival_count: u64,
 }
 
 impl ReplyWindow {
-    pub(super) fn has_room(&self, reply_bytes: usize) -> bool {
-        self.reserved_bytes == 0 || self.reserved_bytes + HEADROOM_FACTOR * reply_bytes <= WINDOW_BYTES
+    /// A query needs a multiple of its `reply_bytes` to be free, so slow large queries leave room for smaller ones.
+    pub(super) fn has_room(&self, window_id: WindowId, reply_bytes: usize) -> bool {
+        let (window_bytes, headroom_factor) =
+            if window_id.may_read_archive { (8 << 20, 2) } else { (16 << 20, 8) };
+        self.reserved_bytes == 0 || self.reserved_bytes + headroom_factor * reply_bytes <= window_bytes
+    }
+
+    pub(super) fn has_waiting_queries(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub(super) fn add_reservation(&mut self, reservation: Reservation) {
+        match reservation.exceeds_window {
+            true => self.excess_count += 1,
+            false => self.reserved_bytes += reservation.reply_bytes,
+        }
+    }
+
+    pub(super) fn release_reservation(&mut self, reservation: Reservation) {
+        match reservation.exceeds_window {
+            true => self.excess_count -= 1,
+            false => self.reserved_bytes -= reservation.reply_bytes,
+        }
     }
 
     pub(super) fn defer_query(&mut self, reply_bytes: usize, query: WaitingQuery) {
@@ -65,10 +102,21 @@ impl ReplyWindow {
         self.waiting.insert((reply_bytes, self.arrival_count), query);
     }
 
-    /// Returns the smallest waiting query if the window has room for it.
-    pub(super) fn take_ready_query(&mut self) -> Option<WaitingQuery> {
-        let (&key, _) = self.waiting.first_key_value().filter(|(key, _)| self.has_room(key.0))?;
-        self.waiting.remove(&key)
+    /// Returns the smallest waiting query if the window has room for it, or else the oldest if no query exceeds the window.
+    ///
+    /// Of equal queries for the archive it prefers the newest, which can still meet its deadline in an overload.
+    pub(super) fn take_ready_query(&mut self, window_id: WindowId) -> Option<(WaitingQuery, Reservation)> {
+        let mut key = *self.waiting.keys().next()?;
+        let exceeds_window = !self.has_room(window_id, key.0);
+        if exceeds_window && self.excess_count > 0 {
+            return None;
+        }
+        if exceeds_window {
+            key = *self.waiting.keys().min_by_key(|(_, arrival_index)| arrival_index)?;
+        } else if window_id.may_read_archive {
+            key = *self.waiting.range(..=(key.0, u64::MAX)).next_back()?.0;
+        }
+        Some((self.waiting.remove(&key)?, Reservation { window_id, reply_bytes: key.0, exceeds_window }))
     }
 
     /// Removes the waiting queries of closed reads, and returns the read id of each.

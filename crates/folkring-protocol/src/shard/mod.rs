@@ -350,8 +350,8 @@ impl RoleMachine for Shard {
             {
                 context.send_message(from, Message::QueryReply { tag, reply: ShardReply::Unavailable })
             }
-            Message::Query { tag, revision, query, .. } => {
-                self.reader.enqueue_query(context, from, tag, revision, query)
+            Message::Query { tag, may_read_archive, revision, query, .. } => {
+                self.reader.enqueue_query(context, from, tag, may_read_archive, revision, query)
             }
             Message::CancelQuery { tag } => self.history_jobs.archive_reads.cancel_query(from, tag),
 

@@ -25,6 +25,7 @@ const MAX_STEP_ITEM_COUNT: u32 = 1024;
 struct PendingQuery {
     sender: NodeId,
     tag: u64,
+    may_read_archive: bool,
     revision: Revision,
     query: ShardQuery,
     received_at: Instant,
@@ -110,6 +111,7 @@ impl Reader {
         context: &mut Context,
         sender: NodeId,
         tag: u64,
+        may_read_archive: bool,
         revision: Revision,
         query: ShardQuery,
     ) {
@@ -120,6 +122,7 @@ impl Reader {
         self.pending.push_back(PendingQuery {
             sender,
             tag,
+            may_read_archive,
             revision,
             query,
             received_at: context.now,
@@ -170,8 +173,9 @@ impl Reader {
                 index += 1;
                 continue;
             }
-            let Some(PendingQuery { sender, tag, revision, mut query, received_at, .. }) =
-                self.pending.remove(index)
+            let Some(PendingQuery {
+                sender, tag, may_read_archive, revision, mut query, received_at, ..
+            }) = self.pending.remove(index)
             else {
                 break;
             };
@@ -193,7 +197,15 @@ impl Reader {
             if let (QueryPlan::Read(..), Some(query)) = (&plan, deferred_query) {
                 self.pending.insert(
                     index,
-                    PendingQuery { sender, tag, revision, query, received_at, needs_disk: true },
+                    PendingQuery {
+                        sender,
+                        tag,
+                        may_read_archive,
+                        revision,
+                        query,
+                        received_at,
+                        needs_disk: true,
+                    },
                 );
                 continue;
             }
@@ -213,6 +225,10 @@ impl Reader {
                     replica.run_job(context, lane, move || match read_reply(&history) {
                         Ok(reply) => JobOutcome::QueryRead(sender, Ok(Message::QueryReply { tag, reply })),
                         Err(ReadFailure::Storage(error)) => JobOutcome::QueryRead(sender, Err(error)),
+                        Err(_) if !may_read_archive => {
+                            let reply = ShardReply::NeedsArchive;
+                            JobOutcome::QueryRead(sender, Ok(Message::QueryReply { tag, reply }))
+                        }
                         Err(_) => {
                             let read = ArchiveRead::Query { sender, tag, read_reply };
                             JobOutcome::History(HistoryOutcome::QueryNeedsArchive(read, history))

@@ -315,8 +315,13 @@ fn archive_serves_the_oldest_and_newest_queries_first_and_none_that_was_cancelle
         cluster.run_for(20);
     };
     let query = ShardQuery::Scan(Scan::new(ScanTable::MemberFills(member_id.into()), 1));
-    let build_query =
-        |tag| Message::Query { tag, generation: Default::default(), revision, query: query.clone() };
+    let build_query = |tag| Message::Query {
+        tag,
+        generation: Default::default(),
+        may_read_archive: true,
+        revision,
+        query: query.clone(),
+    };
     cluster.stalled_lane = Some(DiskLane::ArchiveRead(0));
     (0..20).for_each(|tag| send_message(&mut cluster, build_query(tag)));
     cluster.run_for(cluster.settings.request_timeout_ms);

@@ -16,7 +16,10 @@ fn send_queries(cluster: &mut Cluster) {
     node.context.load_percent = 80;
     let scans = (0..SCAN_COUNT).map(|_| ShardQuery::Scan(Scan::new(ScanTable::Offers, 10_000)));
     for (tag, query) in (0..).zip(scans.chain([ShardQuery::Offers(Vec::new())])) {
-        node.handle_message(gateway, Message::Query { tag, generation: Default::default(), revision, query });
+        node.handle_message(
+            gateway,
+            Message::Query { tag, generation: Default::default(), may_read_archive: true, revision, query },
+        );
     }
     (0..SCAN_COUNT).for_each(|_| _ = node.poll());
 }
@@ -57,11 +60,17 @@ fn query_behind_exports(export_count: u64, build_query: impl FnOnce(&Cluster) ->
     for tag in 1..=export_count {
         let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: 0 }, 10_000));
         let node = &mut cluster.processes.get_mut(&replica).unwrap().node;
-        node.handle_message(gateway, Message::Query { tag, generation: Default::default(), revision, query });
+        node.handle_message(
+            gateway,
+            Message::Query { tag, generation: Default::default(), may_read_archive: true, revision, query },
+        );
     }
     cluster.run_for(300);
     let query = build_query(&cluster);
-    cluster.call_replica(replica, Message::Query { tag: 0, generation: Default::default(), revision, query })
+    cluster.call_replica(
+        replica,
+        Message::Query { tag: 0, generation: Default::default(), may_read_archive: true, revision, query },
+    )
 }
 
 #[test]

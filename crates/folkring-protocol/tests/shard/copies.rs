@@ -94,6 +94,7 @@ fn rebuild_finishes_while_its_sources_refuse_queries() {
                         Message::Query {
                             tag,
                             generation: Default::default(),
+                            may_read_archive: true,
                             revision,
                             query: query.clone(),
                         },

@@ -244,8 +244,13 @@ fn rebuilds_after_reading_corrupt_history() {
     let replica = cluster.get_first_replica();
     cluster.disks[&replica].corrupt_byte(&cluster.find_file(replica, ".run").unwrap(), 100).unwrap();
     let query = ShardQuery::Scan(Scan::new(ScanTable::Backup, u32::MAX));
-    let message =
-        Message::Query { tag: 0, generation: Default::default(), revision: cluster.get_revision(), query };
+    let message = Message::Query {
+        tag: 0,
+        generation: Default::default(),
+        may_read_archive: true,
+        revision: cluster.get_revision(),
+        query,
+    };
     cluster.processes.get_mut(&replica).unwrap().node.handle_message(NodeId(0), message);
     cluster.wait_until(|cluster| cluster.count_events("shard_rebuilds") == 1);
     cluster.assert_all_current();

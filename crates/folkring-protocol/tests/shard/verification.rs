@@ -57,9 +57,16 @@ impl Cluster {
     }
 
     pub fn query_replica(&mut self, replica: NodeId, revision: Revision, query: ShardQuery) -> ShardReply {
-        match self
-            .call_replica(replica, Message::Query { tag: 0, generation: Default::default(), revision, query })
-        {
+        match self.call_replica(
+            replica,
+            Message::Query {
+                tag: 0,
+                generation: Default::default(),
+                may_read_archive: true,
+                revision,
+                query,
+            },
+        ) {
             Message::QueryReply { reply, .. } => reply,
             message => panic!("expected QueryReply, received {message:?}"),
         }

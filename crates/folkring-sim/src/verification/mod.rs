@@ -50,7 +50,10 @@ impl Simulation {
         self.cluster.schedule_input(
             0,
             replica,
-            Input::Message(PROBE_NODE_ID, Message::Query { tag, generation, revision, query }),
+            Input::Message(
+                PROBE_NODE_ID,
+                Message::Query { tag, generation, may_read_archive: true, revision, query },
+            ),
         );
         let deadline = self.cluster.now + 500 * MILLISECOND;
         while self.cluster.probe_replies.is_empty() && self.run_next_event(deadline) {}

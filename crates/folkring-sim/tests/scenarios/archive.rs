@@ -1,8 +1,11 @@
 //! History that has moved to the archive, through the whole write and read path.
 
+use std::collections::BTreeSet;
+
 use folkring_book::{Offer, Operation, Refusal, Revision, WriteResult};
 use folkring_protocol::Message;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_protocol::query::{Scan, ScanTable, ShardReply};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use crate::fixture::{Fixture, run_configured_scenario};
@@ -99,4 +102,92 @@ fn reply_that_arrives_after_the_read_was_repeated_on_another_replica_completes_i
             "{result:?}"
         );
     });
+}
+
+/// Returns how many of `scan_count` concurrent scans of the open book get a shard's reply while 1,000 smaller reads of
+/// the oldest receipts get none.
+fn count_scans_that_pass_slow_reads(fixture: &mut Fixture, scan_count: u32) -> usize {
+    let gateway = Some(fixture.gateways[0]);
+    fixture.intercept_messages(MessageFate::Hold, |envelope| {
+        matches!(
+            envelope.message,
+            Message::QueryReply { reply: ShardReply::Receipts { .. } | ShardReply::Scan { .. }, .. }
+        )
+    });
+    let read = ReadRequest::Receipts { after_revision: Revision(0), limit: 100, includes_owner_fills: true };
+    for _ in 0..1_000 {
+        let Simulation { clients, cluster, .. } = &mut **fixture;
+        clients.submit_read(cluster, read.clone(), gateway);
+    }
+    fixture.run_for(2 * SECOND);
+    let table = ScanTable::MemberOffers(fixture.offers[0].member_id.into());
+    for _ in 0..scan_count {
+        let Simulation { clients, cluster, .. } = &mut **fixture;
+        clients.submit_read(
+            cluster,
+            ReadRequest::Scan { scan: Scan::new(table, 1_000), revision: None },
+            gateway,
+        );
+    }
+    fixture.run_for(SECOND);
+    let held_messages = fixture.cluster.network.take_held_messages();
+    let tags = held_messages.iter().filter_map(|envelope| match envelope.message {
+        Message::QueryReply { tag, reply: ShardReply::Scan { .. } } => Some(tag),
+        _ => None,
+    });
+    BTreeSet::from_iter(tags).len()
+}
+
+#[test]
+fn slow_reads_of_the_archive_block_no_read_of_the_open_book() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    configure_archive(&mut config);
+    let fixture = &mut Fixture::new(config);
+    archive_loop(fixture);
+    assert_eq!(count_scans_that_pass_slow_reads(fixture, 20), 20);
+    fixture.assert_branch_reached("gateway_deferred_archive_queries");
+}
+
+#[test]
+fn reads_of_the_archive_that_exceed_its_reply_window_all_succeed() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    configure_archive(&mut config);
+    let fixture = &mut Fixture::new(config);
+    archive_loop(fixture);
+    let gateway = Some(fixture.gateways[0]);
+    let read =
+        ReadRequest::Receipts { after_revision: Revision(0), limit: 1_000, includes_owner_fills: true };
+    let Simulation { clients, cluster, .. } = &mut **fixture;
+    let read_ids = Vec::from_iter((0..30).map(|_| clients.submit_read(cluster, read.clone(), gateway)));
+    fixture.run_for(4 * SECOND);
+    for read_id in read_ids {
+        let result = fixture.clients.get_read_result(read_id);
+        assert!(
+            matches!(result, Some(Ok(ReadResponse::Receipts { receipts, .. })) if !receipts.is_empty()),
+            "{result:?}"
+        );
+    }
+    fixture.assert_branch_reached("gateway_deferred_archive_queries");
+}
+
+#[test]
+fn one_large_query_exceeds_a_reply_window_that_smaller_queries_fill() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+    let gateway = Some(fixture.gateways[0]);
+    fixture.intercept_messages(MessageFate::Drop, |envelope| {
+        matches!(envelope.message, Message::QueryReply { reply: ShardReply::Offers(_), .. })
+    });
+    let lookup = ReadRequest::Offers { offer_ids: vec![fixture.offers[0].offer_id], revision: None };
+    for _ in 0..900 {
+        let Simulation { clients, cluster, .. } = &mut **fixture;
+        clients.submit_read(cluster, lookup.clone(), gateway);
+    }
+    fixture.run_for(100 * MILLISECOND);
+    let read =
+        ReadRequest::Receipts { after_revision: Revision(0), limit: 1_000, includes_owner_fills: true };
+    let Simulation { clients, cluster, .. } = &mut **fixture;
+    let read_id = clients.submit_read(cluster, read, gateway);
+    fixture.run_for(SECOND);
+    let result = fixture.clients.get_read_result(read_id);
+    assert!(matches!(result, Some(Ok(_))), "{result:?}");
 }
