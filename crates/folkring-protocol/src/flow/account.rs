@@ -72,6 +72,11 @@ impl CreditAccount {
         self.first_excess_latency =
             (latency > MAX_BASE_LATENCY).then(|| self.first_excess_latency.unwrap_or(latency));
         self.is_path_congested = self.first_excess_latency.is_some_and(|first| latency > first + QUEUE_DELAY);
+        self.record_completion(admitted_at, now, weight);
+    }
+
+    /// Adds `weight` to the throughput in the next demand, and returns no credit.
+    pub fn record_completion(&mut self, admitted_at: Instant, now: Instant, weight: u64) {
         self.completions.completed_weight += weight;
         self.completions.latency_sum_us += weight * (now.0 - admitted_at.0);
     }

@@ -172,16 +172,45 @@ impl Admission {
             .try_push(QueuedWrite { ticket, write, queued_at: context.now }, settings.max_queued_requests)
     }
 
-    pub(super) fn take_next(&mut self, context: &Context, link: &ProxyLink) -> Option<QueuedWrite> {
+    /// Returns whether `write`, for which `link` has a credit, is admitted at once.
+    #[inline]
+    pub(super) fn try_bypass_queue(
+        &mut self,
+        context: &Context,
+        link: &ProxyLink,
+        ticket: u64,
+        write: &PreparedWrite,
+    ) -> bool {
+        if self.get_queued_weight() > 0 {
+            return false;
+        }
+        if write.compute_in_flight_weight() > write.compute_credit_count() {
+            if !self.has_room_for_cancel(context, link) {
+                return false;
+            }
+            self.record_cancel(ticket, write);
+        }
+        true
+    }
+
+    fn has_room_for_cancel(&self, context: &Context, link: &ProxyLink) -> bool {
         let settings = &context.settings;
         let cancel_reserve = (settings.min_in_flight_requests * 2).max(settings.max_in_flight_requests / 64);
-        if self.cancel_weight
+        self.cancel_weight
             < link.credits.get_credit_count().min(settings.max_in_flight_requests) + cancel_reserve
+    }
+
+    fn record_cancel(&mut self, ticket: u64, cancel: &PreparedWrite) {
+        let weight = cancel.compute_in_flight_weight();
+        self.cancel_tickets.insert(ticket, weight);
+        self.cancel_weight += weight;
+    }
+
+    pub(super) fn take_next(&mut self, context: &Context, link: &ProxyLink) -> Option<QueuedWrite> {
+        if self.has_room_for_cancel(context, link)
             && let Some(cancel) = self.queues[CANCELS].pop()
         {
-            let weight = cancel.write.compute_in_flight_weight();
-            self.cancel_tickets.insert(cancel.ticket, weight);
-            self.cancel_weight += weight;
+            self.record_cancel(cancel.ticket, &cancel.write);
             return Some(cancel);
         }
         if !link.has_credit(context) {

@@ -128,7 +128,9 @@ impl Gateway {
             Attempt::Excess => self.refuse_write(ticket, None),
             Attempt::First => {
                 let join_key = JoinKey::new(&write);
-                if self.proxy_link.has_credit(context) && self.admission.get_queued_weight() == 0 {
+                if self.proxy_link.has_credit(context)
+                    && self.admission.try_bypass_queue(context, &self.proxy_link, ticket, &write)
+                {
                     self.proxy_link.submit_task(
                         context,
                         Caller::Write { ticket, join_key },

@@ -40,6 +40,8 @@ pub(super) struct Completion {
 struct TaskState {
     caller: Caller,
     weight: usize,
+    /// The part of a cancel's weight that holds no credits.
+    uncredited_weight: usize,
     started_at: Instant,
     /// An earlier attempt is unanswered, so a refusal does not show that the task had no effect.
     was_resent: bool,
@@ -102,13 +104,22 @@ impl ProxyLink {
     }
 
     pub(super) fn submit_task(&mut self, context: &mut Context, caller: Caller, task: &Task) {
-        let weight = if let Task::Write(write) = task { write.compute_in_flight_weight() } else { 0 };
+        let (weight, total_weight) = match task {
+            Task::Write(write) => (write.compute_credit_count(), write.compute_in_flight_weight()),
+            _ => (0, 0),
+        };
         self.in_flight_weight += weight;
         self.credits.take_credits(context.now, weight);
         self.last_task_id += 1;
         let start = self.buffer.len();
         append_value(&mut self.buffer, &(self.last_task_id, task));
-        let state = TaskState { caller, weight, started_at: context.now, was_resent: false };
+        let state = TaskState {
+            caller,
+            weight,
+            uncredited_weight: total_weight - weight,
+            started_at: context.now,
+            was_resent: false,
+        };
         self.add_unsent(context, self.last_task_id, start, state);
     }
 
@@ -227,6 +238,7 @@ impl ProxyLink {
         stage_times.assign_remainder(Stage::Tick, latency);
         self.in_flight_weight -= state.weight;
         self.credits.record_result(state.started_at, context.now, state.weight);
+        self.credits.record_completion(state.started_at, context.now, state.uncredited_weight as u64);
         let response = match response {
             Response::Write(WriteResult::Refused(_)) if state.was_resent => {
                 Response::Write(WriteResult::Unknown(UnknownCause::Timeout))

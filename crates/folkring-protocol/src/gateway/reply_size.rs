@@ -27,6 +27,13 @@ impl PreparedWrite {
         request_weight.max(1 + usize::from(self.reply_want_count) / WANTS_PER_WEIGHT)
     }
 
+    /// The credits that the write takes. The rest of a cancel's weight counts only toward the limit on cancels in flight,
+    /// because cancels pass all other writes and would leave them no credit.
+    #[inline]
+    pub(super) fn compute_credit_count(&self) -> usize {
+        if self.request.operation.is_cancel() { 1 } else { self.compute_in_flight_weight() }
+    }
+
     /// The most wants of an offer in a reply to this write.
     #[inline]
     pub(crate) fn compute_want_limit(&self) -> usize {

@@ -180,3 +180,33 @@ fn expiry_of_a_large_offer_reads_none_of_its_wants_from_a_shard() {
     fixture.run_for(3 * SECOND);
     assert_eq!(fixture.cluster.log.get_last_revision(), post_revision.next());
 }
+
+#[test]
+fn post_passes_a_backlog_of_cancels_with_large_replies() {
+    let completed_counts = [false, true].map(|is_cancel_all| {
+        let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+        let Offer { member_id, offer_id, .. } = post_large_offers(fixture, 1).remove(0);
+        let gateway = Some(fixture.gateways[0]);
+        let operation = match is_cancel_all {
+            true => Operation::CancelAll { member_id },
+            false => Operation::Cancel { member_id, offer_id },
+        };
+        fixture.commit_operation(operation.clone());
+        let indexes = Vec::from_iter((0..8_192).map(|_| {
+            let cancel = fixture.workload.create_request(operation.clone());
+            fixture.submit_write(&cancel, gateway)
+        }));
+        let count_results = |simulation: &Simulation| {
+            indexes.iter().filter(|&&index| simulation.clients.get_result(index).is_some()).count()
+        };
+        fixture.wait_until("1,024 cancels have a result", |simulation| count_results(simulation) >= 1_024);
+        let post =
+            fixture.workload.create_request(Operation::Post(Workload::create_terms(MemberId(2), 1_000)));
+        assert!(matches!(fixture.execute_write(&post, gateway), WriteResult::Committed(_)));
+        count_results(fixture)
+    });
+    assert!(
+        completed_counts.iter().all(|&count| count < 4_096),
+        "cancels before the post: {completed_counts:?}"
+    );
+}
