@@ -10,11 +10,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::store::{Store, StoreError, read_mount_depth};
 
 const IDENTITY_NAME: &str = "archive.json";
+const CHECKSUM_FIELD: &str = "checksum";
 const FORMAT_VERSION: u32 = 4;
 /// An archive keeps its version, so that the release that created it can still continue it, and restore the snapshots
 /// from before an upgrade.
@@ -56,6 +58,27 @@ fn decode_object<T: DeserializeOwned>(object: &[u8]) -> Result<T> {
     let (checksum, compressed) = object.split_first_chunk().context("the object is truncated")?;
     ensure!(u64::from_le_bytes(*checksum) == xxh3_64(compressed), "the checksum does not match");
     Ok(postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(compressed)?)?)
+}
+
+fn compute_json_checksum(json: &mut Value) -> Value {
+    json.sort_all_objects();
+    format!("{:016x}", xxh3_64(json.to_string().as_bytes())).into()
+}
+
+/// Returns the fields of `value` and a checksum of them as a JSON object.
+pub(crate) fn encode_json(value: &impl Serialize) -> Result<Bytes> {
+    let mut json = serde_json::to_value(value)?;
+    json[CHECKSUM_FIELD] = compute_json_checksum(&mut json);
+    Ok(serde_json::to_vec_pretty(&json)?.into())
+}
+
+/// The objects of releases 0.1.0 and 0.2.0 have no checksum.
+fn decode_json<T: DeserializeOwned>(object: &[u8]) -> Result<T> {
+    let mut json: Value = serde_json::from_slice(object)?;
+    if let Some(expected) = json.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_FIELD)) {
+        ensure!(compute_json_checksum(&mut json) == expected, "the checksum does not match");
+    }
+    Ok(serde_json::from_value(json)?)
 }
 
 fn open_store(location: &str, should_create: bool) -> Result<Store> {
@@ -165,8 +188,7 @@ impl Archive {
 
     /// Has the timeout of small objects, because a follower copies no log while it waits.
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        let read =
-            async { anyhow::Ok(serde_json::from_slice(&self.store.read_object_with_time(name).await?.0)?) };
+        let read = async { decode_json(&self.store.read_object_with_time(name).await?.0) };
         read.await.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
@@ -194,6 +216,26 @@ mod tests {
             changed[index] ^= 1;
             assert!(decode_object::<Vec<u64>>(&changed).is_err());
             assert!(decode_object::<Vec<u64>>(&object[..index]).is_err());
+        }
+    }
+
+    #[test]
+    fn no_bit_flip_changes_a_decoded_manifest() {
+        let expected = serde_json::json!({
+            "revision": 9, "offer_count": 1, "state_hash": u64::MAX, "byte_count": 2, "parts": ["a"],
+            "earlier_segments": [{ "revision": 4, "slots": { "start": 128, "end": 256 }, "parts": ["b"] }],
+            "log_ranges": [{ "after_revision": 4, "last_revision": 9 }], "has_end_record": true,
+        });
+        let decode_manifest = |object: &[u8]| {
+            decode_json::<crate::Manifest>(object).map(|manifest| serde_json::json!(manifest))
+        };
+        assert_eq!(decode_manifest(expected.to_string().as_bytes()).unwrap(), expected);
+        let object = encode_json(&expected).unwrap();
+        assert_eq!(decode_manifest(&object).unwrap(), expected);
+        for bit_index in 0..object.len() * 8 {
+            let mut changed = object.to_vec();
+            changed[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(decode_manifest(&changed).ok().is_none_or(|json| json == expected), "bit {bit_index}");
         }
     }
 

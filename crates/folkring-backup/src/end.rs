@@ -8,6 +8,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::Archive;
+use crate::archive::encode_json;
 use crate::store::StoreError;
 
 pub(crate) const END_NAME: &str = "end.json";
@@ -32,7 +33,7 @@ impl Archive {
         if self.read_end().await? >= Some(revision) {
             return Ok(());
         }
-        self.write_bytes(END_NAME, serde_json::to_vec(&EndRecord { revision })?.into()).await
+        self.write_bytes(END_NAME, encode_json(&EndRecord { revision })?).await
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
+use futures::FutureExt;
 
 use crate::archive::ArchiveAbsent;
 use crate::catalog::{LOG_PREFIX, LogRange};
@@ -59,8 +60,11 @@ async fn resume_archiving(
     if let Some(range) = catalog.list_ranges(Coverage::Restorable).pop() {
         // The last process may have ended between an object and its record.
         archive.record_end(*range.end()).await?;
-        let Err(error) =
-            copy_log(source, archive, *range.end(), &AtomicBool::new(true), interval, report_event).await;
+        let Err(error) = futures::future::try_join(
+            copy_log(source, archive, *range.end(), &AtomicBool::new(true), interval, report_event),
+            backfill_log(source, archive, &catalog, interval, report_event).map(Ok),
+        )
+        .await;
         if !is_expired(&error) {
             return Err(error);
         }
@@ -81,6 +85,35 @@ async fn resume_archiving(
     )
     .await
     .map(|(never, ())| never)
+}
+
+/// Copies the log between the restorable ranges, from the newest gap back to the first that the cluster cannot fill.
+/// A snapshot that is written while no follower runs leaves such a gap.
+async fn backfill_log(
+    source: &Source,
+    archive: &Archive,
+    catalog: &Catalog,
+    interval: Duration,
+    report_event: &impl Fn(FollowEvent),
+) {
+    for ranges in catalog.list_ranges(Coverage::Restorable).windows(2).rev() {
+        let (mut revision, target) = (*ranges[0].end(), *ranges[1].start());
+        while revision < target {
+            let copy_object = async {
+                let mut buffer = LogBuffer::new(revision);
+                buffer.read_batches(source, target).await?;
+                buffer.write_object(archive, LOG_PREFIX).await
+            };
+            match copy_object.await {
+                Ok(range) => revision = range.last_revision,
+                Err(error) if is_transient(&error) => {
+                    report_event(FollowEvent::Interrupted(error));
+                    tokio::time::sleep(interval).await;
+                }
+                Err(_) => return,
+            }
+        }
+    }
 }
 
 /// Listing a large archive can take longer than the cluster retains its log, so the log after the recorded end is copied

@@ -3,7 +3,9 @@
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control};
+use folkring_protocol::map::TimeRewind;
 use folkring_protocol::shard::backup::BackupRequest;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::archive::encode_object;
 use crate::catalog::LogRange;
@@ -12,17 +14,31 @@ use crate::{Archive, Source};
 /// A log object ends with the response that reaches this size.
 const OBJECT_BYTES: usize = 32 << 20;
 
+/// The contents of a log object, and the response to [`BackupRequest::Log`]. It also decodes as `batches` alone.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LogContents {
+    pub batches: Vec<CommittedBatch>,
+    /// From a cluster map that is no older than `batches`. Their times do not show a rewind during a period without writes.
+    #[serde(deserialize_with = "deserialize_rewinds")]
+    pub time_rewinds: Vec<TimeRewind>,
+}
+
+/// The data of releases 0.1.0 and 0.2.0 ends before this field.
+fn deserialize_rewinds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TimeRewind>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
+}
+
 /// The batches that have been read from the cluster and not yet written.
 pub(crate) struct LogBuffer {
     range: LogRange,
-    batches: Vec<CommittedBatch>,
+    contents: LogContents,
     byte_count: usize,
 }
 
 impl LogBuffer {
     pub fn new(after_revision: Revision) -> Self {
         let range = LogRange { after_revision, last_revision: after_revision };
-        Self { range, batches: Vec::new(), byte_count: 0 }
+        Self { range, contents: LogContents::default(), byte_count: 0 }
     }
 
     pub fn last_revision(&self) -> Revision {
@@ -30,7 +46,7 @@ impl LogBuffer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
+        self.contents.batches.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -41,8 +57,10 @@ impl LogBuffer {
     pub async fn read_batches(&mut self, source: &Source, commit_revision: Revision) -> Result<()> {
         while self.last_revision() < commit_revision && !self.is_full() {
             let request = BackupRequest::Log { after_revision: self.last_revision() };
-            let response: Vec<CommittedBatch> = source.read_data(request).await?;
-            for batch in response.into_iter().filter(|batch| !batch.transactions.is_empty()) {
+            let response: LogContents = source.read_data(request).await?;
+            self.contents.time_rewinds.retain(|rewind| !response.time_rewinds.contains(rewind));
+            self.contents.time_rewinds.extend(response.time_rewinds);
+            for batch in response.batches.into_iter().filter(|batch| !batch.transactions.is_empty()) {
                 ensure!(
                     batch.previous.revision <= self.last_revision(),
                     "the cluster's log has a gap after revision {}",
@@ -52,7 +70,7 @@ impl LogBuffer {
                 self.byte_count += batch.count_bytes();
                 // The servers of earlier releases also send maps, which a restore does not use.
                 let control = batch.control.filter(|control| matches!(control, Control::FillHorizon(_)));
-                self.batches.push(CommittedBatch { control, ..batch });
+                self.contents.batches.push(CommittedBatch { control, ..batch });
             }
         }
         Ok(())
@@ -60,7 +78,7 @@ impl LogBuffer {
 
     /// Writes the batches as one object under `prefix`, and empties the buffer.
     pub async fn write_object(&mut self, archive: &Archive, prefix: &str) -> Result<LogRange> {
-        archive.write_bytes(&self.range.format_name(prefix), encode_object(&self.batches)).await?;
+        archive.write_bytes(&self.range.format_name(prefix), encode_object(&self.contents)).await?;
         Ok(std::mem::replace(self, Self::new(self.last_revision())).range)
     }
 }

@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, oneshot};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::archive::encode_object;
+use crate::archive::{encode_json, encode_object};
 use crate::catalog::{LogRange, SnapshotId};
 use crate::log::LogBuffer;
 use crate::manifest::{Segment, format_snapshot_prefix};
@@ -84,7 +84,7 @@ pub async fn write_snapshot(
     let id = SnapshotId { revision: manifest.revision, start_revision: start.revision };
     // The manifest states that the record exists.
     archive.record_end(Revision(0)).await?;
-    archive.write_bytes(&id.format_manifest_name(), serde_json::to_vec_pretty(&manifest)?.into()).await?;
+    archive.write_bytes(&id.format_manifest_name(), encode_json(&manifest)?).await?;
     archive.record_end(manifest.revision).await?;
     source.report_completion(start_time).await;
     Ok(manifest)

@@ -3,7 +3,7 @@
 //! A transaction's time is its `committed_at`. A snapshot's time is the log time at which its first part was copied,
 //! which is no earlier than that of any transaction in it. Both increase with the revision, except where the log time
 //! was set back. The log does not say whether the clocks were wrong before or after that, so a time that occurs on both
-//! sides is refused.
+//! sides is refused. Each log object lists the rewinds, because the times of the transactions do not show all of them.
 //!
 //! Only the transaction after a revision shows that no later one belongs to a time: several revisions share a millisecond,
 //! and transactions commit while a snapshot is copied. A time therefore needs the log that continues its revision.
@@ -19,6 +19,7 @@ use folkring_protocol::shard::restore::find_export_times;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
 use crate::end::is_damage;
+use crate::log::LogContents;
 use crate::{Archive, Catalog, Manifest};
 
 /// A revision and its time.
@@ -95,15 +96,24 @@ impl Timeline<'_> {
         let is_exceeded = |(point, period): &(Option<Point>, Range<Revision>)| {
             point.is_none_or(|(revision, _)| revision < period.end)
         };
-        if let Some((_, period)) = points[..last_index].iter().find(|point| is_exceeded(point)) {
-            let earlier_options: String = (points[..last_index].iter().filter(|point| is_exceeded(point)))
-                .filter_map(|(point, _)| Some(format!("--revision {} or ", point.as_ref()?.0)))
-                .collect();
+        let (mut rewind_revisions, mut earlier_revisions) = (BTreeSet::new(), BTreeSet::new());
+        for (point, period) in points[..last_index].iter().filter(|point| is_exceeded(point)) {
+            rewind_revisions.insert(period.end);
+            earlier_revisions.extend(point.map(|(revision, _)| revision));
+        }
+        for rewind_revision in self.list_rewinds_across_time(revision, time).await? {
+            rewind_revisions.insert(rewind_revision);
+            if self.read_time(rewind_revision).await.is_ok_and(|last_time| last_time <= time) {
+                earlier_revisions.insert(rewind_revision);
+            }
+        }
+        if let Some(rewind_revision) = rewind_revisions.first() {
+            let earlier_options: String =
+                earlier_revisions.iter().map(|revision| format!("--revision {revision} or ")).collect();
             bail!(
-                "--time is ambiguous, because the cluster's time was set back after revision {}, and a transaction that \
-                 committed later can have an earlier time; pass {earlier_options}--revision {revision}, the last only if \
-                 the clocks were right after the time was set back",
-                period.end
+                "--time is ambiguous, because the cluster's time was set back after revision {rewind_revision}, and a \
+                 transaction that committed later can have an earlier time; pass {earlier_options}--revision {revision}, \
+                 the last only if the clocks were right after the time was set back"
             );
         }
         if !self.is_continued(revision) {
@@ -115,6 +125,23 @@ impl Timeline<'_> {
             );
         }
         Ok(revision)
+    }
+
+    /// The revisions before `revision` after which the log time was set back from a time later than `time`.
+    async fn list_rewinds_across_time(
+        &self,
+        revision: Revision,
+        time: UnixMillis,
+    ) -> Result<BTreeSet<Revision>> {
+        let mut revisions = BTreeSet::new();
+        for &range in &self.catalog.log_ranges {
+            if (range.after_revision..=range.last_revision).contains(&revision) {
+                let mut rewinds = self.read_log(range).await?.time_rewinds;
+                rewinds.retain(|rewind| rewind.revision < revision && rewind.log_time > time);
+                revisions.extend(rewinds.iter().map(|rewind| rewind.revision));
+            }
+        }
+        Ok(revisions)
     }
 
     fn is_continued(&self, revision: Revision) -> bool {
@@ -196,6 +223,10 @@ impl Timeline<'_> {
     }
 
     async fn read_batches(&self, range: LogRange) -> Result<Vec<CommittedBatch>> {
+        Ok(self.read_log(range).await?.batches)
+    }
+
+    async fn read_log(&self, range: LogRange) -> Result<LogContents> {
         Damage::Log(range).attach_to(self.archive.read_object(&range.format_name(LOG_PREFIX)).await)
     }
 
@@ -234,6 +265,7 @@ async fn find_last_match<T: Copy, R>(
 #[cfg(test)]
 mod tests {
     use folkring_protocol::batch::Position;
+    use folkring_protocol::map::TimeRewind;
 
     use super::*;
     use crate::archive::encode_object;
@@ -275,6 +307,30 @@ mod tests {
         assert_refusal(&entries, 250, "pass --revision 2 or --revision 7,").await;
         assert_refusal(&entries, 50, "set back after revision 4").await;
         assert_eq!(find_revision(&entries, 955).await, Ok(8));
+    }
+
+    #[tokio::test]
+    async fn time_that_recurs_after_a_rewind_without_writes_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = write_log(&directory, &[(1, 100), (2, 210), (3, 950), (4, 960)]).await;
+        let mut catalog = Catalog::read(&archive).await.unwrap();
+        catalog.snapshots.push(SnapshotId { revision: Revision(0), start_revision: Revision(0) });
+        for range in &catalog.log_ranges[1..] {
+            let name = range.format_name(LOG_PREFIX);
+            let mut contents: LogContents = archive.read_object(&name).await.unwrap();
+            contents.time_rewinds.push(TimeRewind { revision: Revision(1), log_time: 900 });
+            archive.write_bytes(&name, encode_object(&contents)).await.unwrap();
+            // Earlier releases decode this type.
+            assert_eq!(archive.read_object::<Vec<CommittedBatch>>(&name).await.unwrap(), contents.batches);
+        }
+        let timeline = Timeline { archive: &archive, catalog: &catalog };
+        for time in [210, 500, 899] {
+            let message = timeline.find_revision(time).await.unwrap_err().to_string();
+            assert!(message.contains("pass --revision 1 or --revision 2,"), "time {time}: {message}");
+        }
+        for (time, expected) in [(100, 1), (209, 1), (900, 2), (955, 3)] {
+            assert_eq!(timeline.find_revision(time).await.unwrap(), Revision(expected), "time {time}");
+        }
     }
 
     #[tokio::test]

@@ -89,10 +89,14 @@ impl Service {
     async fn execute_command(&self, command: AdminCommand) -> ApiResult<v1::AdminResult> {
         read_core!(let ReadResponse::Admin { map_version } = self, ReadRequest::Admin(command));
         // The command has committed either way. Waiting lets the caller's next request here see its effect.
-        let mut view = self.core.view.clone();
-        let _ =
-            tokio::time::timeout(MAP_ARRIVAL_TIMEOUT, view.wait_for(|view| view.map.version >= map_version))
-                .await;
+        self.wait_for_map(map_version).await;
         Ok(v1::AdminResult { map_version })
+    }
+
+    /// Returns whether this gateway's map reached `map_version` within `MAP_ARRIVAL_TIMEOUT`.
+    pub async fn wait_for_map(&self, map_version: u64) -> bool {
+        let mut view = self.core.view.clone();
+        let arrival = view.wait_for(|view| view.map.version >= map_version);
+        tokio::time::timeout(MAP_ARRIVAL_TIMEOUT, arrival).await.is_ok_and(|result| result.is_ok())
     }
 }

@@ -3,7 +3,8 @@
 use folkring_api::v1;
 use folkring_host::token::get_unix_time_ms;
 use folkring_protocol::codec::encode_value;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_protocol::map::TimeRewinds;
 use folkring_protocol::query::{Scan, ScanItems, ScanTable};
 use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart, wrap_chunk_in_format_2};
 
@@ -39,7 +40,8 @@ impl Service {
             }
             BackupRequest::Log { after_revision } => {
                 read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
-                encode_value(&batches)
+                // The `backup` of earlier releases ignores the bytes after `batches`.
+                encode_value(&(batches, self.read_time_rewinds().await?))
             }
             BackupRequest::Completed { age_ms } => {
                 self.confirm_caller(caller).await?;
@@ -48,5 +50,15 @@ impl Service {
             }
         };
         Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })
+    }
+
+    /// Waits for the map of the sequencer that answers, because this gateway's map can lag behind the log. That is the
+    /// leader, unless the sequencer knows none, which must not stop a backup.
+    async fn read_time_rewinds(&self) -> ApiResult<TimeRewinds> {
+        read_core!(let ReadResponse::ClusterStatus(status) = self, ReadRequest::ClusterStatus);
+        if !self.wait_for_map(status.map_version).await {
+            return Err(ReadError::Unavailable.into());
+        }
+        Ok(self.core.view.borrow().map.extension.time_rewinds.clone())
     }
 }

@@ -184,7 +184,7 @@ fn follower_does_not_switch_to_the_archive_that_an_unmount_uncovers() {
 }
 
 /// Archives a snapshot and then four loops, each in other log objects. Returns their receipts.
-fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
+pub fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
     let api = Api::for_gateway(cluster, 0);
     api.post_offer(json!({}));
     let _archiver = Archiver::start(cluster, location);
@@ -342,6 +342,16 @@ fn snapshot_outlasts_max_pin_and_restores_every_offer_and_receipt() {
     run_command(cluster.directory(), &format!("restore {location} --shards 3")).unwrap();
     run_command(cluster.directory(), "cluster start").unwrap();
     assert_eq!(read_state(), expected);
+
+    // With these revisions, a restore would apply no log to the slots that were copied first.
+    let manifest_path = list_files(&temporary.path().join("manifests")).pop().unwrap();
+    let mut damaged: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    for segment in damaged["earlier_segments"].as_array_mut().unwrap() {
+        segment["revision"] = json!(manifest.revision);
+    }
+    std::fs::write(manifest_path, damaged.to_string()).unwrap();
+    let message = run_restore(location).unwrap_err();
+    assert!(message.contains("checksum"), "{message}");
 }
 
 #[test]

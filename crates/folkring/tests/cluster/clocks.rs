@@ -1,4 +1,4 @@
-//! A client or a gateway whose clock is wrong. The simulator's scenarios cover the clocks of the other roles.
+//! A client, a gateway or a backed-up cluster whose clock is wrong. The simulator's scenarios cover the clocks of the other roles.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,7 +8,8 @@ use folkring_deployment::local::Fault;
 use folkring_host::token::Role;
 use serde_json::{Value, json};
 
-use crate::api::{Api, create_post, wait_until};
+use crate::api::{Api, create_post, parse_u64, wait_until};
+use crate::backup::{archive_loops, run_restore};
 use crate::support::*;
 
 const OFFSET_S: i64 = -25 * 60 * 60;
@@ -58,4 +59,32 @@ fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway()
         let result: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
         assert_eq!(result["outcome"], expected, "{result}");
     }
+}
+
+#[test]
+fn restore_refuses_a_time_that_recurs_after_a_rewind_before_the_first_snapshot() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    cluster.stop().unwrap();
+    let mut command = build_command("cluster start --directory");
+    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(temporary.path()));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    // An `expires_at` between the clocks and the log time makes the leader set the log time back at once.
+    let expiry_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S / 2;
+    let terms = json!({ "expires_at": folkring_csv::format_time(expiry_s as u64 * 1_000) });
+    let api = Api::for_gateway(&cluster, 0);
+    wait_until(|| {
+        api.post("/v1/offers", &create_post(terms.clone()));
+        let receipt = api.clear_loop(&api.post_ring(3, json!({})), 40);
+        receipt["committed_at"].as_str().unwrap() < terms["expires_at"].as_str().unwrap()
+    });
+
+    let location = format!("{}/archive", temporary.path().display());
+    let receipt = &archive_loops(&cluster, &location)[1];
+    let time = receipt["committed_at"].as_str().unwrap();
+    // The state at this receipt has the first offer, which committed a day after `time`.
+    let message = run_restore(&format!("{location} --time {time}")).unwrap_err();
+    let expected_option = format!("--revision {},", parse_u64(&receipt["revision"]));
+    assert!(message.contains("ambiguous") && message.contains(&expected_option), "{message}");
 }

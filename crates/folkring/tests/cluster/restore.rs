@@ -221,6 +221,37 @@ fn restore_notices_the_loss_of_the_last_log_object_and_a_follower_replaces_it() 
     assert_eq!(run_restore(location).unwrap()["offer_count"], 3);
 }
 
+#[test]
+fn follower_copies_the_log_before_a_snapshot_that_was_written_while_it_was_stopped() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, location) = (Api::for_gateway(&cluster, 0), archive.path().to_str().unwrap());
+    for _ in 0..3 {
+        api.post_ring(3, json!({}));
+        run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    }
+    assert_eq!(wait_until_archived(&cluster, location).len(), 3);
+    api.post_offer(json!({}));
+    let _archiver = Archiver::start(&cluster, location);
+    wait_until(|| wait_until_archived(&cluster, location).len() == 1);
+    assert_eq!(run_restore(&format!("{location} --revision 5")).unwrap()["offer_count"], 5);
+}
+
+#[test]
+fn changed_end_record_does_not_hide_the_loss_of_the_last_snapshot() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (location, end_path) = (archive.path().to_str().unwrap(), archive.path().join("end.json"));
+    for _ in 0..2 {
+        Api::for_gateway(&cluster, 0).post_offer(json!({}));
+        run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    }
+    let mut record: Value = serde_json::from_slice(&std::fs::read(&end_path).unwrap()).unwrap();
+    record["revision"] = json!(0);
+    std::fs::write(end_path, record.to_string()).unwrap();
+    std::fs::remove_file(archive.path().join(format!("manifests/{:020}.json", 2))).unwrap();
+    let message = run_restore(location).unwrap_err();
+    assert!(message.contains("end.json") && message.contains("--revision 1 "), "{message}");
+}
+
 /// Restores `location` with `home_directory` as `HOME`, and returns the epoch number.
 fn restore_with_home(location: &Path, home_directory: &Path) -> u64 {
     let target = tempfile::tempdir().unwrap();
