@@ -74,11 +74,6 @@ fn gateways_leave_a_slow_proxy_and_return_after_it_recovers() {
     let mut run = start_busy_cluster();
     let map = run.simulation.cluster.map.clone();
     let proxy = map.list_nodes(Role::Proxy).next().unwrap();
-    let gateway_count = map
-        .list_write_gateways()
-        .into_iter()
-        .filter(|gateway| map.nodes[gateway].request_targets[0] == proxy)
-        .count();
     let count_requests =
         |run: &BudgetRun| run.simulation.cluster.get_process_counter(proxy, "proxy_validated_requests");
     delay_node(&mut run, proxy);
@@ -91,7 +86,16 @@ fn gateways_leave_a_slow_proxy_and_return_after_it_recovers() {
     run.simulation.run_for(20 * SECOND);
     run.measure_traffic(2 * SECOND);
     assert!(count_requests(&run) > request_count + 100);
-    assert_eq!(get_counter(&run, "gateway_slow_path_switches"), gateway_count);
+    for gateway in map.list_nodes(Role::Gateway) {
+        let switch_count = run.simulation.cluster.get_process_counter(gateway, "gateway_slow_path_switches");
+        let max_count = u64::from(map.nodes[&gateway].request_targets[0] == proxy);
+        // A feed gateway probes its proxy only during its few reads.
+        let min_count = if map.list_write_gateways().contains(&gateway) { max_count } else { 0 };
+        assert!(
+            (min_count..=max_count).contains(&switch_count),
+            "gateway {gateway} has {switch_count} switches"
+        );
+    }
 }
 
 #[test]
