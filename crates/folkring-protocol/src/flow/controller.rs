@@ -150,6 +150,9 @@ impl CreditController {
             self.base_latency_limit = (self.exceeds_plan(context) || load_percent >= SATURATED_LOAD_PERCENT)
                 .then_some(limit.max(context.get_tick_length() * BASE_LATENCY_TICKS));
             self.add_sample(context.now);
+            // The samples can be from before the tick was lengthened. The fastest write saves one tick.
+            self.estimate.base_latency =
+                self.estimate.base_latency.max(context.get_tick_length() * (BASE_LATENCY_TICKS - 1));
             self.detect_congestion(context.now, load_percent);
         }
         // The previous leader may have been draining its queue.
@@ -254,7 +257,7 @@ impl CreditController {
             self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
         if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
-        } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 4 * SAMPLE_PERIOD)
+        } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 2 * SAMPLE_PERIOD)
             && self.has_load_risen(context.now, duration + self.estimate.latency)
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
