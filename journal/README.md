@@ -147,33 +147,67 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [backup-during-slot-move](backup-during-slot-move.md) | A slot move ended a long backup |
 | [book-outage](book-outage.md) | A book that answered throughout an outage |
 | [cancel-all-after-result](cancel-all-after-result.md) | A cancel-all closed an offer after its result |
+| [catalog-format](catalog-format.md) | Release 0.2.0 aborted on a new catalog |
 | [concurrent-imports](concurrent-imports.md) | Concurrent imports |
+| [console-after-sign-out](console-after-sign-out.md) | The console after a sign-out |
+| [continued-old-log](continued-old-log.md) | A continued log that an absent machine was ahead of |
+| [copies-from-a-damaged-replica](copies-from-a-damaged-replica.md) | A replica with a failed scrub refused every copy |
+| [covered-backup-archive](covered-backup-archive.md) | A follower returned to the archive beneath a mount point |
+| [credits-after-a-change](credits-after-a-change.md) | A burst and a longer tick each reduced the throughput |
+| [denied-write-outcome](denied-write-outcome.md) | A denied write was called rejected |
 | [dry-run-shard](dry-run-shard.md) | A dry run needed an unrelated shard |
+| [end-record-timeout](end-record-timeout.md) | One unanswered request stopped a follower for 15 minutes |
 | [epochs-of-separate-archives](epochs-of-separate-archives.md) | Restores from two archives can share revisions |
+| [exit-reasons-on-hosts](exit-reasons-on-hosts.md) | The status of several hosts lacked exit reasons |
 | [expired-fills-in-listings](expired-fills-in-listings.md) | Listings showed parts of expired loops |
+| [expiry-rejection-after-an-election](expiry-rejection-after-an-election.md) | A loop that was rejected as expired committed after a recovery |
 | [expiry-with-one-fast-clock](expiry-with-one-fast-clock.md) | One fast clock slowed a mass expiry |
+| [fill-horizon-after-a-rewind](fill-horizon-after-a-rewind.md) | With fill retention, the log time stayed ahead of corrected clocks |
 | [finder-old-book](finder-old-book.md) | A loop finder that searched an old book |
+| [finder-old-revision](finder-old-revision.md) | A loop finder that caught up to an old revision |
 | [finder-reservations](finder-reservations.md) | Reservations lost with a new snapshot |
 | [follower-resume](follower-resume.md) | Listing the archive could outlast the cluster's log |
+| [frozen-book](frozen-book.md) | A book that froze without an error |
 | [full-shard-last-slots](full-shard-last-slots.md) | A full shard kept its last slots |
 | [gateway-discovery](gateway-discovery.md) | Gateways that closed before clients knew the others |
+| [hint-beyond-the-witness](hint-beyond-the-witness.md) | A recovery dropped a hinted write |
 | [hinted-handoff](hinted-handoff.md) | A shard that lags when the log is lost |
+| [hints-for-a-move](hints-for-a-move.md) | Hints that fell behind for the destination of a move |
 | [idle-write-stream](idle-write-stream.md) | An idle write stream outlived its token |
+| [import-absent-columns](import-absent-columns.md) | An update that cleared terms without a column |
+| [import-cell-counts](import-cell-counts.md) | Rows with too many or too few cells |
 | [import-changed-references](import-changed-references.md) | References that a spreadsheet changes |
+| [import-closed-remainder](import-closed-remainder.md) | The remainder of an offer that closed with another total |
+| [import-corrected-sibling](import-corrected-sibling.md) | A new row with the earlier terms of a sibling |
 | [import-empty-offer-id](import-empty-offer-id.md) | An alternative without its `offer_id` |
 | [import-line-endings](import-line-endings.md) | CR CR LF line endings |
+| [import-rows-above-header](import-rows-above-header.md) | Offers above the header |
 | [import-shared-references](import-shared-references.md) | Imports of offers that share a reference |
 | [import-updated-remainder](import-updated-remainder.md) | A corrected remainder was posted again |
 | [interrupted-restore](interrupted-restore.md) | A killed restore left a directory that could not be used |
 | [invented-offer-ids](invented-offer-ids.md) | An invented offer id read the whole archive |
 | [joining-proxy-memory](joining-proxy-memory.md) | A joining proxy took a gateway's memory |
+| [large-read-replies](large-read-replies.md) | Replies to reads overflowed a link |
+| [large-write-results](large-write-results.md) | Small writes to large offers overflowed a link |
+| [leader-with-a-full-disk](leader-with-a-full-disk.md) | A leader whose disk is full |
+| [leases-at-the-start-of-a-load](leases-at-the-start-of-a-load.md) | Leases followed the idle time before a load |
+| [listing-with-fill-retention](listing-with-fill-retention.md) | An export of fills that never ended |
 | [lost-final-objects](lost-final-objects.md) | A restore did not notice the loss of the last objects |
+| [lost-relay-tier](lost-relay-tier.md) | The loss of all relays of one tier |
 | [missing-log-segments](missing-log-segments.md) | A replica that had lost its log segments ignored its new ones |
+| [node-ids-after-recovery](node-ids-after-recovery.md) | Node ids that a recovery issued again |
 | [old-backup-and-new-maps](old-backup-and-new-maps.md) | The backup of release 0.1.0 exited at a map change |
+| [old-cluster-time](old-cluster-time.md) | A gateway that caught up reported an old cluster time |
+| [only-proxy-cut-off](only-proxy-cut-off.md) | A leader that the only proxy cannot reach |
+| [operator-with-a-removed-certificate](operator-with-a-removed-certificate.md) | A healthy cluster's status was unavailable |
 | [oversized-log-entry](oversized-log-entry.md) | One batch of edits made a log entry too large to replicate |
 | [python-wrong-types](python-wrong-types.md) | Python values that changed their meaning in JSON |
+| [reads-behind-history](reads-behind-history.md) | Downloads and receipts waited behind other reads |
 | [rebuild-space](rebuild-space.md) | A rebuild needed space for two copies |
+| [receipts-expired-message](receipts-expired-message.md) | The wrong revision in a 410 for receipts |
+| [receipts-json-failure](receipts-json-failure.md) | Invalid JSON from `receipts` and `fills` |
 | [receipts-without-majority](receipts-without-majority.md) | `folkring receipts` waited without limit |
+| [reclaimed-replica-in-a-log-recovery](reclaimed-replica-in-a-log-recovery.md) | A replica that had removed its files did not report the loss |
 | [recovery-new-shard](recovery-new-shard.md) | A new shard that blocked a recovery |
 | [recovery-newer-map](recovery-newer-map.md) | A saved map that no shard had applied |
 | [recovery-size-limits](recovery-size-limits.md) | Recoveries that were refused above 24 MiB |
@@ -181,21 +215,44 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [recovery-term-starts](recovery-term-starts.md) | A machine log's write that no disk could classify |
 | [reference-log-projections](reference-log-projections.md) | Five seeds in which a version went backward |
 | [refused-restore-epoch](refused-restore-epoch.md) | A refused restore used up an epoch |
+| [refused-restore-probe](refused-restore-probe.md) | A refused restore marked a mount point as an archive |
+| [removed-machine-certificates](removed-machine-certificates.md) | Clients trusted a removed machine |
+| [repeated-log-loss](repeated-log-loss.md) | A second loss of the logs during a recovery |
+| [replaced-last-holder](replaced-last-holder.md) | A replaced replica that was one of two holders of a write |
+| [restart-during-drain](restart-during-drain.md) | A restart waited for a node that had left the map |
+| [restore-archive-timeout](restore-archive-timeout.md) | One slow response of the history archive failed a restore |
+| [restore-memory](restore-memory.md) | A restore kept every version in memory |
 | [restore-time-and-damage](restore-time-and-damage.md) | A damaged object stopped every restore by time |
 | [restore-time-at-the-end](restore-time-at-the-end.md) | A restore by time omitted acknowledged loops |
 | [restored-fill-horizon](restored-fill-horizon.md) | A restore brought back expired offers |
 | [resubscription-livelock](resubscription-livelock.md) | A slow log entry was resent forever |
 | [retry-burst-on-slow-shards](retry-burst-on-slow-shards.md) | Seeds in which a burst of retries gets no result in time |
+| [retry-under-another-subject](retry-under-another-subject.md) | A retry under another subject |
+| [returning-replica](returning-replica.md) | A replica that missed a recovery showed a dropped loop |
+| [revision-read-without-shard](revision-read-without-shard.md) | Commands that needed an unrelated shard |
+| [revocation-on-a-cut-off-gateway](revocation-on-a-cut-off-gateway.md) | A gateway that was cut off served a revoked token |
+| [revoked-feed](revoked-feed.md) | A revoked token's feed read the log |
+| [revoked-subject-limit](revoked-subject-limit.md) | The limit of 50,000 revoked subjects |
+| [second-slow-leader](second-slow-leader.md) | A second slow leader that was not replaced |
 | [sequencers-that-start-with-fast-clocks](sequencers-that-start-with-fast-clocks.md) | Sequencers that start with fast clocks expire offers |
 | [simulated-bandwidth-limit](simulated-bandwidth-limit.md) | A bandwidth limit that outlasted its end |
 | [simultaneous-rebuilds](simultaneous-rebuilds.md) | Two damaged replicas quarantined themselves together |
+| [skipped-rotation-restart](skipped-rotation-restart.md) | A key rotation continued past a machine that had not restarted |
 | [slot-evictions](slot-evictions.md) | A moved slot hid the destination's local history |
+| [slot-move-disk-space](slot-move-disk-space.md) | A slot move filled its source's disks |
+| [slow-archive-and-reply-window](slow-archive-and-reply-window.md) | A slow archive blocked reads of the open book |
+| [slow-link-pages](slow-link-pages.md) | Pages that never arrived over a slow link |
+| [slow-link-writes](slow-link-writes.md) | Bulk writes that collapsed on a slow link |
 | [stable-revision](stable-revision.md) | Showing and spending only what survives the loss of the log |
 | [stale-archive-failures](stale-archive-failures.md) | A failed load outlived the archive's outage |
+| [stalled-streams](stalled-streams.md) | A stalled stream outlived its token |
 | [status-without-shard-majority](status-without-shard-majority.md) | The status missed an idle shard without a majority |
+| [stopped-fill-horizon](stopped-fill-horizon.md) | Expired ids stayed on disk after fill retention was turned off |
+| [suspended-clients](suspended-clients.md) | A client that missed the replacement of every gateway |
 | [token-expiry-by-a-slow-clock](token-expiry-by-a-slow-clock.md) | A slow clock kept expired tokens valid |
 | [unmounted-backup](unmounted-backup.md) | A backup's log written beneath a mount point |
 | [unmounted-history-archive](unmounted-history-archive.md) | History uploaded beneath a mount point |
+| [unreachable-witness](unreachable-witness.md) | A witness that the leader could not reach |
 | [unread-responses](unread-responses.md) | Unread responses exhausted a gateway's memory |
 | [unreadable-sectors](unreadable-sectors.md) | An unreadable sector causes endless restarts |
 | [watch-json](watch-json.md) | Wrong fields in `watch --json` |

@@ -119,7 +119,9 @@ state that caused the rejection. No rule had checked even that, so `rejection_st
 | A slow leader does not count among slow voters | Stricter, since the test now also makes the leader slow. |
 | The fixes of findings 10 to 15 of the promise check | No fault found by reading. The recovery's new evidence consists only of committed positions, which it compares by hash. |
 
-## Changes that await a review
+## Three changes of archive tests
+
+A later reviewer found the first and the last as strict as before, and the next section has the verdict on the second.
 
 | Test | Change |
 |---|---|
@@ -143,3 +145,16 @@ The reviewer read the changes that removed or altered a line of a test or of the
 | The slow-machine scenarios count elections instead of handovers | Stricter, since any change of leader now counts. |
 | The replicas' backlog in the credit model may reach 80,000 | Stricter than the earlier 100,000. It was 75,000 for a few commits. |
 | The checker continues in a new log generation | Stricter, since it verified nothing there before. With several generators, an offer that is missing at the generation's start is unverified and not a violation. |
+
+## Changes after release 0.2.0
+
+Two reviewers (models) read the unreviewed fixes `6c31b81`, `6547404`, `71b2a50`, `ab9de59`, `abd4a20`, `39269de` and `705ef06`, and each test line that was altered from `adb3332` to `718a37c`. They ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `6547404`, a time that occurs twice | It was incomplete, because it saw a rewind only through the times of transactions. |
+| `6c31b81`, epoch generations | A later restore could still get lower revisions. |
+| The other five fixes | They had no defect. `39269de` and the edit path of `ab9de59` have no test. |
+| The tests of a lost relay tier, an unreachable witness, an unreadable sector, a rewind and a listing with expired loops | Each had lost a case, an assertion or its timing. The rewind test had hidden a closed offer that stayed readable past its retention. |
+| 50,000 revoked subjects | An expected failure became a test of the refusal, so this is [a retained limit](revoked-subject-limit.md) and no fix. |
+| All others | They are as strict, or the old test was wrong. |
