@@ -20,7 +20,7 @@ fn verify_fivefold_load(limiting_role: Role, min_rate: u64, max_recovery_ms: u64
     run.print_timeline(&format!(
         "{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"
     ));
-    assert!(cancel_ms <= 100 && rate >= min_rate && later_ms <= 100);
+    assert!(cancel_ms <= 100 && rate >= min_rate && later_ms <= 100, "a limit of the overload is missed");
 }
 
 #[test]
@@ -31,6 +31,12 @@ fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
 #[test]
 fn overloaded_proxies_serve_cancels_and_recover_in_about_a_second() {
     verify_fivefold_load(Role::Proxy, 5_500, 1_250);
+}
+
+#[test]
+#[should_panic(expected = "a limit of the overload is missed")]
+fn known_issue_overloaded_proxies_miss_the_limits_of_an_overloaded_leader() {
+    verify_fivefold_load(Role::Proxy, 5_850, 1_000);
 }
 
 #[test]

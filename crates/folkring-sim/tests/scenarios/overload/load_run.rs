@@ -69,12 +69,16 @@ impl LoadRun {
     /// A cluster with the production write path of `scale`, few feed gateways, and the delays of one-core machines. Its ids have a time, so the proxies'
     /// caches validate them, and the attempts of a write alternate between two write gateways.
     pub fn start_large_cluster(seed: u64, scale: u64) -> Self {
+        Self::start_with_machine_count(seed, scale, if scale == 1 { 100 } else { 150 })
+    }
+
+    pub fn start_with_machine_count(seed: u64, scale: u64, machine_count: usize) -> Self {
         let mut config = SimulationConfig {
             seed,
             maximum_network_latency: 1_500,
             maximum_disk_latency: 2 * MILLISECOND,
             maximum_poll_delay: 300,
-            ..BudgetRun::build_config(if scale == 1 { 60 } else { 150 })
+            ..BudgetRun::build_config(machine_count)
         };
         // The least credits are in proportion to the load, which is a tenth or a hundredth of the planned one.
         config.settings.min_in_flight_requests = if scale == 1 { 32 } else { 8 };
