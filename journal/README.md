@@ -187,13 +187,16 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [interrupted-restore](interrupted-restore.md) | A killed restore left a directory that could not be used |
 | [invented-offer-ids](invented-offer-ids.md) | An invented offer id read the whole archive |
 | [joining-proxy-memory](joining-proxy-memory.md) | A joining proxy took a gateway's memory |
+| [large-cancels-and-credits](large-cancels-and-credits.md) | Cancels with large replies took all credits |
 | [large-read-replies](large-read-replies.md) | Replies to reads overflowed a link |
 | [large-write-results](large-write-results.md) | Small writes to large offers overflowed a link |
 | [leader-with-a-full-disk](leader-with-a-full-disk.md) | A leader whose disk is full |
 | [leases-at-the-start-of-a-load](leases-at-the-start-of-a-load.md) | Leases followed the idle time before a load |
 | [listing-with-fill-retention](listing-with-fill-retention.md) | An export of fills that never ended |
+| [log-before-a-plain-backup](log-before-a-plain-backup.md) | A follower skipped the log before a plain backup |
 | [lost-final-objects](lost-final-objects.md) | A restore did not notice the loss of the last objects |
 | [lost-relay-tier](lost-relay-tier.md) | The loss of all relays of one tier |
+| [manifest-checksums](manifest-checksums.md) | A damaged manifest gave a wrong restore |
 | [missing-log-segments](missing-log-segments.md) | A replica that had lost its log segments ignored its new ones |
 | [node-ids-after-recovery](node-ids-after-recovery.md) | Node ids that a recovery issued again |
 | [old-backup-and-new-maps](old-backup-and-new-maps.md) | The backup of release 0.1.0 exited at a map change |
@@ -222,6 +225,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [restart-during-drain](restart-during-drain.md) | A restart waited for a node that had left the map |
 | [restore-archive-timeout](restore-archive-timeout.md) | One slow response of the history archive failed a restore |
 | [restore-memory](restore-memory.md) | A restore kept every version in memory |
+| [restore-time-after-a-rewind](restore-time-after-a-rewind.md) | `restore --time` missed a rewind that no transaction showed |
 | [restore-time-and-damage](restore-time-and-damage.md) | A damaged object stopped every restore by time |
 | [restore-time-at-the-end](restore-time-at-the-end.md) | A restore by time omitted acknowledged loops |
 | [restored-fill-horizon](restored-fill-horizon.md) | A restore brought back expired offers |
