@@ -175,12 +175,15 @@ impl ShardState {
                     .collect())
             });
         }
-        // These are the open offers, and all that closed too recently for the history to decide their state.
+        // These are the open offers, and those that closed within `revision_retention_ms`.
         let records = apply_order(order, scan_records(range).take(step_count + 1));
         let offers = records.iter().map(|record| record.to_stored_offer().into_offer());
-        let offers = range.take_offers(offers, selection, limit, step_count);
+        let mut offers = range.take_offers(offers, selection, limit, step_count);
         if !selection.includes_closed {
             return QueryPlan::Reply(range.build_reply(remaining, slot, ScanItems::Offers(offers)));
+        }
+        if self.can_closed_offers_expire() {
+            offers.retain(|offer| offer.status == OfferStatus::Open);
         }
         let is_retained = self.metadata.horizons.build_retention_filter(self.metadata.horizons.fill_time);
         self.plan_read(DiskLane::Read, move |history| {

@@ -103,6 +103,11 @@ impl ShardState {
         QueryPlan::Read(lane, self.create_history_reader(), Box::new(read_reply))
     }
 
+    /// If true, a query must take closed offers from the history, because the offer store lacks their closing time.
+    pub(super) fn can_closed_offers_expire(&self) -> bool {
+        self.metadata.horizons.fill_time > 0
+    }
+
     fn plan_offer_lookup(
         &self,
         revision: Revision,
@@ -123,7 +128,10 @@ impl ShardState {
         let count_wants = |offer: &Option<StoredOffer>| offer.as_ref().map_or(0, |offer| offer.wants.len());
         let mut want_count = 0;
         for (index, offer_id) in offer_ids.into_iter().enumerate() {
-            let offer = self.offers.get_offer_at(offer_id, revision).map(|record| record.to_stored_offer());
+            let record = self.offers.get_offer_at(offer_id, revision);
+            let offer = record
+                .filter(|record| record.is_open() || !self.can_closed_offers_expire())
+                .map(|record| record.to_stored_offer());
             // An offer that is not in the store was closed before every readable revision.
             let offer = offer.or_else(|| {
                 let entry = self.history.find_recent_entry(build_closed_offer_key(offer_id));

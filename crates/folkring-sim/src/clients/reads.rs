@@ -22,6 +22,7 @@ pub struct CompletedRead {
     pub read_id: u64,
     pub request: ReadRequest,
     pub sent_at: Microseconds,
+    pub received_at: Microseconds,
     pub result: Result<ReadResponse, ReadError>,
 }
 
@@ -86,6 +87,7 @@ impl Clients {
         self.events
             .extend(result.as_ref().ok().and_then(|response| convert_read(&read, response, cluster.now)));
         self.reads.push(CompletedRead {
+            received_at: cluster.now,
             read_id: read.read_id,
             request: read.request,
             sent_at: read.sent_at,

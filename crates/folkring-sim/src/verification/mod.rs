@@ -6,8 +6,11 @@ mod reads;
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Offer, OfferChange, OfferStatus, Rejection, RejectionCause, Slot, WriteResult};
-use folkring_checker::{check_events, event::Header};
+use folkring_book::{Offer, OfferChange, OfferId, OfferStatus, Rejection, RejectionCause, Slot, WriteResult};
+use folkring_checker::{
+    check_events,
+    event::{Event, Header},
+};
 use folkring_protocol::{
     Message, NodeId,
     batch::LogGeneration,
@@ -83,6 +86,15 @@ impl Simulation {
                 .iter()
                 .map(|logged| convert_transaction(0, logged.observed_at, logged.revision, &logged.changes)),
         );
+        // The checker does not model `fill_retention_ms`.
+        for event in &mut events {
+            let Event::Read(read) = event else { continue };
+            read.missing_offer_ids.retain(|&offer_id| {
+                log.find_offer(OfferId(offer_id)).is_none_or(|offer| {
+                    offer.version.0 > read.revision || !self.has_passed_retention(offer, read.received_at_us)
+                })
+            });
+        }
         events.iter_mut().for_each(|event| generations::renumber_event(log, event));
         let report = check_events(&Header::default(), &events);
         let first_kind = report.violations.first().map(|violation| violation.kind);
@@ -127,11 +139,7 @@ impl Simulation {
 
     /// Whether `offer` has been closed for `fill_retention_ms` at `time`.
     fn has_passed_retention(&self, offer: &Offer, time: Microseconds) -> bool {
-        let retention_ms = self.cluster.config.settings.fill_retention_ms;
-        retention_ms > 0
-            && offer.status != OfferStatus::Open
-            && (self.cluster.log.find_transaction(offer.version))
-                .is_some_and(|closing| closing.observed_at + retention_ms * MILLISECOND <= time)
+        offer.status != OfferStatus::Open && self.is_transaction_expired(offer.version, time)
     }
 
     /// Only a step of all clocks may expire an offer early, and only by a bounded time.

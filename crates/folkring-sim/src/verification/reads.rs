@@ -8,16 +8,19 @@ use folkring_protocol::{
     query::{Order, ScanItems, ScanTable},
 };
 
-use crate::{Microseconds, Simulation, clients::CompletedRead, committed_log::CommittedLog};
+use crate::{MILLISECOND, Microseconds, Simulation, clients::CompletedRead, committed_log::CommittedLog};
 
 impl Simulation {
-    pub(super) fn verify_read(&self, CompletedRead { read_id, request, sent_at, result }: &CompletedRead) {
+    pub(super) fn verify_read(
+        &self,
+        CompletedRead { read_id, request, sent_at, received_at, result }: &CompletedRead,
+    ) {
         let log = &self.cluster.log;
         let mut logged_receipts =
             log.transactions.iter().filter_map(|transaction| transaction.receipt.as_ref());
         match (request, result) {
             (ReadRequest::Scan { scan, .. }, Ok(ReadResponse::Scan { revision, items, .. })) => {
-                verify_scan(log, *read_id, scan.table, *revision, items);
+                verify_scan(self, *read_id, *received_at, scan.table, *revision, items);
             }
             (
                 ReadRequest::Receipts { after_revision, includes_owner_fills, .. },
@@ -47,6 +50,14 @@ impl Simulation {
         }
     }
 
+    /// Whether the transaction of `revision` is at least `fill_retention_ms` old at `time`.
+    pub(super) fn is_transaction_expired(&self, revision: Revision, time: Microseconds) -> bool {
+        let retention_ms = self.cluster.config.settings.fill_retention_ms;
+        retention_ms > 0
+            && (self.cluster.log.find_transaction(revision))
+                .is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= time)
+    }
+
     fn was_committed_before(&self, proposal_id: &RequestId, time: Microseconds) -> bool {
         let states = self.clients.requests.iter().filter(|state| state.request.request_id == *proposal_id);
         let mut results = states.flat_map(|state| &state.attempts).flat_map(|attempt| &attempt.result);
@@ -59,7 +70,15 @@ impl Simulation {
     }
 }
 
-fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Revision, items: &ScanItems) {
+fn verify_scan(
+    simulation: &Simulation,
+    read_id: u64,
+    received_at: Microseconds,
+    table: ScanTable,
+    revision: Revision,
+    items: &ScanItems,
+) {
+    let log = &simulation.cluster.log;
     let is_selected = |member_id: MemberId| match table {
         ScanTable::MemberOffers(selection) => selection.member_id == member_id,
         ScanTable::MemberFills(selection) => selection.member_id == member_id,
@@ -77,6 +96,9 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
     }
     match items {
         ScanItems::Offers(offers) => {
+            expected_offers.retain(|offer| {
+                !simulation.has_passed_retention(offer, received_at) || offers.contains(offer)
+            });
             assert_eq!(*offers, expected_offers, "the offers of read {read_id} differ from the log");
         }
         ScanItems::OfferColumns(chunks) => {
@@ -96,8 +118,15 @@ fn verify_scan(log: &CommittedLog, read_id: u64, table: ScanTable, revision: Rev
             assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
         }
         ScanItems::Fills(fills) => {
+            let is_listed = |offer: &Offer| {
+                fills
+                    .iter()
+                    .any(|entry| (entry.fill.offer_id, entry.revision) == (offer.offer_id, offer.version))
+            };
             verify_fills(log, read_id, fills, |offer| {
-                is_selected(offer.member_id) && offer.version <= revision
+                is_selected(offer.member_id)
+                    && offer.version <= revision
+                    && (!simulation.is_transaction_expired(offer.version, received_at) || is_listed(offer))
             });
         }
         ScanItems::Backup(_) => {}

@@ -9,7 +9,7 @@ use folkring_book::{
 use folkring_protocol::Message;
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable};
+use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
 
 use crate::fixture::{Fixture, expect_commit, expect_rejection, run_configured_scenario, run_scenario};
@@ -198,6 +198,42 @@ fn count_member_fills(fixture: &mut Fixture, member_id: MemberId) -> usize {
     }
 }
 
+/// Whether a lookup, the member's listing in each order, and the slot's listing of closed offers return `offer`.
+fn check_offer_visibility(fixture: &mut Fixture, offer: &Offer) -> [bool; 4] {
+    let selection = OfferSelection { includes_closed: true, ..offer.member_id.into() };
+    let build_scan = |selection| ReadRequest::Scan {
+        scan: Scan::new(ScanTable::MemberOffers(selection), 1),
+        revision: None,
+    };
+    let requests = [
+        ReadRequest::Offers { offer_ids: vec![offer.offer_id], revision: None },
+        build_scan(selection),
+        build_scan(OfferSelection { order: Order::NewestFirst, ..selection }),
+        build_scan(OfferSelection { is_closed_in_slot: true, ..selection }),
+    ];
+    requests.map(|request| match fixture.execute_read(request, None) {
+        Ok(
+            ReadResponse::Offers { offers, .. } | ReadResponse::Scan { items: ScanItems::Offers(offers), .. },
+        ) => offers.iter().any(|listed| listed.offer_id == offer.offer_id),
+        result => panic!("the read returned {result:?}"),
+    })
+}
+
+#[test]
+fn closed_offer_expires_after_the_fill_retention_while_its_revision_is_retained() {
+    run_configured_scenario(
+        |config| (config.settings.fill_retention_ms, config.settings.revision_retention_ms) = (6_000, 65_000),
+        |fixture| {
+            let offer = fixture.offers[0].clone();
+            fixture.cancel_first_offer();
+            fixture.run_for(3 * SECOND);
+            assert_eq!(check_offer_visibility(fixture, &offer), [true; 4]);
+            fixture.run_for(6 * SECOND);
+            assert_eq!(check_offer_visibility(fixture, &offer), [false; 4]);
+        },
+    );
+}
+
 /// The clocks are either corrected after they were ahead, or are behind and then corrected.
 #[test]
 fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
@@ -206,6 +242,7 @@ fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
         run_configured_scenario(
             |config| config.settings.fill_retention_ms = RETENTION_MS,
             |fixture| {
+                let expired_offer = fixture.offers[0].clone();
                 fixture.cancel_first_offer();
                 restart_with_clock_offset(fixture, first_offset_ms);
                 fixture.run_for((RETENTION_MS + 2_000) * MILLISECOND);
@@ -238,7 +275,7 @@ fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
                     expect_rejection(fixture.execute_write(&cancel, None)),
                     RejectionReason::OfferNotFound
                 );
-                let offer_ids = vec![offer_id];
+                let offer_ids = vec![expired_offer.offer_id, offer_id];
                 let result = fixture.execute_read(ReadRequest::Offers { offer_ids, revision: None }, None);
                 let Ok(ReadResponse::Offers { offers, .. }) = result else {
                     panic!("the read returned {result:?}")
@@ -246,10 +283,8 @@ fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
                 assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.offer_id)), [offer_id]);
 
                 // The fill ages only once the clocks have reached the time from which the log was set back.
-                if first_offset_ms > 0 {
-                    fixture.run_for((RETENTION_MS + 2_000) * MILLISECOND);
-                    assert_eq!(count_member_fills(fixture, member_id), 1);
-                }
+                fixture.run_for((RETENTION_MS + 2_000) * MILLISECOND);
+                assert_eq!(count_member_fills(fixture, member_id), usize::from(first_offset_ms > 0));
             },
         );
     }
