@@ -17,6 +17,7 @@ fn no_listing_has_a_part_of_an_expired_loop_or_a_fill_without_its_reference() {
     let edited = api.change_offer(&ring[1], "edit", json!({ "quantity": 200 })).expect_success();
     let last_receipt = api.clear_loop(&[ring[0].clone(), edited["offer"].clone(), ring[2].clone()], 100);
     let first_page = api.get("/v1/fills?page_size=1").expect_success();
+    assert_eq!(first_page["fills"].as_array().unwrap().len(), 3);
     assert_eq!(first_page["fills"][0]["client_reference"], "reference");
 
     let offer_path = format!("/v1/offers?offer_ids={}", parse_u64(&ring[0]["offer_id"]));
@@ -64,6 +65,22 @@ fn listing_of_fills_continues_after_steps_of_the_fill_horizon() {
     assert_eq!(list_fill_revisions(&Api::for_gateway(&cluster, 1), first_page), expected);
 }
 
+#[test]
+fn page_token_from_before_the_first_fill_horizon_is_refused() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    api.clear_loop(&api.post_ring(3, json!({})), 1);
+    let first_page = api.get("/v1/fills?page_size=1").expect_success();
+    let path = format!("/v1/fills?page_token={}", first_page["next_page_token"].as_str().unwrap());
+    api.get(&path).expect_success();
+
+    run_command(cluster.directory(), "cluster settings --set fill_retention_ms=64000").unwrap();
+    run_command(cluster.directory(), "cluster restart").unwrap();
+    let api = Api::for_gateway(&cluster, 0);
+    wait_until(|| ![200, 503].contains(&api.get(&path).status));
+    api.get(&path).expect_error(410, "REVISION_EXPIRED", "repeat it without page_token");
+}
+
 fn start_cluster_with_frequent_merges() -> LocalCluster {
     let settings = [
         "fill_retention_ms=1000",
@@ -76,7 +93,8 @@ fn start_cluster_with_frequent_merges() -> LocalCluster {
 }
 
 /// Clears a loop, and writes until merges have deleted its receipt on every replica.
-fn create_deleted_receipt(api: &Api) {
+fn create_deleted_receipt(cluster: &LocalCluster, api: &Api) {
+    let gateways = [0, 1, 2].map(|index| Api::for_gateway(cluster, index));
     api.clear_loop(&api.post_ring(3, json!({})), 1);
     wait_until(|| {
         std::thread::scope(|scope| {
@@ -84,7 +102,7 @@ fn create_deleted_receipt(api: &Api) {
                 scope.spawn(|| (0..10).for_each(|_| drop(api.post_offer(json!({})))));
             }
         });
-        api.get("/v1/receipts").status == 410
+        gateways.iter().all(|gateway| gateway.get("/v1/receipts").status == 410)
     });
 }
 
@@ -92,7 +110,7 @@ fn create_deleted_receipt(api: &Api) {
 fn deleted_receipt_is_skipped_by_the_listing_of_fills_and_reported_with_the_requested_revision() {
     let cluster = start_cluster_with_frequent_merges();
     let api = Api::for_gateway(&cluster, 0);
-    create_deleted_receipt(&api);
+    create_deleted_receipt(&cluster, &api);
     assert_eq!(list_fill_revisions(&api, api.get("/v1/fills").expect_success()), [0; 0]);
     for path in ["/v1/receipts?after_revision=2", "/v1/fills/stream?after_revision=2"] {
         api.get(path).expect_error(410, "REVISION_EXPIRED", "revision 2 is no longer retained");
@@ -102,7 +120,7 @@ fn deleted_receipt_is_skipped_by_the_listing_of_fills_and_reported_with_the_requ
 #[test]
 fn activity_omits_a_loop_that_the_fill_retention_has_deleted() {
     let cluster = start_cluster_with_frequent_merges();
-    create_deleted_receipt(&Api::for_gateway(&cluster, 1));
+    create_deleted_receipt(&cluster, &Api::for_gateway(&cluster, 1));
     // A restarted gateway has no recent loops in memory. A restarted replica could have the receipt again.
     let find_pid = |status: &folkring_host::status::ClusterStatus| {
         status.machines[0].nodes.iter().find(|node| node.role == "gateway")?.pid

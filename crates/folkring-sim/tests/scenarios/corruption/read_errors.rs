@@ -39,6 +39,33 @@ fn replicas_sequencer_and_machine_log_with_unreadable_sectors_recover_from_their
     }
 }
 
+#[test]
+fn replica_with_an_unreadable_checkpoint_recovers_from_its_peers() {
+    for offset in [0, 50] {
+        run_configured_scenario(
+            |config| {
+                (config.settings.shard_checkpoint_log_bytes, config.settings.revision_retention_ms) =
+                    (1_024, 1_000)
+            },
+            |fixture| {
+                let replica = fixture.get_replicas()[0];
+                for _ in 0..10 {
+                    fixture.post_offers(30);
+                    fixture.run_for(SECOND / 2);
+                }
+                fixture.cluster.crash_node(replica, CrashKind::Kill);
+                assert!(!has_new_generation(fixture, replica));
+                let disk = fixture.cluster.get_damaged_disk(replica);
+                assert!(disk.open_file("g0.checkpoint").is_ok(), "replica {replica} has no checkpoint");
+                fail_reads(disk, ".checkpoint", offset);
+                fixture.cluster.restart_node(replica);
+                fixture.wait_until_healthy();
+                assert!(has_new_generation(fixture, replica));
+            },
+        );
+    }
+}
+
 /// The simulator also checks that no node with only a faulty disk erases its log.
 #[test]
 fn transient_read_error_on_all_holders_of_the_data_discards_nothing() {

@@ -111,7 +111,7 @@ fn reads_continue_when_the_leader_cannot_reach_the_first_witness() {
         for &replica in &unreachable[..down_count] {
             fixture.cluster.crash_node(replica, CrashKind::PowerLoss);
         }
-        fixture.run_for(2 * SECOND);
+        fixture.run_for((1 + down_count as u64) * SECOND);
         fixture.stall_machine_logs();
         fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
             Message::Hint(_) => unreachable[..2].contains(&envelope.to),
