@@ -15,8 +15,14 @@ at once, until a backup was restored.
 | **Keep every horizon, with floors in the map** | Nothing is deleted early, whichever of the two times was wrong. |
 
 **Fix.** The map that sets the log time back also states a floor: later revisions count as no older than the time before the rewind. Replicas and the certifier compare the
-horizon with that time. A snapshot carries the floors, and a restore infers those of its log from the batches that are older than their horizon. Request ids are not
+horizon with that time. Snapshots and log objects carry the floors. Request ids are not
 affected, since a replica knows which of them it has deleted.
+
+**A failed version.** At first a restore inferred the floors from the log's times and the new cluster's retention. The tester of the fix (a model) restored across a period of slow clocks, and
+the fills of that period were missing. `restore_keeps_the_fills_that_committed_while_the_clocks_were_behind` repeats that.
+
+**Still open.** That tester also found that a restore resets a horizon that is in the future, which exposes the legs of expired loops that only some shards had deleted. A floor at the start of the
+new epoch would hide them, but the restore would then no longer end the pause below. That is not built.
 
 **Cost.** Deletion pauses until the clocks reach the floor, as it did while the log time stood still. History from before the horizon's time is not in the replicas' hashes,
 so during the pause only checksums protect new history. A restore ends the pause if the horizon is still in the future.

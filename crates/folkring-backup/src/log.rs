@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control};
-use folkring_protocol::map::TimeRewind;
+use folkring_protocol::map::{TimeFloors, TimeRewind};
 use folkring_protocol::shard::backup::BackupRequest;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -19,13 +19,17 @@ const OBJECT_BYTES: usize = 32 << 20;
 pub(crate) struct LogContents {
     pub batches: Vec<CommittedBatch>,
     /// From a cluster map that is no older than `batches`. Their times do not show a rewind during a period without writes.
-    #[serde(deserialize_with = "deserialize_rewinds")]
+    #[serde(deserialize_with = "deserialize_appended_field")]
     pub time_rewinds: Vec<TimeRewind>,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub time_floors: TimeFloors,
 }
 
 /// The data of releases 0.1.0 and 0.2.0 ends before this field.
-fn deserialize_rewinds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TimeRewind>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The batches that have been read from the cluster and not yet written.
@@ -60,6 +64,7 @@ impl LogBuffer {
             let response: LogContents = source.read_data(request).await?;
             self.contents.time_rewinds.retain(|rewind| !response.time_rewinds.contains(rewind));
             self.contents.time_rewinds.extend(response.time_rewinds);
+            self.contents.time_floors.merge_floors(&response.time_floors);
             for batch in response.batches.into_iter().filter(|batch| !batch.transactions.is_empty()) {
                 ensure!(
                     batch.previous.revision <= self.last_revision(),

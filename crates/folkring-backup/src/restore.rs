@@ -3,13 +3,13 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use folkring_book::{Revision, SLOT_COUNT, Slot};
-use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::map::SlotSet;
 use folkring_protocol::shard::restore::{ClusterRestore, RestoreError, StateDigest};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId, trace_log};
+use crate::log::LogContents;
 use crate::manifest::format_snapshot_prefix;
 use crate::{Archive, Catalog, Manifest};
 
@@ -146,8 +146,11 @@ impl Loader<'_> {
     async fn apply_log(&mut self, prefix: &str, ranges: &[LogRange], target: Revision) -> Result<()> {
         let (_, ranges) = trace_log(ranges, self.revision, target);
         let names = ranges.iter().map(|range| range.format_name(prefix)).collect();
-        let mut objects = read_objects::<Vec<CommittedBatch>>(self.archive, names);
-        while let Some(batches) = objects.try_next().await? {
+        let mut objects = read_objects::<LogContents>(self.archive, names);
+        while let Some(LogContents { batches, time_floors, .. }) = objects.try_next().await? {
+            for (revision, time) in time_floors.iter().filter(|&(revision, _)| revision < target) {
+                self.restore.add_time_floor(revision, time);
+            }
             for batch in batches.iter().take_while(|batch| batch.previous.revision < target) {
                 let revision = self.revision;
                 ensure!(

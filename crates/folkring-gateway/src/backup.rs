@@ -4,7 +4,7 @@ use folkring_api::v1;
 use folkring_host::token::get_unix_time_ms;
 use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::map::TimeRewinds;
+use folkring_protocol::map::{TimeFloors, TimeRewinds};
 use folkring_protocol::query::{Scan, ScanItems, ScanTable};
 use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart, wrap_chunk_in_format_2};
 
@@ -54,11 +54,12 @@ impl Service {
 
     /// Waits for the map of the sequencer that answers, because this gateway's map can lag behind the log. That is the
     /// leader, unless the sequencer knows none, which must not stop a backup.
-    async fn read_time_rewinds(&self) -> ApiResult<TimeRewinds> {
+    async fn read_time_rewinds(&self) -> ApiResult<(TimeRewinds, TimeFloors)> {
         read_core!(let ReadResponse::ClusterStatus(status) = self, ReadRequest::ClusterStatus);
         if !self.wait_for_map(status.map_version).await {
             return Err(ReadError::Unavailable.into());
         }
-        Ok(self.core.view.borrow().map.extension.time_rewinds.clone())
+        let extension = &self.core.view.borrow().map.extension;
+        Ok((extension.time_rewinds.clone(), extension.time_floors.clone()))
     }
 }

@@ -86,7 +86,6 @@ pub fn find_export_times(chunk: &[u8]) -> Option<(UnixMillis, BTreeSet<u64>)> {
 pub struct ClusterRestore {
     map: Arc<ClusterMap>,
     step_count: usize,
-    fill_retention_ms: u64,
     shards: Vec<(ShardState, Arc<dyn FileSystem>)>,
     /// For each shard, the slots that the log changes. Empty if it changes all.
     log_slots: Vec<SlotSet>,
@@ -119,7 +118,6 @@ impl ClusterRestore {
         Ok(Self {
             map,
             step_count: settings.shard_step_count,
-            fill_retention_ms: settings.fill_retention_ms,
             shards,
             log_slots: Vec::new(),
             archive: None,
@@ -138,6 +136,13 @@ impl ClusterRestore {
     pub fn select_log_slots(&mut self, slots: &SlotSet) {
         self.log_slots = vec![SlotSet::default(); self.shards.len()];
         slots.iter().for_each(|slot| self.log_slots[self.map.get_slot_owner(slot).index()].insert(slot));
+    }
+
+    /// Adds a [time floor](crate::map::TimeFloors) of the source. A backup's log has no maps, which would supply it.
+    pub fn add_time_floor(&mut self, after_revision: Revision, time: UnixMillis) {
+        for (state, _) in &mut self.shards {
+            state.metadata.horizons.time_floors.add_floor(after_revision, time);
+        }
     }
 
     /// Applies the transactions of a whole `batch` that are after `after_revision`, up to `last_revision`.
@@ -171,7 +176,6 @@ impl ClusterRestore {
             }
             if let Some(Control::FillHorizon(horizon)) = batch.control {
                 state.ledger.deletion_horizon = state.ledger.deletion_horizon.max(horizon);
-                state.metadata.horizons.infer_time_floor(batch, horizon, self.fill_retention_ms);
             }
             state.metadata.log_time = state.metadata.log_time.max(batch.log_time);
             flush_full_memtable(state, &**file_system)?;

@@ -63,14 +63,6 @@ impl Horizons {
         move |revision, log_time| floors.compute_retention_time(revision, log_time) >= fill_horizon
     }
 
-    /// A backup's log has no maps. A `batch` that is older than its own `fill_horizon` shows that one had added a floor.
-    pub fn infer_time_floor(&mut self, batch: &CommittedBatch, fill_horizon: UnixMillis, retention_ms: u64) {
-        let revision = batch.previous.revision;
-        if self.time_floors.compute_retention_time(revision.next(), batch.log_time) < fill_horizon {
-            self.time_floors.add_floor(revision, fill_horizon.saturating_add(retention_ms));
-        }
-    }
-
     /// A restored horizon that is later than the log time came from wrong clocks, and would delete every new fill. A
     /// rewind in the epoch of `batch` adds a floor instead. The first entries of a log have time 0.
     pub fn reset_restored_fill_time(&mut self, batch: &CommittedBatch) {

@@ -46,6 +46,7 @@ fn fills_after_a_time_floor_survive_compactions_a_restart_and_a_restore() {
         let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
         let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
         chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        restore.add_time_floor(rewind_revision, peak_time);
         for batch in &source.log[archived_index..] {
             let batch = CommittedBatch { control: Some(Control::FillHorizon(peak_time)), ..batch.clone() };
             restore.apply_batch(&batch, rewind_revision, source.get_revision()).unwrap();

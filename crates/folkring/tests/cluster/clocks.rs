@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use folkring_deployment::local::Fault;
+use folkring_deployment::local::{Fault, LocalCluster};
 use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::api::{Api, create_post, parse_u64, wait_until};
-use crate::backup::{archive_loops, run_restore};
+use crate::backup::{Archiver, archive_loops, destroy_cluster, run_restore, wait_until_archived};
 use crate::support::*;
 
 const OFFSET_S: i64 = -25 * 60 * 60;
@@ -61,24 +61,59 @@ fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway()
     }
 }
 
-#[test]
-fn restore_refuses_a_time_that_recurs_after_a_rewind_before_the_first_snapshot() {
-    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
-    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+/// Returns when the log time has been set back.
+fn restart_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
     cluster.stop().unwrap();
     let mut command = build_command("cluster start --directory");
-    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(temporary.path()));
+    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(library_directory));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     // An `expires_at` between the clocks and the log time makes the leader set the log time back at once.
     let expiry_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S / 2;
     let terms = json!({ "expires_at": folkring_csv::format_time(expiry_s as u64 * 1_000) });
-    let api = Api::for_gateway(&cluster, 0);
+    let api = Api::for_gateway(cluster, 0);
     wait_until(|| {
         api.post("/v1/offers", &create_post(terms.clone()));
         let receipt = api.clear_loop(&api.post_ring(3, json!({})), 40);
         receipt["committed_at"].as_str().unwrap() < terms["expires_at"].as_str().unwrap()
     });
+}
+
+#[test]
+fn restore_keeps_the_fills_that_committed_while_the_clocks_were_behind() {
+    // The fill horizon advances in steps of 10 s.
+    let (cluster, temporary) =
+        (start_custom_cluster(3, &["fill_retention_ms=640000"]), tempfile::tempdir().unwrap());
+    let location = format!("{}/archive", temporary.path().display());
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    restart_with_slow_clocks(&cluster, temporary.path());
+    cluster.stop().unwrap();
+    run_command(cluster.directory(), "cluster start").unwrap();
+    std::thread::sleep(Duration::from_secs(13));
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    let count_fills = || {
+        let output = temporary.path().join("fills.csv");
+        run_command(cluster.directory(), &format!("export {} --fills", output.display())).unwrap();
+        std::fs::read_to_string(output).unwrap().lines().count() - 1
+    };
+    let expected_count = count_fills();
+    assert!(expected_count >= 3);
+    let archiver = Archiver::start(&cluster, &location);
+    wait_until_archived(&cluster, &location);
+    drop(archiver);
+
+    destroy_cluster(&cluster);
+    run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
+    run_command(cluster.directory(), "cluster start").unwrap();
+    assert_eq!(count_fills(), expected_count);
+}
+
+#[test]
+fn restore_refuses_a_time_that_recurs_after_a_rewind_before_the_first_snapshot() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    restart_with_slow_clocks(&cluster, temporary.path());
 
     let location = format!("{}/archive", temporary.path().display());
     let receipt = &archive_loops(&cluster, &location)[1];
