@@ -19,7 +19,8 @@ horizon with that time. Snapshots and log objects carry the floors. Request ids 
 affected, since a replica knows which of them it has deleted.
 
 **A failed version.** At first a restore inferred the floors from the log's times and the new cluster's retention. The tester of the fix (a model) restored across a period of slow clocks, and
-the fills of that period were missing. `restore_keeps_the_fills_that_committed_while_the_clocks_were_behind` repeats that.
+the fills of that period were missing. `restore_keeps_the_fills_that_committed_while_the_clocks_were_behind` repeats that. The test also showed that
+[the listing in revision order](listing-with-fill-retention.md) ignored the floors, so a shard now tells the gateway from which revision on they apply.
 
 **Still open.** That tester also found that a restore resets a horizon that is in the future, which exposes the legs of expired loops that only some shards had deleted. A floor at the start of the
 new epoch would hide them, but the restore would then no longer end the pause below. That is not built.

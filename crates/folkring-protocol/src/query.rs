@@ -158,6 +158,8 @@ pub enum ShardReply {
     /// The replica's `fill_horizon` is later than that of a [`ScanTable::Fills`].
     FillsExpired {
         fill_horizon: UnixMillis,
+        /// See [`crate::map::TimeFloors::find_floor_revision`].
+        floor_revision: Revision,
     },
     /// The offers of a [`ShardQuery::Offers`] have more than [`MAX_REPLY_WANT_COUNT`] wants in all.
     TooManyWants,

@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) struct RetainedFillListing {
     /// That of the first page, and never 0.
     fill_horizon: u64,
+    /// Later fills are retained although they can be older than `fill_horizon`, because the log time was set back.
+    floor_revision: Revision,
     after_revision: Revision,
     end_revision: Revision,
 }
@@ -35,14 +37,19 @@ pub(super) struct RetainedFillListing {
 impl RetainedFillListing {
     fn from_token(PageToken { table, revision, cursor }: PageToken) -> Option<Self> {
         let ScanTable::Fills { fill_horizon: fill_horizon @ 1.. } = table else { return None };
-        Some(Self { fill_horizon, after_revision: Revision(cursor.key.0), end_revision: revision })
+        Some(Self {
+            fill_horizon,
+            floor_revision: Revision(cursor.key.1),
+            after_revision: Revision(cursor.key.0),
+            end_revision: revision,
+        })
     }
 
     fn to_token(self) -> PageToken {
         PageToken {
             table: ScanTable::Fills { fill_horizon: self.fill_horizon },
             revision: self.end_revision,
-            cursor: ScanCursor { slot: Slot(0), key: (self.after_revision.0, 0) },
+            cursor: ScanCursor { slot: Slot(0), key: (self.after_revision.0, self.floor_revision.0) },
         }
     }
 }
@@ -63,9 +70,14 @@ impl Service {
         let request = ReadRequest::Scan { scan: Scan { end_slot: Slot(1), ..scan }, revision: None };
         match self.core.try_read(request).await {
             Ok(_) => Ok(None),
-            Err(ReadError::FillsExpired { fill_horizon }) => {
+            Err(ReadError::FillsExpired { fill_horizon, floor_revision }) => {
                 let end_revision = self.read_revision().await?;
-                Ok(Some(RetainedFillListing { fill_horizon, after_revision: Revision(0), end_revision }))
+                Ok(Some(RetainedFillListing {
+                    fill_horizon,
+                    floor_revision,
+                    after_revision: Revision(0),
+                    end_revision,
+                }))
             }
             Err(error) => Err(error.into()),
         }
@@ -80,7 +92,8 @@ impl Service {
     ) -> ApiResult<v1::FillPage> {
         let (mut fills, mut last_revision) = self.read_stored_fills(listing, limit).await?;
         fills.retain(|record| {
-            record.revision <= listing.end_revision && record.committed_at >= listing.fill_horizon
+            record.revision <= listing.end_revision
+                && (record.committed_at >= listing.fill_horizon || record.revision > listing.floor_revision)
         });
         if let Some(first_excess) = fills.get(limit as usize) {
             last_revision = Revision(first_excess.revision.0 - 1).max(fills[0].revision);

@@ -181,9 +181,14 @@ impl Reads {
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
                 build_expired(oldest_revision)
             }
-            Message::QueryReply { reply: ShardReply::FillsExpired { fill_horizon }, .. } => {
+            Message::QueryReply {
+                reply: ShardReply::FillsExpired { fill_horizon, floor_revision }, ..
+            } => {
                 call.cancel_query(context, tag, Some(from));
-                return self.finish_read(call.read_id, Err(ReadError::FillsExpired { fill_horizon }));
+                return self.finish_read(
+                    call.read_id,
+                    Err(ReadError::FillsExpired { fill_horizon, floor_revision }),
+                );
             }
             Message::QueryReply { reply: ShardReply::TooManyWants, .. } => {
                 call.cancel_query(context, tag, Some(from));

@@ -27,6 +27,13 @@ impl TimeFloors {
         self.0.iter().map(|(&revision, &time)| (revision, time))
     }
 
+    /// `fill_horizon` expires no entry after this revision, whatever its log time is.
+    pub fn find_floor_revision(&self, fill_horizon: UnixMillis) -> Revision {
+        self.iter()
+            .find(|&(_, floor)| floor >= fill_horizon)
+            .map_or(Revision(u64::MAX), |(revision, _)| revision)
+    }
+
     /// The time that the fill horizon must pass to expire an entry of `revision` with `log_time`.
     #[inline]
     pub fn compute_retention_time(&self, revision: Revision, log_time: UnixMillis) -> UnixMillis {

@@ -199,7 +199,8 @@ impl ShardState {
                 })
             }
             ScanTable::Fills { fill_horizon } if fill_horizon < fill_time => {
-                QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time })
+                let floor_revision = self.metadata.horizons.time_floors.find_floor_revision(fill_time);
+                QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time, floor_revision })
             }
             ScanTable::Fills { fill_horizon } => {
                 let is_retained = self.metadata.horizons.build_retention_filter(fill_horizon);

@@ -317,7 +317,7 @@ fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
         let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1));
         assert_eq!(
             target.query_replica(target.get_first_replica(), target.get_revision(), query),
-            ShardReply::FillsExpired { fill_horizon: expected_horizon }
+            ShardReply::FillsExpired { fill_horizon: expected_horizon, floor_revision: Revision(u64::MAX) }
         );
         target.assert_scrubs_succeed();
     }

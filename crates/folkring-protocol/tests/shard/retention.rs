@@ -132,7 +132,7 @@ fn scans_omit_expired_fills_that_are_still_stored_and_refuse_an_earlier_horizon(
     let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: fill_horizon - 1 }, 7));
     assert_eq!(
         cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query),
-        ShardReply::FillsExpired { fill_horizon }
+        ShardReply::FillsExpired { fill_horizon, floor_revision: Revision(u64::MAX) }
     );
 }
 

@@ -53,7 +53,7 @@ impl Clients {
         mut result: Result<ReadResponse, ReadError>,
     ) {
         trace!(cluster, "client: read {} result: {result:?}", read.read_id);
-        if let (ReadRequest::Scan { scan, .. }, &Err(ReadError::FillsExpired { fill_horizon })) =
+        if let (ReadRequest::Scan { scan, .. }, &Err(ReadError::FillsExpired { fill_horizon, .. })) =
             (&mut read.request, &result)
             && read.earlier_items.is_none()
         {
