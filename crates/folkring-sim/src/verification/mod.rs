@@ -6,7 +6,9 @@ mod reads;
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Offer, OfferChange, OfferId, OfferStatus, Rejection, RejectionCause, Slot, WriteResult};
+use folkring_book::{
+    Offer, OfferChange, OfferId, OfferStatus, Rejection, RejectionCause, Revision, Slot, WriteResult,
+};
 use folkring_checker::{
     check_events,
     event::{Event, Header},
@@ -43,10 +45,20 @@ impl Simulation {
 
     /// Returns whether the replica answered.
     fn compare_replica(&mut self, replica: NodeId, is_owned: impl Fn(Slot) -> bool) -> bool {
-        let (tag, revision) = (self.cluster.event_count, self.cluster.log.get_last_revision());
+        let revision = self.cluster.log.get_last_revision();
         let offers =
             self.cluster.log.list_offers_at(revision).filter(|offer| is_owned(offer.offer_id.slot()));
-        let mut expected_offers: Vec<Offer> = offers.take(1_000).cloned().collect();
+        let expected_offers = offers.take(1_000).cloned().collect();
+        self.compare_offers(replica, revision, expected_offers)
+    }
+
+    fn compare_offers(
+        &mut self,
+        replica: NodeId,
+        revision: Revision,
+        mut expected_offers: Vec<Offer>,
+    ) -> bool {
+        let tag = self.cluster.event_count;
         let query = ShardQuery::Offers(expected_offers.iter().map(|offer| offer.offer_id).collect());
         let generation = LogGeneration::from_map_version(self.cluster.map.version);
         self.cluster.probe_replies.clear();
@@ -72,6 +84,14 @@ impl Simulation {
                     "replica {replica} differs from the log at revision {revision}"
                 );
                 true
+            }
+            Some(Message::QueryReply { tag: reply_tag, reply: ShardReply::TooManyWants })
+                if reply_tag == tag =>
+            {
+                let second_half = expected_offers.split_off(expected_offers.len() / 2);
+                [expected_offers, second_half]
+                    .into_iter()
+                    .all(|half| self.compare_offers(replica, revision, half))
             }
             _ => false,
         }
