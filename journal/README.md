@@ -160,6 +160,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [epochs-of-separate-archives](epochs-of-separate-archives.md) | Restores from two archives can share revisions |
 | [exit-reasons-on-hosts](exit-reasons-on-hosts.md) | The status of several hosts lacked exit reasons |
 | [expired-fills-in-listings](expired-fills-in-listings.md) | Listings showed parts of expired loops |
+| [expired-offer-in-memory](expired-offer-in-memory.md) | A closed offer stayed readable after `fill_retention_ms` |
 | [expiry-rejection-after-an-election](expiry-rejection-after-an-election.md) | A loop that was rejected as expired committed after a recovery |
 | [expiry-with-one-fast-clock](expiry-with-one-fast-clock.md) | One fast clock slowed a mass expiry |
 | [fill-horizon-after-a-rewind](fill-horizon-after-a-rewind.md) | With fill retention, the log time stayed ahead of corrected clocks |

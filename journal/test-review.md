@@ -155,7 +155,7 @@ Two reviewers (models) read the unreviewed fixes `6c31b81`, `6547404`, `71b2a50`
 | `6547404`, a time that occurs twice | It was incomplete, because it saw a rewind only through the times of transactions. |
 | `6c31b81`, epoch generations | A later restore could still get lower revisions. |
 | The other five fixes | They had no defect. `39269de` and the edit path of `ab9de59` have no test. |
-| The tests of a lost relay tier, an unreachable witness, an unreadable sector, a rewind and a listing with expired loops | Each had lost a case, an assertion or its timing. The rewind test had hidden a closed offer that stayed readable past its retention. |
+| The tests of a lost relay tier, an unreachable witness, an unreadable sector, a rewind and a listing with expired loops | Each had lost a case, an assertion or its timing. The rewind test had hidden a closed offer that stayed readable past its retention. That is fixed, and the tests are restored. |
 | 50,000 revoked subjects | An expected failure became a test of the refusal, so this is [a retained limit](revoked-subject-limit.md) and no fix. |
 | All others | They are as strict, or the old test was wrong. |
 

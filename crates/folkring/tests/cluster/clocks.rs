@@ -73,7 +73,7 @@ fn restart_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
     let terms = json!({ "expires_at": folkring_csv::format_time(expiry_s as u64 * 1_000) });
     let api = Api::for_gateway(cluster, 0);
     wait_until(|| {
-        api.post("/v1/offers", &create_post(terms.clone()));
+        api.post("/v1/offers", create_post(terms.clone()));
         let receipt = api.clear_loop(&api.post_ring(3, json!({})), 40);
         receipt["committed_at"].as_str().unwrap() < terms["expires_at"].as_str().unwrap()
     });
