@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use folkring_book::Revision;
 
-use self::fetch::Fetch;
+use self::fetch::{Fetch, FetchAttempts};
 use super::source_monitor::SourceMonitor;
 use super::{LeaderTracker, PublisherMessage, SubscriberMessage, Tail};
 use crate::batch::{CommittedBatch, Control, Position};
@@ -75,6 +75,7 @@ pub struct Subscriber {
     /// When a source last showed that this subscriber had all of its log.
     current_at: Option<Instant>,
     fetch: Option<Fetch>,
+    fetch_attempts: FetchAttempts,
     fetch_source_index: usize,
     /// The source that last replied `TooOld`, and when. It carries reports during the catch-up.
     catch_up_upstream: Option<(NodeId, Instant)>,
@@ -110,6 +111,7 @@ impl Subscriber {
             relay_heard_at: context.now,
             current_at: None,
             fetch: None,
+            fetch_attempts: FetchAttempts::default(),
             fetch_source_index: context.node_id.0 as usize,
             catch_up_upstream: None,
             leader: LeaderTracker::default(),
@@ -128,6 +130,8 @@ impl Subscriber {
         self.links = [None, None];
         self.silent_links.clear();
         self.fetch = None;
+        // Their replies can be slices of other slots.
+        self.fetch_attempts = FetchAttempts::default();
     }
 
     /// Like [`Self::restart_at`], for a relay. Without `slots` it receives whole batches.

@@ -1,11 +1,14 @@
 //! Nodes whose catch-up is slow compared with the log's growth, its retention or the controller's timeouts.
 
+use std::collections::VecDeque;
+
 use folkring_book::Operation;
 use folkring_protocol::shard::ShardMessage;
 use folkring_protocol::{Message, NodeId};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
 
 use crate::fixture::{Fixture, run_configured_scenario};
+use crate::large_replies::post_large_offers;
 
 /// Posts to the first offer's shard, without waiting for the results.
 fn submit_posts(fixture: &mut Fixture, post_count: usize, interval: Microseconds) {
@@ -128,4 +131,29 @@ fn lagging_replicas_fetch_from_the_leader_at_most_once() {
             assert!(is_healthy(fixture, replica) && fixture.cluster.network.take_held_messages().len() <= 1);
         }
     });
+}
+
+#[test]
+fn replica_catches_up_over_a_link_that_needs_four_seconds_for_each_fetch() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    (config.settings.stream_buffer_bytes, config.settings.stream_window_bytes) = (100_000, 100_000);
+    let fixture = &mut Fixture::new(config);
+    let replica = fixture.get_replicas()[0];
+    fixture.cluster.crash_node(replica, CrashKind::Kill);
+    // The log of these offers takes five fetches.
+    post_large_offers(fixture, 230);
+    fixture.cluster.restart_node(replica);
+    let mut queued_replies = VecDeque::new();
+    let reply_count = (1..=16).find(|_| {
+        fixture.intercept_messages(MessageFate::Hold, move |envelope| {
+            envelope.to == replica && matches!(envelope.message, Message::FetchedLog { .. })
+        });
+        fixture.run_for(4 * SECOND);
+        queued_replies.extend(fixture.cluster.network.take_held_messages());
+        if let Some(reply) = queued_replies.pop_front() {
+            fixture.cluster.deliver_message(reply);
+        }
+        is_healthy(fixture, replica)
+    });
+    assert!(reply_count >= Some(5), "reply_count is {reply_count:?}");
 }
