@@ -1,6 +1,6 @@
 # A fetch over a slow link never completed
 
-**Found by** a developer (a model), while tracing simulator runs with a bandwidth limit.
+**Found by** a developer (a model), while fixing a [similar fault of subscriptions](resubscription-livelock.md).
 
 **Symptom.** A node whose link needed more than a second for 1 MiB of old log never caught up.
 
@@ -9,7 +9,8 @@
 **Fix.** The subscriber accepts the reply to any attempt from its current position. That alone would fill the link with duplicates, more of them after each step. So the timeout
 is twice the latency of the previous step, and doubles after each unanswered rotation through the sequencers, up to 32 s.
 
-Queries, validations, copies and the pages of a snapshot download already accept the reply to any attempt.
+Queries, validations, copies and the pages of a snapshot download already accept the reply to any attempt. A gateway's reads of the log and of the status do not yet, so on
+such a link they give `UNAVAILABLE`.
 
 **Cost.** After a slow reply, or several rotations without one, a lost request is repeated later than before.
 
