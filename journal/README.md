@@ -163,6 +163,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [expired-offer-in-memory](expired-offer-in-memory.md) | A closed offer stayed readable after `fill_retention_ms` |
 | [expiry-rejection-after-an-election](expiry-rejection-after-an-election.md) | A loop that was rejected as expired committed after a recovery |
 | [expiry-with-one-fast-clock](expiry-with-one-fast-clock.md) | One fast clock slowed a mass expiry |
+| [fetch-on-a-slow-link](fetch-on-a-slow-link.md) | A fetch over a slow link never completed |
 | [fill-horizon-after-a-rewind](fill-horizon-after-a-rewind.md) | With fill retention, the log time stayed ahead of corrected clocks |
 | [finder-old-book](finder-old-book.md) | A loop finder that searched an old book |
 | [finder-old-revision](finder-old-revision.md) | A loop finder that caught up to an old revision |
@@ -238,6 +239,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [revocation-on-a-cut-off-gateway](revocation-on-a-cut-off-gateway.md) | A gateway that was cut off served a revoked token |
 | [revoked-feed](revoked-feed.md) | A revoked token's feed read the log |
 | [revoked-subject-limit](revoked-subject-limit.md) | The limit of 50,000 revoked subjects |
+| [saturated-gateway-recovery](saturated-gateway-recovery.md) | Whether a saturated gateway recovers |
 | [second-slow-leader](second-slow-leader.md) | A second slow leader that was not replaced |
 | [sequencers-that-start-with-fast-clocks](sequencers-that-start-with-fast-clocks.md) | Sequencers that start with fast clocks expire offers |
 | [simulated-bandwidth-limit](simulated-bandwidth-limit.md) | A bandwidth limit that outlasted its end |
