@@ -258,7 +258,7 @@ impl CreditController {
         if limited_duration.is_none() && !self.is_overloaded() {
             self.ordinary_weight_per_s = mean_weight_per_s;
         } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 2 * SAMPLE_PERIOD)
-            && self.has_load_risen(context.now, duration + self.estimate.latency)
+            && self.has_load_risen(context.now, duration.max(4 * SAMPLE_PERIOD) + self.estimate.latency)
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
