@@ -152,6 +152,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [console-after-sign-out](console-after-sign-out.md) | The console after a sign-out |
 | [continued-old-log](continued-old-log.md) | A continued log that an absent machine was ahead of |
 | [copies-from-a-damaged-replica](copies-from-a-damaged-replica.md) | A replica with a failed scrub refused every copy |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost together |
 | [covered-backup-archive](covered-backup-archive.md) | A follower returned to the archive beneath a mount point |
 | [credits-after-a-change](credits-after-a-change.md) | A burst and a longer tick each reduced the throughput |
 | [denied-write-outcome](denied-write-outcome.md) | A denied write was called rejected |

@@ -1,0 +1,18 @@
+# What the fixes cost together
+
+Commits `4081e11` and `718a37c` alternated on one 32-core host. `folkring bench benchmarks/workloads/folkring.toml` ran three times each at scale 1 for 30 s, on six loopback
+machines with two storage groups. The table has the median and the range, in ms. Every run met every limit.
+
+| Figure | `4081e11` | `718a37c` |
+|---|---|---|
+| Cleared loop, p50 | 4.86 (4.58 to 5.12) | 4.90 (4.83 to 5.15) |
+| Cleared loop, p99 | 7.84 (7.01 to 7.84) | 7.94 (7.46 to 8.03) |
+| Rejection, p99 | 5.41 (5.06 to 5.73) | 5.50 (5.41 to 5.76) |
+| Feed lag, p50 | 8.83 (8.38 to 9.34) | 9.28 (9.22 to 9.73) |
+| Feed lag, p99 | 13.63 (12.93 to 13.95) | 14.34 (14.21 to 14.66) |
+
+`faults.toml` ran twice each at its full length with `--machines 42`, which gives a local cluster two storage groups. **All four runs failed and were invalid.** The generator's
+p99 send delay was 2.0 to 2.8 s and the feed's p99 about 12 s, for a cause that was not found. The cleared p99.9 was 194 and 141 ms before the fixes, and 215 and 301 ms after them,
+against a limit of 150 ms. In that layout the pause, the one-way partition and the destroyed machine hit only gateways.
+
+None of the ten runs had a violation or an unverified event.
