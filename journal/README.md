@@ -232,6 +232,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [restore-time-and-damage](restore-time-and-damage.md) | A damaged object stopped every restore by time |
 | [restore-time-at-the-end](restore-time-at-the-end.md) | A restore by time omitted acknowledged loops |
 | [restored-fill-horizon](restored-fill-horizon.md) | A restore brought back expired offers |
+| [restored-horizon-in-a-rebuild](restored-horizon-in-a-rebuild.md) | A rebuilt replica loses a restored fill horizon |
 | [resubscription-livelock](resubscription-livelock.md) | A slow log entry was resent forever |
 | [retry-burst-on-slow-shards](retry-burst-on-slow-shards.md) | Seeds in which a burst of retries gets no result in time |
 | [retry-under-another-subject](retry-under-another-subject.md) | A retry under another subject |
