@@ -1,6 +1,7 @@
 //! The time of log entries, by which offers expire.
 
 mod mass_expiry;
+mod slow_clocks;
 
 use folkring_book::{
     Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, RejectionReason, UnknownCause, WriteRequest,

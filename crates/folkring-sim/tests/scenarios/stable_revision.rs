@@ -138,6 +138,49 @@ fn loop_is_not_rejected_as_expired_before_a_shard_knows_the_term_that_replaced_i
 }
 
 #[test]
+fn loop_that_was_rejected_as_expired_does_not_commit_after_lost_logs_and_slow_clocks() {
+    for is_storage_stalled in [true, false] {
+        run_scenario(|fixture| {
+            let now_ms = fixture.cluster.get_true_time();
+            let terms = Workload::create_terms(fixture.offers[0].member_id, 100);
+            let post = Operation::Post(OfferTerms { expires_at: Some(now_ms + 2_000), ..terms });
+            let Effect::Offer(expiring) = fixture.commit_operation(post) else { unreachable!() };
+            fixture.offers[0] = expiring;
+            fixture.run_for(1_900 * MILLISECOND);
+            fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());
+            let operation = Operation::Propose(Workload::create_proposal(&fixture.offers, 10));
+            fixture.proposal = fixture.workload.create_request(operation);
+            let replicas = fixture.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
+            let storage_nodes = Vec::from_iter(replicas.chain(fixture.list_machine_logs()));
+            fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+                is_storage_stalled && carries_log(&envelope.message) && storage_nodes.contains(&envelope.to)
+                    || matches!(envelope.message, Message::ExpiryDue(_))
+            });
+            fixture.run_for(150 * MILLISECOND);
+            let request_index = fixture.submit_proposal(Some(fixture.gateways[0]));
+            fixture.run_for(100 * MILLISECOND);
+            let is_rejected =
+                matches!(fixture.clients.get_result(request_index), Some(WriteResult::Rejected(_)));
+            assert!(
+                is_rejected || is_storage_stalled,
+                "the loop was not rejected although the shards were running"
+            );
+
+            let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+            fixture.cycle_cluster_power();
+            lose_log(fixture, &sequencers);
+            fixture.cluster.step_all_clocks(-300_000);
+            recover_from_shards(fixture);
+            let result = fixture.execute_proposal(None);
+            assert!(
+                !is_rejected || matches!(result, WriteResult::Rejected(_)),
+                "a rejected loop gave {result:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn hint_is_kept_although_its_witness_had_no_data_to_log() {
     for delay in (0..4).map(|index| index * 250 * MILLISECOND) {
         run_scenario(|fixture| {

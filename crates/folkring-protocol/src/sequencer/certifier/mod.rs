@@ -70,9 +70,12 @@ pub struct Certifier {
     /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
     pub can_copy_dependencies: bool,
     pub unstable_versions: Vec<Revision>,
-    /// Until a shard has synced the start of this term, a recovery of a lost log can keep an entry that the term has
-    /// replaced. That entry may have spent an offer before it became due, so such a rejection would not be final.
-    pub is_term_unstable: bool,
+    /// The time of an entry of this term that a shard has synced, with every rewind. The rejection of an offer that is due
+    /// only after it would not be final: a recovery of a lost log can return to an earlier time, or keep an entry that this
+    /// term has replaced.
+    pub stable_time: Option<UnixMillis>,
+    /// Whether a write waits for a later `stable_time`.
+    pub is_stable_time_required: std::cell::Cell<bool>,
     /// The destination of a slot move stores the slot's transactions only after this revision, so it may lack such a version.
     pub move_start_revision: Revision,
     /// The size of the newer terms that the current batch has inherited from edits.
@@ -105,7 +108,8 @@ impl Certifier {
             is_rewind_required: false.into(),
             can_copy_dependencies: false,
             unstable_versions: Vec::new(),
-            is_term_unstable: false,
+            stable_time: Some(UnixMillis::MAX),
+            is_stable_time_required: Default::default(),
             move_start_revision: Revision(0),
             merged_terms_bytes: 0,
             slot_loads: vec![0; SLOT_COUNT],
@@ -295,14 +299,17 @@ impl Certifier {
                 }
             }
             let leg_index = matches!(header.kind, CandidateKind::Loop { .. }).then_some(index);
-            let offer_time = log_time.max(self.time_rewinds.find_peak_time(candidate.state.version));
+            let peak_time = self.time_rewinds.find_peak_time(candidate.state.version);
+            let offer_time = log_time.max(peak_time);
+            let is_due = |time: UnixMillis| candidate.state.is_due_to_expire(time.max(peak_time));
             match candidate.state.apply_operation(&candidate.operation, revision, offer_time) {
                 Err(_)
-                    if self.is_term_unstable
-                        && candidate.state.is_open()
-                        && candidate.state.is_due_to_expire(offer_time) =>
+                    if candidate.state.is_open()
+                        && is_due(log_time)
+                        && !self.stable_time.is_some_and(is_due) =>
                 {
-                    return Err(Failure::Refuse(Refusal::Unavailable));
+                    self.is_stable_time_required.set(true);
+                    return Err(Failure::Revalidate(self.revision));
                 }
                 Err(cause) => return Err(build_rejection(candidate, cause, leg_index)),
                 // A leg that names a version newer than its validation had its price checked against other terms.

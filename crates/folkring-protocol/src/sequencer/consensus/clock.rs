@@ -62,6 +62,8 @@ pub(super) struct JumpDetector {
     /// The highest lead of the log time over [`Context::boot_clock`] since the last jump.
     max_offset_ms: i64,
     last_jump_at: Instant,
+    /// [`Context::boot_clock`] when `log_time` changed.
+    changed_at: Instant,
 }
 
 impl JumpDetector {
@@ -69,6 +71,9 @@ impl JumpDetector {
         let offset_ms = log_time as i64 - (context.boot_clock.0 / 1_000) as i64;
         if log_time < self.log_time || offset_ms > self.max_offset_ms + CLOCK_TOLERANCE_MS as i64 {
             (self.max_offset_ms, self.last_jump_at) = (offset_ms, context.now);
+        }
+        if log_time != self.log_time {
+            self.changed_at = context.boot_clock;
         }
         (self.log_time, self.max_offset_ms) = (log_time, self.max_offset_ms.max(offset_ms));
     }
@@ -110,6 +115,20 @@ impl Consensus {
         !self.membership.compute_majority_value(|raft_id| {
             self.read_clock(context, raft_id).map_or(0, |clock| !clock.wall)
         })
+    }
+
+    /// The log time that follows `log_time`, which was current when [`Context::boot_clock`] was `read_at`. It advances by the
+    /// elapsed time unless a majority's clocks are behind that, so a slow clock and a silent voter together do not stop it.
+    pub fn compute_next_time(&self, context: &Context, log_time: UnixMillis, read_at: Instant) -> UnixMillis {
+        let elapsed_ms = (context.boot_clock.0 / 1_000).saturating_sub(read_at.0 / 1_000);
+        let continued_time = (log_time + elapsed_ms).min(self.compute_time_upper_bound(context));
+        log_time.max(continued_time).max(self.compute_majority_time(context))
+    }
+
+    /// [`Context::boot_clock`] when this process last saw the committed log time change.
+    pub fn get_last_time_change(&self, context: &Context) -> Instant {
+        let is_observed = self.jump_detector.log_time == self.applied().log_time;
+        if is_observed { self.jump_detector.changed_at } else { context.boot_clock }
     }
 
     /// A recent committed log time, if this process has run for `duration` without seeing the log time jump.

@@ -26,7 +26,7 @@ const REWIND_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct Horizon {
     /// The last proposed value.
     pub time: UnixMillis,
-    /// The value when this term started, and the time of that start.
+    /// While the log time is not steady, the horizon exceeds this value by at most the time since this instant.
     initial: (UnixMillis, Instant),
 }
 
@@ -43,12 +43,19 @@ impl Horizon {
         retention_ms: u64,
     ) -> Option<UnixMillis> {
         let steady_duration = Duration::from_millis(retention_ms).min(MAX_STEADY_DURATION);
+        let majority_time = consensus.compute_majority_time(context);
+        let running_limit = self.initial.0 + context.now.duration_since(self.initial.1).as_millis() as u64;
+        // The time during which the clocks are behind does not count, or their correction would apply all of it at once.
+        let clock_limit = majority_time.saturating_sub(retention_ms).max(self.time);
+        if self.initial.0 > 0 && running_limit > clock_limit {
+            self.initial = (clock_limit, context.now);
+        }
         let limit = match consensus.get_steady_log_time(context, steady_duration) {
             Some(log_time) => log_time.saturating_sub(retention_ms),
             None if self.initial.0 == 0 => UnixMillis::MAX,
-            None => self.initial.0 + context.now.duration_since(self.initial.1).as_millis() as u64,
+            None => running_limit,
         };
-        let current_time = consensus.applied().log_time.min(consensus.compute_majority_time(context));
+        let current_time = consensus.applied().log_time.min(majority_time);
         let next_time = round_down_to_second(current_time.saturating_sub(retention_ms).min(limit));
         if next_time <= self.time + retention_ms / HORIZON_STEP_COUNT {
             return None;
@@ -131,9 +138,28 @@ impl Leader {
             map.extension.time_floors.add_floor(rewind.revision, rewind.log_time);
             self.certifier.time_floors = map.extension.time_floors.clone();
         }
-        self.log_time = clock_time;
+        (self.log_time, self.log_time_read_at) = (clock_time, context.boot_clock);
+        (self.certifier.stable_time, self.pending_stable_time) = (None, None);
         self.reset_rewind_state();
         Some(map)
+    }
+
+    /// Makes the shards sync the log time if the rejection of a write to a due offer waits for that.
+    pub(super) fn advance_stable_time(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        match self.pending_stable_time {
+            Some((index, time)) if self.durability.is_index_durable(index) => {
+                (self.certifier.stable_time, self.pending_stable_time) = (Some(time), None);
+                self.certifier.is_stable_time_required.set(false);
+            }
+            None if self.certifier.is_stable_time_required.get() && consensus.can_propose() => {
+                // A replica reports an entry without transactions or a control as durable, but does not store it.
+                let control = Some(Control::IdHorizon(self.horizons.id.time));
+                let index =
+                    self.propose_entry(context, consensus, EntryHeader { control, ..Default::default() });
+                self.pending_stable_time = Some((index, self.log_time));
+            }
+            _ => {}
+        }
     }
 
     fn reset_rewind_state(&mut self) {

@@ -48,6 +48,8 @@ pub(super) struct Leader {
     /// The transactions of the next entry, and the time at which they were certified.
     transactions: TransactionWriter,
     log_time: UnixMillis,
+    /// [`Context::boot_clock`] when `log_time` was current.
+    log_time_read_at: Instant,
     /// Since when the clocks of a majority have been behind `log_time`.
     clocks_behind_since: Option<Instant>,
     horizons: Horizons,
@@ -55,8 +57,8 @@ pub(super) struct Leader {
     tick_controller: TickController,
     credits: CreditController,
     replica_lag: ReplicaLagMeter,
-    /// An index of this term.
-    start_index: u64,
+    /// The index and the time of the entry that will advance the certifier's `stable_time`.
+    pending_stable_time: Option<(u64, UnixMillis)>,
 }
 
 impl Leader {
@@ -73,7 +75,7 @@ impl Leader {
             }
         }
         certifier.start_at(state.position.revision);
-        certifier.is_term_unstable = true;
+        certifier.stable_time = None;
         if !state.map.slot_moves.is_empty() {
             certifier.move_start_revision = state.position.revision;
         }
@@ -94,13 +96,14 @@ impl Leader {
             maintenance: Maintenance::default(),
             transactions: TransactionWriter::default(),
             log_time: state.log_time,
+            log_time_read_at: consensus.get_last_time_change(context),
             clocks_behind_since: None,
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
             tick_controller: TickController::default(),
             credits: CreditController::new(context.now),
             replica_lag: ReplicaLagMeter::default(),
-            start_index: state.index(),
+            pending_stable_time: None,
         }
     }
 
@@ -170,8 +173,6 @@ impl Leader {
     ) {
         let state = consensus.applied();
         self.advance_log_time(context, consensus);
-        self.certifier.is_term_unstable =
-            self.certifier.is_term_unstable && !self.durability.is_index_durable(self.start_index);
         self.certifier.can_copy_dependencies =
             self.dependencies.can_copy(self.durability.durability().stable_revision);
         let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
@@ -242,7 +243,8 @@ impl Leader {
     /// All batches of one entry are certified at the same time.
     fn advance_log_time(&mut self, context: &Context, consensus: &Consensus) {
         if !self.verdicts.needs_entry(consensus.log().get_last_index() + 1) {
-            self.log_time = self.log_time.max(consensus.compute_majority_time(context));
+            let read_at = std::mem::replace(&mut self.log_time_read_at, context.boot_clock);
+            self.log_time = consensus.compute_next_time(context, self.log_time, read_at);
         }
     }
 
@@ -310,6 +312,7 @@ impl Leader {
             }
             self.run_maintenance(context, consensus);
         }
+        self.advance_stable_time(context, consensus);
         if let Some(latency) =
             self.verdicts.release_verdicts(context, consensus, &self.durability, self.credits.grant())
         {

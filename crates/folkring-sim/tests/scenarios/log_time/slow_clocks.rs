@@ -1,0 +1,66 @@
+//! Clocks that step back while the sequencers run.
+
+use folkring_book::{Offer, OfferStatus, Operation, RejectionReason, WriteRequest};
+use folkring_sim::{CrashKind, MILLISECOND, SECOND};
+
+use super::{DAY_MS, count_member_fills, get_offer_status, post_expiring_offer, post_offer_until};
+use crate::fixture::{expect_commit, expect_rejection, run_configured_scenario, run_scenario};
+
+#[test]
+fn one_wrong_clock_and_one_stopped_sequencer_change_no_expiry() {
+    // Index 0 is the leader.
+    for (wrong_index, stopped_index) in [(0, 1), (1, 2), (1, 0)] {
+        for offset_ms in [-3_600_000, 3_600_000] {
+            run_scenario(|fixture| {
+                let offer = post_expiring_offer(fixture, 20_000);
+                let sequencers = fixture.list_sequencers();
+                let machine_id = fixture.cluster.map.nodes[&sequencers[wrong_index]].machine_id;
+                fixture.cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+                fixture.run_for(SECOND);
+                fixture.cluster.crash_node(sequencers[stopped_index], CrashKind::PowerLoss);
+                let Offer { member_id, offer_id, .. } = offer;
+                let fill = Operation::Fill { member_id, offer_id, quantity: 1 };
+                fixture.run_for(18_500 * MILLISECOND);
+                assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open);
+                fixture.run_for(700 * MILLISECOND);
+                let fill = fixture.workload.create_request(fill);
+                assert_eq!(
+                    expect_rejection(fixture.execute_write(&fill, None)),
+                    RejectionReason::OfferClosed
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn correction_of_slow_clocks_expires_no_new_fill_and_no_new_id() {
+    const RETENTION_MS: u64 = 20_000;
+    run_configured_scenario(
+        |config| {
+            (config.settings.fill_retention_ms, config.settings.id_retention_ms) =
+                (RETENTION_MS, RETENTION_MS)
+        },
+        |fixture| {
+            fixture.run_for(2 * SECOND);
+            fixture.cluster.step_all_clocks(-3 * DAY_MS as i64);
+            fixture.run_for(SECOND);
+            // This expiry makes the leader set the log time back at once.
+            let expires_at = fixture.cluster.get_true_time() - DAY_MS;
+            let Offer { member_id, offer_id, .. } = post_offer_until(fixture, expires_at);
+            fixture.run_for((RETENTION_MS + 5_000) * MILLISECOND);
+            let clock_time = fixture.cluster.get_true_time() - 3 * DAY_MS;
+            let uuid = uuid::Builder::from_unix_timestamp_millis(clock_time, &[0; 10]).into_uuid();
+            let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
+            let fill = WriteRequest { request_id: uuid.into(), ..fill };
+            let expected = expect_commit(fixture.execute_write(&fill, None));
+
+            fixture.cluster.step_all_clocks(0);
+            fixture.run_for(RETENTION_MS / 2 * MILLISECOND);
+            assert_eq!(count_member_fills(fixture, member_id), 1, "the fill expired early");
+            assert_eq!(expect_commit(fixture.execute_write(&fill, None)), expected);
+            fixture.run_for(RETENTION_MS * MILLISECOND);
+            assert_eq!(count_member_fills(fixture, member_id), 0);
+        },
+    );
+}
