@@ -93,6 +93,11 @@ fn find_tick_start(context: &Context, tick_count: u32) -> Instant {
     tick_count.checked_sub(1).map_or(context.now, |count| context.now.round_up(tick) + tick * count)
 }
 
+/// Omits the slots that are being copied here. The leader refuses a whole notice if the owner of one offer has no majority.
+fn list_owned_expiries(state: &ShardState, due_time: UnixMillis) -> impl DoubleEndedIterator<Item = Expiry> {
+    state.offers.list_due_expiries(due_time).filter(|expiry| state.slots().owned.contains(expiry.1.slot()))
+}
+
 impl ExpiryNotifier {
     pub fn poll(&mut self, context: &mut Context, state: &ShardState) {
         self.rewound_scan.poll(context, state);
@@ -106,8 +111,9 @@ impl ExpiryNotifier {
         }
         let due_time =
             state.metadata.log_time + context.now.duration_since(self.last_entry.1).as_millis() as u64;
-        let has_backlog = self.update_sender(context, state.offers.list_due_expiries(due_time).next())
-            && self.send_notice(context, state, due_time);
+        let earliest_due = list_owned_expiries(state, due_time).next();
+        let has_backlog =
+            self.update_sender(context, earliest_due) && self.send_notice(context, state, due_time);
         let interval = context.settings.shard_tick() / if has_backlog { BACKLOG_NOTICE_COUNT } else { 1 };
         self.next_check_at = context.now.round_up(interval);
         context.request_poll(self.next_check_at);
@@ -136,7 +142,7 @@ impl ExpiryNotifier {
         let limit = (window.saturating_sub(self.outstanding.len()))
             .min(self.rate_limiter.available_count)
             .min(MAX_NOTICE_OFFER_COUNT.min(context.settings.shard_step_count));
-        let (mut due, mut offer_ids) = (state.offers.list_due_expiries(due_time), Vec::new());
+        let (mut due, mut offer_ids) = (list_owned_expiries(state, due_time), Vec::new());
         let retry_at = find_tick_start(context, RETRY_TICK_COUNT);
         while offer_ids.len() < limit {
             let is_unreported = |expiry: &Expiry| self.outstanding_expiries.insert(*expiry);

@@ -4,6 +4,7 @@ mod archive;
 mod background;
 mod cluster;
 mod copies;
+mod expiry;
 mod generator;
 mod id_probe;
 mod movement;

@@ -38,7 +38,8 @@ impl RewoundExpiryScan {
         for (expires_at, offer_id) in expiries.take(limit) {
             self.cursor = Some((expires_at, OfferId(offer_id.0 + 1)));
             let record = state.offers.get_offer(offer_id).expect("an offer with an expiry is open");
-            if expires_at <= rewinds.find_peak_time(record.to_state().version) {
+            let is_owned = map.get_slot_owner(offer_id.slot()) == state.shard_id;
+            if is_owned && expires_at <= rewinds.find_peak_time(record.to_state().version) {
                 offer_ids.push(offer_id);
             }
         }
