@@ -17,5 +17,4 @@ logs of its shards. A replica even then keeps its files until it has caught up. 
 
 **Tests.** `corruption/read_errors.rs` in the simulator's scenarios has the permanent error at a start and in a merge, and the transient error on all holders of the data.
 
-**Still open.** The tester of this fix (a model) made every read of one machine fail for 30 s. Its sequencer gave up an intact log, and a second machine's restart then needed
-`accept-surviving-disks`. Keeping the file while a new one is unreadable too would prevent that.
+**Regression.** This rule also erased an intact log when [every read of one machine failed](failing-disk-erased-a-log.md), which is fixed.

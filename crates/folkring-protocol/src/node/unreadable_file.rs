@@ -1,8 +1,8 @@
 //! Stands in for the role of a node that cannot read one of its files, and decides whether the file counts as corrupt.
 //!
-//! A read error can be transient and affect all nodes at once, as in an outage of a storage network. So the node gives up
-//! its data only if the read keeps failing while the leader finds the other holders of that data healthy. In every
-//! case the process then exits, and the next one opens the role.
+//! A read error can be transient and affect a whole disk or all nodes at once, as in an outage of a storage network. So the
+//! node gives up its data only if the read keeps failing while each new file can be read back, and while the leader finds the
+//! other holders of that data healthy. In every case the process then exits, and the next one opens the role.
 
 use std::sync::Arc;
 
@@ -21,13 +21,20 @@ const REPLACEMENT_NAME: &str = "corrupt.tmp";
 /// Longer than the header of a record file, and not a valid one.
 const CORRUPT_CONTENTS: [u8; 64] = [0xff; 64];
 
-/// The last part of the reason for which the process exits, once that is decided.
-type Decision = Result<Option<&'static str>>;
+enum Decision {
+    Retry {
+        has_disk_failed: bool,
+    },
+    /// With the last part of the reason.
+    Exit(&'static str),
+}
 
 pub struct UnreadableFile {
     file_system: Arc<dyn FileSystem>,
     failure: FailedRead,
     are_peers_healthy: bool,
+    /// A new file has failed too in this process, so the error may be intermittent and says nothing about one file.
+    has_disk_failed: bool,
     is_reading: bool,
     retry_pacer: Pacer,
 }
@@ -38,6 +45,7 @@ impl UnreadableFile {
             file_system,
             failure,
             are_peers_healthy: false,
+            has_disk_failed: false,
             is_reading: false,
             retry_pacer: Pacer::default(),
         }
@@ -61,14 +69,19 @@ fn are_peers_healthy(context: &Context, status: &ClusterStatus) -> bool {
         && peers.all(|peer| is_healthy(peer) && map.find_machine_log(peer).is_none_or(is_healthy))
 }
 
-/// Makes the next start recover as from a corruption of `file_name`.
+/// Fails unless the disk returns the new file without the page cache.
+fn write_replacement(file_system: &dyn FileSystem) -> Result<()> {
+    let replacement = file_system.create_file(REPLACEMENT_NAME)?;
+    replacement.write_at(0, &CORRUPT_CONTENTS)?;
+    replacement.sync()?;
+    Ok(replacement.read_uncached_at(0, &mut [0; CORRUPT_CONTENTS.len()])?)
+}
+
+/// Makes the next start recover as from a corruption of `file_name`. Call it after [`write_replacement`].
 fn abandon_file(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<()> {
     if Shard::abandon_generation(file_system, file_name)? {
         return Ok(());
     }
-    let replacement = file_system.create_file(REPLACEMENT_NAME)?;
-    replacement.write_at(0, &CORRUPT_CONTENTS)?;
-    replacement.sync()?;
     file_system.rename_file(REPLACEMENT_NAME, file_name)?;
     Ok(file_system.sync_directory()?)
 }
@@ -83,9 +96,13 @@ impl RoleMachine for UnreadableFile {
     }
 
     fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
-        match *completion.downcast::<Decision>().expect("the only job returns a Decision") {
-            Ok(None) => self.is_reading = false,
-            Ok(Some(decision)) => context.stop_node(format!("{}; {decision}", self.describe_failure())),
+        match *completion.downcast::<Result<Decision>>().expect("the only job returns a Decision") {
+            Ok(Decision::Retry { has_disk_failed }) => {
+                (self.is_reading, self.has_disk_failed) = (false, has_disk_failed)
+            }
+            Ok(Decision::Exit(decision)) => {
+                context.stop_node(format!("{}; {decision}", self.describe_failure()))
+            }
             Err(error) => context.stop_node(format!("{}; {error}", self.describe_failure())),
         }
     }
@@ -110,19 +127,25 @@ impl RoleMachine for UnreadableFile {
         }
         let (file_system, failure) = (self.file_system.clone(), self.failure.clone());
         let are_peers_healthy = std::mem::take(&mut self.are_peers_healthy);
-        context.run_disk_job(DiskLane::Background, move || -> Decision {
+        let has_disk_failed = self.has_disk_failed;
+        context.run_disk_job(DiskLane::Background, move || -> Result<Decision> {
+            // In the opposite order, an outage that ends between the two reads would look like a damaged file.
+            let has_disk_failed = has_disk_failed || write_replacement(&*file_system).is_err();
             let decision = if !failure.is_persistent(&*file_system) {
                 "the error has ended"
-            } else if are_peers_healthy {
+            } else if are_peers_healthy && !has_disk_failed {
                 abandon_file(&file_system, &failure.file_name)?;
                 "recovering from the other nodes"
+            } else if is_overdue && has_disk_failed {
+                "keeping the data, because the disk fails for a new file too"
             } else if is_overdue {
                 "keeping the data until the other nodes that have it are healthy"
             } else {
-                return Ok(None);
+                return Ok(Decision::Retry { has_disk_failed });
             };
             file_system.remove_file(FAILED_READ_NAME)?;
-            Ok(Some(decision))
+            file_system.remove_file(REPLACEMENT_NAME)?;
+            Ok(Decision::Exit(decision))
         });
     }
 

@@ -95,6 +95,7 @@ struct Disk {
     operation_count: u64,
     operation_limit: u64,
     should_fail_next_sync: bool,
+    should_fail_all_reads: bool,
 }
 
 impl Disk {
@@ -142,6 +143,7 @@ impl MemoryFileSystem {
             operation_count: 0,
             operation_limit: u64::MAX,
             should_fail_next_sync: false,
+            should_fail_all_reads: false,
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
     }
@@ -220,8 +222,15 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Until [`Self::clear_read_failures`], fails with `EIO` each read of any file, also of one that is created later.
+    pub fn fail_all_reads(&self) {
+        self.disk.lock().should_fail_all_reads = true;
+    }
+
     pub fn clear_read_failures(&self) {
-        self.disk.lock().visible.values().for_each(|inode| inode.lock().unreadable_offset = None);
+        let mut disk = self.disk.lock();
+        disk.should_fail_all_reads = false;
+        disk.visible.values().for_each(|inode| inode.lock().unreadable_offset = None);
     }
 
     /// Corrupts one byte before the trailing zeros of a random file, and returns the file's name.
@@ -321,10 +330,12 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let should_fail_all_reads = self.file_system.disk.lock().should_fail_all_reads;
         let inode = self.inode.lock();
-        if inode
-            .unreadable_offset
-            .is_some_and(|other| (offset..offset + buffer.len() as u64).contains(&other))
+        if should_fail_all_reads
+            || inode
+                .unreadable_offset
+                .is_some_and(|other| (offset..offset + buffer.len() as u64).contains(&other))
         {
             return Err(rustix::io::Errno::IO.into());
         }

@@ -98,6 +98,28 @@ fn transient_read_error_on_all_holders_of_the_data_discards_nothing() {
     }
 }
 
+/// Without its log, the first machine's sequencer could not vote after the second machine's restart.
+#[test]
+fn machine_whose_reads_all_fail_for_30_seconds_keeps_its_files_although_its_peers_are_healthy() {
+    run_scenario(|fixture| {
+        fixture.assert_loop_cleared_once();
+        fixture.run_for(SECOND);
+        let [node_ids, other_ids] = [0, 1].map(|index| fixture.cluster.list_machine_nodes(MachineId(index)));
+        for &node_id in &node_ids {
+            fixture.cluster.crash_node(node_id, CrashKind::Kill);
+            fixture.cluster.get_faulty_disk(node_id).fail_all_reads();
+            fixture.cluster.restart_node(node_id);
+        }
+        fixture.run_for(27 * SECOND);
+        fixture.cycle_power(other_ids);
+        fixture.run_for(3 * SECOND);
+        node_ids.iter().for_each(|&node_id| fixture.cluster.get_faulty_disk(node_id).clear_read_failures());
+        fixture.wait_until_healthy();
+        assert!(!node_ids.iter().any(|&node_id| has_new_generation(fixture, node_id)));
+        fixture.assert_loop_cleared_once();
+    });
+}
+
 /// A start reads only the footer of a run, but each process would then repeat the merge.
 #[test]
 fn replica_whose_merge_reads_an_unreadable_sector_recovers_from_its_peers() {
