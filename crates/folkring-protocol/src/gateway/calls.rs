@@ -1,6 +1,7 @@
 //! Requests from a gateway to shard replicas and sequencers, repeated on another node until one answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use folkring_book::limits::MAX_WANT_COUNT;
 use folkring_book::{OfferId, Revision, Slot};
@@ -23,11 +24,17 @@ pub(super) enum CallRequest {
     Admin(AdminCommand),
 }
 
+#[derive(Clone, Copy)]
+struct CallAttempt {
+    node_id: NodeId,
+    sent_at: Instant,
+}
+
 pub(super) struct Call {
     pub(super) read_id: u64,
     pub(super) request: CallRequest,
-    /// The nodes that have been tried, with repetitions. The last is the current one.
-    tried_nodes: Vec<NodeId>,
+    /// The last is the current one.
+    attempts: Vec<CallAttempt>,
     candidate_count: usize,
     retry_at: Instant,
     /// The bytes that a query holds in a window of its shard.
@@ -36,13 +43,17 @@ pub(super) struct Call {
 
 impl Call {
     pub(super) fn has_tried_every_node(&self) -> bool {
-        self.tried_nodes.len() >= self.candidate_count
+        self.attempts.len() >= self.candidate_count
+    }
+
+    pub(super) fn get_current_node(&self) -> NodeId {
+        self.attempts.last().expect("a call has an attempt").node_id
     }
 
     /// Stops a repeated query on all replicas but `responder`, which would otherwise each finish a slow read.
     pub(super) fn cancel_query(&self, context: &mut Context, tag: u64, responder: Option<NodeId>) {
-        if self.tried_nodes.len() > 1 && matches!(self.request, CallRequest::Query { .. }) {
-            for &node_id in BTreeSet::from_iter(&self.tried_nodes) {
+        if self.attempts.len() > 1 && matches!(self.request, CallRequest::Query { .. }) {
+            for node_id in BTreeSet::from_iter(self.attempts.iter().map(|attempt| attempt.node_id)) {
                 if Some(node_id) != responder {
                     context.send_message(node_id, Message::CancelQuery { tag });
                 }
@@ -62,6 +73,9 @@ pub(super) struct Calls {
     last_tag: u64,
     avoided_until: BTreeMap<NodeId, Instant>,
     leader: Option<NodeId>,
+    /// Of the last reply of a sequencer. The reply to each repetition of a call
+    /// would delay the next call on a slow link, so an attempt waits twice this long.
+    sequencer_latency: Duration,
     /// No call's `retry_at` is earlier.
     next_retry_at: Instant,
 }
@@ -148,8 +162,8 @@ impl Calls {
         self.call_counts.contains_key(&read_id)
     }
 
-    /// A repeated query keeps its `previous_tag`, so that the first reply of any node completes it. Otherwise a query that
-    /// takes longer than `read_attempt_timeout` everywhere, as in a busy archive, would only add load.
+    /// A repeated call keeps its `previous_tag`, so that the first reply of any node completes it. Otherwise a call that
+    /// takes longer than `read_attempt_timeout` everywhere, as in a busy archive or on a slow link, would only add load.
     ///
     /// A query that is repeated or has waited has a `granted_reservation`, which is valid while its shard is unchanged.
     fn dispatch_request(
@@ -157,7 +171,7 @@ impl Calls {
         context: &mut Context,
         read_id: u64,
         request: CallRequest,
-        tried_nodes: &[NodeId],
+        attempts: &[CallAttempt],
         previous_tag: Option<u64>,
         granted_reservation: Option<Reservation>,
     ) {
@@ -176,8 +190,7 @@ impl Calls {
                 .collect(),
             request => vec![(map.list_nodes(Role::Sequencer).collect(), None, request)],
         };
-        let kept_tag =
-            previous_tag.filter(|_| matches!(targeted_requests[..], [(_, _, CallRequest::Query { .. })]));
+        let kept_tag = previous_tag.filter(|_| targeted_requests.len() == 1);
         for (candidates, mut reservation, request) in targeted_requests {
             if let Some(reservation) = &mut reservation {
                 let shard_id = reservation.window_id.shard_id;
@@ -192,7 +205,7 @@ impl Calls {
                 }
             }
             let candidate_count = candidates.len();
-            let node_id = self.select_node(context, candidates, &request, tried_nodes);
+            let node_id = self.select_node(context, candidates, &request, attempts);
             self.last_tag += 1;
             // Tags count down from the incarnation, because the log subscriber's count up from it.
             let tag = kept_tag.unwrap_or(context.incarnation.wrapping_sub(self.last_tag));
@@ -212,12 +225,16 @@ impl Calls {
                 CallRequest::Admin(command) => Message::Admin { tag, command },
             };
             context.send_message(node_id, message);
-            let retry_at = context.now
-                + context.settings.read_attempt_timeout() * (1 + tried_nodes.len() / candidate_count) as u32;
-            let tried_nodes = [tried_nodes, &[node_id]].concat();
+            let settings = &context.settings;
+            let mut timeout = settings.read_attempt_timeout() * (1 + attempts.len() / candidate_count) as u32;
+            if reservation.is_none() {
+                timeout = timeout.max(settings.request_timeout().min(2 * self.sequencer_latency));
+            }
+            let retry_at = context.now + timeout;
+            let attempts = [attempts, &[CallAttempt { node_id, sent_at: context.now }]].concat();
             self.insert_call(
                 tag,
-                Call { read_id, request, tried_nodes, candidate_count, retry_at, reservation },
+                Call { read_id, request, attempts, candidate_count, retry_at, reservation },
             );
         }
     }
@@ -227,20 +244,20 @@ impl Calls {
         context: &Context,
         mut candidates: Vec<NodeId>,
         request: &CallRequest,
-        tried_nodes: &[NodeId],
+        attempts: &[CallAttempt],
     ) -> NodeId {
         let rotation = context.node_id.0 as usize % candidates.len();
         candidates.rotate_left(rotation);
         let needs_leader = matches!(request, CallRequest::Status | CallRequest::Admin(_));
         let compute_cost = |node_id: &NodeId| {
             let is_avoided = self.avoided_until.get(node_id).is_some_and(|&time| context.now < time);
-            let attempt_count = tried_nodes.iter().filter(|&tried| tried == node_id).count();
+            let attempt_count = attempts.iter().filter(|attempt| attempt.node_id == *node_id).count();
             (attempt_count, is_avoided, (self.leader == Some(*node_id)) != needs_leader)
         };
         candidates.into_iter().min_by_key(compute_cost).expect("a call has a candidate node")
     }
 
-    fn insert_call(&mut self, tag: u64, call: Call) {
+    pub(super) fn insert_call(&mut self, tag: u64, call: Call) {
         *self.call_counts.entry(call.read_id).or_default() += 1;
         self.next_retry_at = self.next_retry_at.min(call.retry_at);
         if let Some(reservation) = call.reservation {
@@ -289,13 +306,19 @@ impl Calls {
         node_id: NodeId,
         filter: impl Fn(&CallRequest) -> bool,
     ) {
-        let matching = self
-            .calls
-            .iter()
-            .filter(|(_, call)| call.tried_nodes.last() == Some(&node_id) && filter(&call.request));
+        let matching =
+            self.calls.iter().filter(|(_, call)| call.get_current_node() == node_id && filter(&call.request));
         for tag in matching.map(|(&tag, _)| tag).collect::<Vec<_>>() {
             let call = self.take_call(tag).expect("tag names a call");
             self.retry_call(context, tag, call);
+        }
+    }
+
+    pub(super) fn record_reply(&mut self, context: &Context, call: &Call, from: NodeId) {
+        if call.reservation.is_none()
+            && let Some(attempt) = call.attempts.iter().find(|attempt| attempt.node_id == from)
+        {
+            self.sequencer_latency = context.now.duration_since(attempt.sent_at);
         }
     }
 
@@ -330,14 +353,14 @@ impl Calls {
             let call = self.take_call(tag).expect("tag names a call");
             let avoided_until =
                 context.now + context.settings.read_attempt_timeout() * AVOIDANCE_TIMEOUT_COUNT;
-            self.avoided_until.extend(call.tried_nodes.last().map(|&node_id| (node_id, avoided_until)));
+            self.avoided_until.insert(call.get_current_node(), avoided_until);
             if is_read_open(call.read_id) {
                 context.count_event("gateway_read_retries");
                 self.dispatch_request(
                     context,
                     call.read_id,
                     call.request,
-                    &call.tried_nodes,
+                    &call.attempts,
                     Some(tag),
                     call.reservation,
                 );

@@ -165,6 +165,7 @@ impl Reads {
     /// Handles the reply to the call `tag`.
     pub(super) fn handle_reply(&mut self, context: &mut Context, from: NodeId, tag: u64, message: Message) {
         let Some(call) = self.calls.take_call(tag) else { return };
+        self.calls.record_reply(context, &call, from);
         let Some(read) = self.reads.get_mut(&call.read_id) else { return };
         let revision = match call.request {
             CallRequest::Query { query: ShardQuery::Receipts { after_revision, .. }, .. } => after_revision,
@@ -226,13 +227,24 @@ impl Reads {
             }
             _ => None,
         };
-        self.try_next_node(context, tag, call, fallback);
+        self.try_next_node(context, from, tag, call, fallback);
     }
 
-    /// Another node may retain more history, or know more, than the one that gave `fallback`.
-    fn try_next_node(&mut self, context: &Context, tag: u64, call: Call, fallback: Option<ReadResult>) {
+    /// Another node may retain more history, or know more, than `from`, which gave `fallback`.
+    fn try_next_node(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        tag: u64,
+        call: Call,
+        fallback: Option<ReadResult>,
+    ) {
         let read = self.reads.get_mut(&call.read_id).expect("the call's read is open");
         read.fallback = fallback.or(read.fallback.take());
+        if from != call.get_current_node() {
+            // A late failure of an earlier attempt does not end the current one.
+            return self.calls.insert_call(tag, call);
+        }
         match read.fallback.take_if(|_| call.has_tried_every_node()) {
             Some(result) => self.finish_read(call.read_id, result),
             None => self.calls.retry_call(context, tag, call),

@@ -26,6 +26,7 @@ mod placement;
 mod recovery;
 mod restarts;
 mod retries;
+mod slow_links;
 mod slow_machines;
 mod slow_nodes;
 mod slow_shards;
