@@ -18,12 +18,12 @@ use rustls::ServerConnection;
 use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use crate::metrics::GaugeGuard;
-use crate::parse_errors::JsonErrorSocket;
+use crate::parse_errors::{JsonErrorSocket, refuse_large_headers};
 use crate::response_limit::{RESPONSE_TIMEOUT, ResponseTracker};
 use crate::{Service, grpc, http};
 
@@ -31,9 +31,13 @@ use crate::{Service, grpc, http};
 const MAX_CONNECTION_COUNT: usize = 10_000;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 pub const MAX_HEADER_BYTES: u32 = 128 << 10;
+/// hyper's own limit on an HTTP/1 request head, which it checks only between reads. It leaves room for the longest URL.
+const MAX_HTTP1_HEAD_BYTES: usize = MAX_HEADER_BYTES as usize + (65 << 10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that presents no valid token within this time is closed.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The last part of `AUTHENTICATION_TIMEOUT`, in which the connection finishes its requests and accepts no new one.
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds an idle HTTP/1.1 connection together with the headers of its next request.
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Both the interval and the timeout of HTTP/2 pings, which detect a client that lost power.
@@ -51,6 +55,21 @@ struct Server {
     http_router: axum::Router,
     grpc_router: Arc<grpc::Router>,
     builder: auto::Builder<TokioExecutor>,
+}
+
+struct AuthenticationTimer {
+    accepted_at: Instant,
+    has_valid_token: AtomicBool,
+}
+
+impl AuthenticationTimer {
+    /// Completes only if the connection presents no valid token within `duration` after `accepted_at`.
+    async fn wait_for_timeout(&self, duration: Duration) {
+        sleep_until(self.accepted_at + duration).await;
+        if self.has_valid_token.load(Ordering::Relaxed) {
+            std::future::pending().await
+        }
+    }
 }
 
 pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>, service: Arc<Service>) {
@@ -81,13 +100,21 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
             let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));
             let raise_limit =
                 |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-            match tls {
-                None => server.serve_connection(shape_client_socket(socket)).await,
-                Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await {
-                    Ok(Ok(socket)) => server.serve_with_merged_writes(socket).await,
-                    Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
-                    Err(_) => tracing::debug!("a client's TLS handshake timed out"),
-                },
+            let timer = &AuthenticationTimer { accepted_at: Instant::now(), has_valid_token: false.into() };
+            let serve = async {
+                match tls {
+                    None => server.serve_connection(shape_client_socket(socket), timer).await,
+                    Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await
+                    {
+                        Ok(Ok(socket)) => server.serve_with_merged_writes(socket, timer).await,
+                        Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
+                        Err(_) => tracing::debug!("a client's TLS handshake timed out"),
+                    },
+                }
+            };
+            tokio::select! {
+                () = serve => {}
+                () = timer.wait_for_timeout(AUTHENTICATION_TIMEOUT) => {}
             }
         });
     }
@@ -99,7 +126,7 @@ fn create_connection_builder() -> auto::Builder<TokioExecutor> {
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(HTTP1_IDLE_TIMEOUT)
-        .max_buf_size(MAX_HEADER_BYTES as usize);
+        .max_buf_size(MAX_HTTP1_HEAD_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -118,7 +145,11 @@ fn create_connection_builder() -> auto::Builder<TokioExecutor> {
 impl Server {
     /// The HTTP/2 library writes each data frame of 256 bytes or more by itself, and a packet to another machine
     /// costs far more than a copy. So it writes to a pipe, from which all that has accumulated is sent together.
-    async fn serve_with_merged_writes(self: &Arc<Self>, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve_with_merged_writes(
+        self: &Arc<Self>,
+        mut socket: impl AsyncRead + AsyncWrite + Unpin,
+        timer: &AuthenticationTimer,
+    ) {
         let (server_end, mut socket_end) = duplex(PIPE_BYTES);
         let copy = copy_bidirectional_with_sizes(
             &mut socket,
@@ -129,7 +160,7 @@ impl Server {
         let mut copy = pin!(copy);
         tokio::select! {
             biased;
-            () = self.serve_connection(server_end) => drop(timeout(CLOSE_TIMEOUT, copy).await),
+            () = self.serve_connection(server_end, timer) => drop(timeout(CLOSE_TIMEOUT, copy).await),
             _ = &mut copy => {}
         }
     }
@@ -137,14 +168,17 @@ impl Server {
     async fn serve_connection(
         self: &Arc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        timer: &AuthenticationTimer,
     ) {
-        let is_authenticated = AtomicBool::new(false);
         let responses = Arc::new(ResponseTracker::default());
         let handler = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
+            if let Some(refusal) = refuse_large_headers(request.headers()) {
+                return std::future::ready(Ok(refusal)).left_future();
+            }
             let mut request = request.map(Body::new);
             let caller = self.service.authenticator.authenticate_request(request.headers());
             if caller.is_ok() {
-                is_authenticated.store(true, Ordering::Relaxed);
+                timer.has_valid_token.store(true, Ordering::Relaxed);
             }
             let content_type = request.headers().get(header::CONTENT_TYPE);
             let response = if content_type
@@ -156,21 +190,18 @@ impl Server {
                 self.http_router.clone().oneshot(request).right_future()
             };
             let responses = responses.clone();
-            response.map_ok(move |response| responses.track_response(response))
+            response.map_ok(move |response| responses.track_response(response)).right_future()
         });
         let mut connection =
             pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));
-        let result = match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
-            Ok(result) => result,
-            Err(_) if is_authenticated.load(Ordering::Relaxed) => tokio::select! {
-                result = connection => result,
-                () = responses.wait_for_unread_response(RESPONSE_TIMEOUT) => {
-                    Err(format!("a response was not read within {RESPONSE_TIMEOUT:?}").into())
-                }
-            },
-            Err(_) => {
+        let result = tokio::select! {
+            result = connection.as_mut() => result,
+            () = responses.wait_for_unread_response(RESPONSE_TIMEOUT) => {
+                Err(format!("a response was not read within {RESPONSE_TIMEOUT:?}").into())
+            }
+            () = timer.wait_for_timeout(AUTHENTICATION_TIMEOUT - SHUTDOWN_GRACE_PERIOD) => {
                 connection.as_mut().graceful_shutdown();
-                timeout(HANDSHAKE_TIMEOUT, connection).await.unwrap_or(Ok(()))
+                connection.await
             }
         };
         if let Err(error) = result {

@@ -7,7 +7,8 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use folkring_api::v1::Reason;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -29,6 +30,20 @@ impl<S> JsonErrorSocket<S> {
     }
 }
 
+fn create_header_error() -> ApiError {
+    ApiError::new(
+        Reason::RequestTooLarge,
+        format!("the headers exceed {MAX_HEADER_BYTES} bytes or 100 headers"),
+    )
+}
+
+/// Returns the response to `headers` that exceed `MAX_HEADER_BYTES`. hyper accepts any head that one read completes.
+pub fn refuse_large_headers(headers: &HeaderMap) -> Option<Response> {
+    let line_lengths = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    (line_lengths.sum::<usize>() > MAX_HEADER_BYTES as usize)
+        .then(|| (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, create_header_error()).into_response())
+}
+
 fn build_replacement(head: &[u8]) -> Option<Bytes> {
     let status = StatusCode::from_bytes(head.strip_prefix(b"HTTP/1.1 ")?.get(..3)?).ok()?;
     let error = match status {
@@ -36,10 +51,7 @@ fn build_replacement(head: &[u8]) -> Option<Bytes> {
             ApiError::invalid_argument("the request line or a header is not valid HTTP/1.1")
         }
         StatusCode::URI_TOO_LONG => ApiError::new(Reason::RequestTooLarge, "the URL exceeds 65534 bytes"),
-        StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE => ApiError::new(
-            Reason::RequestTooLarge,
-            format!("the URL and headers exceed {MAX_HEADER_BYTES} bytes or 100 headers"),
-        ),
+        StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE => create_header_error(),
         _ => return None,
     };
     str::from_utf8(head).ok()?.find("\r\ncontent-length: 0\r\n")?;

@@ -8,6 +8,7 @@ mod gateways;
 mod goods_filter;
 mod grpc;
 mod large_offers;
+mod limits;
 mod listings;
 mod operations;
 mod reads;
