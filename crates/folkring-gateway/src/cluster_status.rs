@@ -1,7 +1,11 @@
 //! The cluster's status as a gateway reports it. Without a leader nobody collects the health reports, so the
 //! gateway then asks the nodes directly, as the command line does.
+//!
+//! A gateway cannot tell such an outage from its own partition, during which the caller's token may have been revoked. So
+//! a token that no leader confirms gets the health but no statistics. See `journal/monitoring-on-a-cut-off-gateway.md`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
 use folkring_host::machine::Machine;
@@ -9,11 +13,14 @@ use folkring_host::operator::Operator;
 use folkring_host::status::Observation;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
+
+/// Longer than an election, and shorter than the timeouts of the console and of Prometheus.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct StatusProbe {
     machine: Machine,
@@ -34,6 +41,23 @@ impl Service {
         _: v1::GetClusterStatusRequest,
     ) -> ApiResult<v1::ClusterStatus> {
         caller.check_monitor_access()?;
+        let (is_confirmed, mut status) =
+            tokio::try_join!(self.try_confirm_caller(caller), self.read_status())?;
+        if !is_confirmed {
+            let nodes = status.machines.iter_mut().flat_map(|machine| &mut machine.nodes);
+            nodes.for_each(|node| node.counters.clear());
+        }
+        Ok(status)
+    }
+
+    /// Like [`Self::confirm_caller`], but returns false if no leader answers within `CONFIRMATION_TIMEOUT`.
+    pub async fn try_confirm_caller(&self, caller: &Caller) -> ApiResult<bool> {
+        let confirmation = timeout(CONFIRMATION_TIMEOUT, self.confirm_caller(caller)).await;
+        self.authenticator.check_validity(caller)?;
+        Ok(matches!(confirmation, Ok(Ok(()))))
+    }
+
+    async fn read_status(&self) -> ApiResult<v1::ClusterStatus> {
         if let Ok(ReadResponse::ClusterStatus(view)) = self.core.submit_read(ReadRequest::ClusterStatus).await
             && let Some(leader) = view.leader
             // A follower can name a leader that this gateway does not reach. Its own view has no reports.

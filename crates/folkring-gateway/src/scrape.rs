@@ -37,9 +37,14 @@ pub enum ScrapeScope {
 impl Service {
     pub async fn encode_gateway_metrics(&self, caller: &Caller) -> ApiResult<String> {
         let registry = &mut create_registry();
-        add_fleet_metrics(registry, self.read_statistics(caller, false).await?.list_fleets());
+        let statistics = self.read_statistics(caller, false).await;
         add_metric::<Gauge>(registry, "ready", "1 if the gateway follows the log")
             .set(self.core.view.borrow().is_ready.into());
+        // The token is unconfirmed, and `/healthz` shows this much without one.
+        if statistics.as_ref().is_err_and(|error| error.reason == v1::Reason::Unavailable) {
+            return Ok(encode_metrics(registry));
+        }
+        add_fleet_metrics(registry, statistics?.list_fleets());
         add_metric::<Gauge>(registry, "revision", "Last revision in the feed")
             .set(self.feed.get_last_revision().0 as i64);
         if caller.can_monitor() {

@@ -43,6 +43,7 @@ const logWindow = new CounterWindow(5);
 
 export function renderMetrics(text) {
   const readMetric = (name) => text.match(new RegExp(`^folkring_${name} (\\d+)$`, "m"))?.[1];
+  if (readMetric("revision") === undefined) throw new Error("The gateway reaches no leader.");
   replaceContent("revision", `revision ${formatNumber(readMetric("revision"))}`);
   const [loopRate, transactionRate] = logWindow.addSample(["loops_total", "transactions_total"].map(readMetric).map(Number));
   renderTile("loop-rate", loopRate);

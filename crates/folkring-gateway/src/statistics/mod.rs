@@ -24,7 +24,7 @@ pub use self::task::{StatisticsHandle, StatisticsLink, create_task};
 pub use self::totals::FleetCounts;
 use crate::Service;
 use crate::auth::Caller;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::metrics::LATENCY_BUCKETS_S;
 
 impl Service {
@@ -42,6 +42,12 @@ impl Service {
         let own_subject = (!caller.can_monitor()).then(|| caller.subject.clone());
         if own_subject.is_some() {
             caller.check_book_access()?;
+        }
+        if !self.try_confirm_caller(caller).await? {
+            return Err(ApiError::new(
+                Reason::Unavailable,
+                "statistics need a leader that confirms the token",
+            ));
         }
         let mut statistics = match &own_subject {
             _ if is_whole_cluster => self.statistics.fetch_statistics(own_subject.clone()).await?,

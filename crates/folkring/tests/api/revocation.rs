@@ -9,8 +9,7 @@ use tonic::Code;
 use crate::listings::create_large_terms;
 use crate::support::*;
 
-#[tokio::test]
-async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
+fn start_partitionable_cluster() -> LocalCluster {
     let options = LocalClusterOptions {
         executable: env!("CARGO_BIN_EXE_folkring").into(),
         shard_count: 1,
@@ -18,7 +17,20 @@ async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
         settings: ["revocation_timeout_ms=3600000", "revision_retention_ms=3600000"].map(Into::into).into(),
         ..Default::default()
     };
-    let cluster = LocalCluster::start_temporary(&options).unwrap();
+    LocalCluster::start_temporary(&options).unwrap()
+}
+
+/// Partitions the machine of gateway 0, and then revokes the subject `leaked` through gateway 1.
+fn revoke_during_partition(cluster: &LocalCluster) {
+    cluster.inject_fault(&[0], Fault::Partition).unwrap();
+    let [partitioned, connected] = [0, 1].map(|index| Api::for_gateway(cluster, index));
+    wait_until(|| partitioned.get("/healthz").status == 503);
+    wait_until(|| connected.post("/v1/tokens/revoke", json!({ "subject": "leaked" })).status == 200);
+}
+
+#[tokio::test]
+async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
+    let cluster = start_partitionable_cluster();
     let api = Api::for_gateway(&cluster, 0)
         .with_token(&cluster.create_token(Role::Trader, "leaked", None).unwrap());
     for post in [(); 2].map(|()| create_post(json!({ "member_id": 1 }))) {
@@ -40,16 +52,53 @@ async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
     let get_status = |path: &str| api.build_get(path).call().unwrap().status().as_u16();
     wait_until(|| paths.iter().all(|path| get_status(path) == 200));
 
-    cluster.inject_fault(&[0], Fault::Partition).unwrap();
-    wait_until(|| get_status("/healthz") == 503);
-    let admin = Api::for_gateway(&cluster, 1);
-    wait_until(|| admin.post("/v1/tokens/revoke", json!({ "subject": "leaked" })).status == 200);
+    revoke_during_partition(&cluster);
     let statuses = std::thread::scope(|scope| {
         paths.each_ref().map(|path| scope.spawn(|| get_status(path))).map(|thread| thread.join().unwrap())
     });
     let request = v1::StreamSnapshotRequest { revision: Some(revision), ..Default::default() };
     let code = api.create_stub().stream_snapshot(request).await.err().map(|status| status.code());
     assert_eq!((statuses, code), ([503; 5], Some(Code::Unavailable)), "{paths:?}");
+}
+
+#[test]
+fn gateway_that_missed_a_revocation_serves_health_but_no_statistics() {
+    let cluster = start_partitionable_cluster();
+    let api = Api::for_gateway(&cluster, 0)
+        .with_token(&cluster.create_token(Role::Monitor, "leaked", None).unwrap());
+    // Each response has its text only with statistics.
+    let routes = [
+        ("/v1/fleets", "latency_bounds_s"),
+        ("/v1/fleets?whole_cluster=true", "latency_bounds_s"),
+        ("/metrics", "folkring_transactions_total"),
+        ("/metrics/cluster", "gateway_stale_filtered"),
+        ("/v1/cluster", "gateway_stale_filtered"),
+    ];
+    wait_until(|| routes.iter().all(|(path, text)| api.get(path).body.to_string().contains(text)));
+
+    revoke_during_partition(&cluster);
+    let replies = std::thread::scope(|scope| {
+        routes.each_ref().map(|(path, _)| scope.spawn(|| api.get(path))).map(|thread| thread.join().unwrap())
+    });
+    let leaks =
+        routes.iter().zip(&replies).filter(|((_, text), reply)| reply.body.to_string().contains(text));
+    assert_eq!(Vec::from_iter(leaks.map(|((path, _), _)| *path)), [""; 0]);
+    assert_eq!(replies.each_ref().map(|reply| reply.status), [503, 503, 200, 200, 200]);
+    let [.., gateway_metrics, cluster_metrics, status] = replies.map(|reply| reply.body);
+    let samples = gateway_metrics.as_str().unwrap().lines().filter(|line| !line.starts_with('#'));
+    assert_eq!(Vec::from_iter(samples), ["folkring_ready 0"]);
+    let cluster_metrics = cluster_metrics.as_str().unwrap();
+    assert!(!cluster_metrics.contains("fleet"), "{cluster_metrics}");
+    assert_ne!(status["problems"], json!([]));
+}
+
+/// The command has an effect only without a leader, when no gateway can confirm a token.
+#[test]
+fn refuses_to_accept_surviving_disks_for_a_token() {
+    let command = json!({ "command_json": json!("accept_surviving_disks").to_string() });
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    api.post("/v1/cluster/commands", command).expect_error(400, "INVALID_ARGUMENT", "accept-surviving-disks");
 }
 
 #[test]
