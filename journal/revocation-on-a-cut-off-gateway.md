@@ -16,8 +16,7 @@ its memory and answered `/v1/activity` for as long as the partition lasted.
 **Fix.** A read at a stable revision first asks the leader for the revocation version, and waits for that map. So do `/v1/activity` and the start of a
 feed or a snapshot stream. An open stream is not confirmed again, because its request preceded the revocation and it can deliver nothing newer.
 
-The status, the metrics, the fleet statistics, `/v1/gateways` and `/v1/identity` still trust the gateway's map. A gateway cannot tell its own partition from a cluster without a leader, and
-operators and clients need those routes most during both. They hold no offer, fill or receipt.
+A gateway cannot tell its own partition from a cluster without a leader, and operators need the monitoring routes during both. [Another entry](monitoring-on-a-cut-off-gateway.md) has their rule.
 
 **Cost.** These requests take one more round to the leader, as does each step of a long lookup or of a feed's catch-up. They fail with `UNAVAILABLE` while there is no leader.
 
