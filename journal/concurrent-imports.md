@@ -29,7 +29,7 @@ rejected with `ID_CONFLICT` or `OFFER_NOT_FOUND`, and stores nothing.
 | Send all posts of one reference at once | If two files differ, the same row can commit under two numbers. |
 
 **Cost.** Unless the cluster is new, each absent row takes one more request. It also takes one for each earlier post of an import under its member and
-reference. Offers that share both are posted one commit after another. An import of release 0.2.0 is not excluded, and the new one needs new servers.
+reference. Offers that share both were posted one commit after another, until they got [blocks](import-blocks.md). A concurrent import of release 0.2.0 is not excluded, and the new one needs new servers.
 
 **Tests:** `concurrent_imports_post_an_offer_once_whatever_their_subjects_are`, `one_of_concurrent_imports_with_different_terms_posts_and_the_others_fail`,
 `concurrent_imports_post_each_offer_of_a_shared_reference_once` and `row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cancel`.

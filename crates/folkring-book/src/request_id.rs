@@ -104,15 +104,19 @@ impl WriteRequest {
     /// Whether this is a post whose id is scoped to the member alone. Of all posts with such an id the first commits, and the
     /// others return its result, whatever their subjects and terms are.
     pub fn has_shared_id(&self) -> bool {
-        matches!(
-            (&self.operation, &self.request_id.0),
-            (Operation::Post(_), Representation::Text(text)) if text.starts_with(RequestId::SHARED_PREFIX)
-        )
+        matches!(self.operation, Operation::Post(_)) && self.has_shared_prefix()
+    }
+
+    fn has_shared_prefix(&self) -> bool {
+        matches!(&self.request_id.0, Representation::Text(text) if text.starts_with(RequestId::SHARED_PREFIX))
     }
 
     pub fn compute_key(&self) -> RequestKey {
+        // A fill has the same scope, so that its stored rejection can reserve a shared id without posting.
+        let is_shared =
+            matches!(self.operation, Operation::Post(_) | Operation::Fill { .. }) && self.has_shared_prefix();
         // No token has an empty subject.
-        let subject = if self.has_shared_id() { "" } else { &self.subject };
+        let subject = if is_shared { "" } else { &self.subject };
         RequestKey::new(subject, self.operation.member_id(), &self.request_id)
     }
 }

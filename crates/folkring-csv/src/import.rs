@@ -193,7 +193,8 @@ impl WriteQueue<'_> {
                 groups[index].add_paired_offer(offer);
             }
         }
-        for group in groups {
+        for mut group in groups {
+            group.count_identical_rows(&request_ids);
             self.posts.push(group.post_rows(self.client, self.comparison_revision).boxed_local());
             self.collect_posts(MAX_PENDING_GROUP_COUNT).await?;
         }
@@ -225,9 +226,9 @@ impl WriteQueue<'_> {
 
     async fn collect_results(&mut self, max_pending_count: usize) -> Result<()> {
         while self.results.len() > max_pending_count
-            && let Some((result, edit)) = self.results.pop_front()
+            && let Some((result, mut edit)) = self.results.pop_front()
         {
-            if !self.report.add_edit_result(result.await, &edit)? {
+            if !self.report.add_edit_result(result.await, &mut edit)? {
                 self.submit_edit(edit).await;
             }
         }
@@ -262,7 +263,7 @@ impl PendingEdit {
 
 impl ImportReport {
     /// Returns `false` if an earlier write had taken the edit's id, so that it must be repeated with its next one.
-    fn add_edit_result(&mut self, result: v1::WriteResult, edit: &PendingEdit) -> Result<bool> {
+    fn add_edit_result(&mut self, result: v1::WriteResult, edit: &mut PendingEdit) -> Result<bool> {
         let (is_committed, reason) = (result.outcome() == Outcome::Committed, result.reason());
         if is_committed && result.revision > edit.old_version.0 {
             self.offer_count += 1;
@@ -270,6 +271,10 @@ impl ImportReport {
             return Ok(true);
         }
         if (is_committed || reason == Reason::IdConflict) && !edit.request_ids.is_empty() {
+            if is_committed {
+                // This offer has an id of these terms already, and a second one would count as another offer.
+                edit.request_ids.drain(..edit.request_ids.len() - 1);
+            }
             return Ok(false);
         }
         let mut message = format!("the edit for row {} failed: {}", edit.row_number, result.message);

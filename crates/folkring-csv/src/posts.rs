@@ -1,28 +1,37 @@
 //! Posts the rows that no offer matches, unless an earlier or a concurrent import has written them.
-//!
-//! A comparison with the cluster cannot see what another import posts after it. So all imports number their posts for one
-//! member and `offer_ref` in one sequence of shared request ids, and use a number only after they have the result of the
-//! previous one. A used number returns its offer as it was posted. An import therefore knows every post that precedes its own.
 
 use folkring_api::encode_write;
 use folkring_book::{Offer, OfferId, OfferTerms, Operation, RequestId, Revision};
 use folkring_client::Client;
-use folkring_client::v1::{self, Reason};
+use folkring_client::v1::Reason;
+use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 
+use crate::id_reservation::{NO_OWNER, is_id_used, reserve_id};
 use crate::import::build_edit;
 use crate::matching::extract_terms;
+use crate::post_sequence::{decode_offer, write_entry};
 use crate::reader::Row;
-use crate::request_ids::{format_post_id, format_terms_id, hash_terms};
+use crate::request_ids::{RequestIds, format_terms_id, hash_terms};
 use crate::{Error, Result};
 
 /// The rows of one member and `offer_ref`.
 #[derive(Default)]
 pub(crate) struct ReferenceGroup {
-    /// Each with the hash of its terms.
-    absent_rows: Vec<(Row, u128)>,
+    /// By the hash of their terms.
+    absent_rows: FxHashMap<u128, IdenticalRows>,
     /// The offers of the other rows, each with the hash of its terms. No write to them stands for an absent row.
     paired_offers: FxHashMap<OfferId, (Offer, u128)>,
+}
+
+/// Absent rows that differ only in the column `offer_id`.
+#[derive(Default)]
+struct IdenticalRows {
+    rows: Vec<Row>,
+    /// How many of `rows` some import is known to have written.
+    written_count: usize,
+    /// The file's rows with these terms, those that have an offer included.
+    total_count: usize,
 }
 
 pub(crate) struct PostCounts {
@@ -33,76 +42,108 @@ pub(crate) struct PostCounts {
 
 impl ReferenceGroup {
     pub fn add_absent_row(&mut self, row: Row) {
-        let hash = hash_terms(&row.terms);
-        self.absent_rows.push((row, hash));
+        self.absent_rows.entry(hash_terms(&row.terms)).or_default().rows.push(row);
     }
 
     pub fn add_paired_offer(&mut self, offer: &Offer) {
         self.paired_offers.insert(offer.offer_id, (offer.clone(), hash_terms(&extract_terms(offer))));
     }
 
+    /// Call it after the last row has been added to this group and to `request_ids`.
+    pub fn count_identical_rows(&mut self, request_ids: &RequestIds) {
+        for (&hash, IdenticalRows { rows, total_count, .. }) in &mut self.absent_rows {
+            *total_count = rows.len() + request_ids.count_paired_rows((rows[0].terms.member_id, hash));
+        }
+    }
+
     /// The comparison that found the rows absent included every write up to `comparison_revision`.
-    pub async fn post_rows(self, client: &Client, comparison_revision: Revision) -> Result<PostCounts> {
-        // By hash: the terms, and the number of rows with them that have no offer yet.
-        let mut missing: FxHashMap<u128, (&OfferTerms, usize)> = FxHashMap::default();
-        for (row, hash) in &self.absent_rows {
-            missing.entry(*hash).or_insert((&row.terms, 0)).1 += 1;
-        }
+    pub async fn post_rows(mut self, client: &Client, comparison_revision: Revision) -> Result<PostCounts> {
         if comparison_revision > Revision(0) {
-            for (terms, row_count) in missing.values_mut() {
-                *row_count -= Box::pin(self.count_written_offers(client, terms, *row_count)).await?;
-            }
+            let counts =
+                self.absent_rows.iter().map(|(&hash, rows)| self.count_written_offers(client, hash, rows));
+            let counts = try_join_all(counts).await?;
+            self.absent_rows.values_mut().zip(counts).for_each(|(rows, count)| rows.written_count = count);
         }
-        let (mut number, mut added_count) = (0, 0);
-        for (row, hash) in &self.absent_rows {
-            while missing[hash].1 > 0 {
-                number += 1;
-                let request_id = format_post_id(&row.terms.client_reference, number);
-                let result =
-                    client.write(encode_write(&request_id, &Operation::Post(row.terms.clone()))).await;
-                let offer = decode_offer(result)?;
-                if self.paired_offers.contains_key(&offer.offer_id) {
-                    continue;
-                }
+        let mut added_count = 0;
+        for number in 1.. {
+            let terms = Vec::from_iter(self.list_missing_rows().into_iter().map(|row| &row.terms));
+            if terms.is_empty() {
+                break;
+            }
+            let mut concurrent_id = None;
+            for offer in write_entry(client, number, &terms).await? {
                 let is_new = offer.version > comparison_revision;
-                match missing.get_mut(&hash_terms(&extract_terms(&offer))) {
-                    Some((_, row_count @ 1..)) => {
-                        *row_count -= 1;
+                match self.absent_rows.get_mut(&hash_terms(&extract_terms(&offer))) {
+                    _ if self.paired_offers.contains_key(&offer.offer_id) => {}
+                    Some(IdenticalRows { rows, written_count, .. }) if *written_count < rows.len() => {
+                        *written_count += 1;
                         added_count += u64::from(is_new);
                     }
-                    _ if is_new => {
-                        return Err(Error::ConcurrentImport {
-                            row_number: row.number,
-                            offer_id: offer.offer_id,
-                        });
-                    }
+                    _ if is_new => concurrent_id = Some(offer.offer_id),
                     _ => {}
                 }
             }
+            if let Some(offer_id) = concurrent_id
+                && let Some(row) = self.list_missing_rows().first()
+            {
+                return Err(Error::ConcurrentImport { row_number: row.number, offer_id });
+            }
         }
-        Ok(PostCounts { offer_count: self.absent_rows.len() as u64, added_count })
+        self.reserve_terms_ids(client).await?;
+        let offer_count = self.absent_rows.values().map(|identical| identical.rows.len() as u64).sum();
+        Ok(PostCounts { offer_count, added_count })
     }
 
-    /// Counts the unpaired offers, up to `row_count`, that got `terms` under one of the client's [`format_terms_id`]s.
+    /// The rows that no import is known to have written, in the order of the file.
+    fn list_missing_rows(&self) -> Vec<&Row> {
+        let rows = self.absent_rows.values().flat_map(|identical| &identical.rows[identical.written_count..]);
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_unstable_by_key(|row| row.number);
+        rows
+    }
+
+    /// An import of release 0.2.0 would post the rows under these ids, and skips a row whose id is used.
+    async fn reserve_terms_ids(&self, client: &Client) -> Result<()> {
+        let reservations = self.absent_rows.iter().flat_map(|(&hash, identical)| {
+            let member_id = identical.rows[0].terms.member_id;
+            (1..=identical.total_count).map(move |number| async move {
+                reserve_id(client, &format_terms_id(hash, number), member_id, NO_OWNER).await
+            })
+        });
+        try_join_all(Vec::from_iter(reservations)).await?;
+        Ok(())
+    }
+
+    /// Counts the unpaired offers, at most one for each row, that got the terms with `hash` under one of the client's
+    /// [`format_terms_id`]s.
     async fn count_written_offers(
         &self,
         client: &Client,
-        terms: &OfferTerms,
-        row_count: usize,
+        hash: u128,
+        identical: &IdenticalRows,
     ) -> Result<usize> {
-        let (hash, mut offer_count, mut unused_count) = (hash_terms(terms), 0, 0);
-        for request_id in (1..).map(|number| format_terms_id(hash, number)) {
-            if !is_id_used(client, &request_id, terms).await? {
-                // An interrupted import can have left a gap.
-                unused_count += 1;
-            } else if !self.is_id_of_paired_offer(client, &request_id, terms).await? {
-                offer_count += 1;
+        let terms = &identical.rows[0].terms;
+        // Returns `None` for an unused id. The sequence of posts has the offer for which an id was reserved.
+        let has_unpaired_offer = async |number| -> Result<Option<bool>> {
+            let request_id = format_terms_id(hash, number);
+            if !is_id_used(client, &request_id, terms.member_id).await? {
+                return Ok(None);
             }
-            if offer_count + unused_count == row_count {
-                break;
+            let is_reserved = reserve_id(client, &request_id, terms.member_id, NO_OWNER).await?;
+            Ok(Some(!is_reserved && !self.is_id_of_paired_offer(client, &request_id, terms).await?))
+        };
+        let (mut last_number, mut offer_count, mut unused_count) = (0, 0, 0);
+        // An interrupted import can have left a gap, and so can each row that it found equal to an offer.
+        while let id_count @ 1.. = identical.total_count - offer_count - unused_count {
+            for result in
+                try_join_all((last_number + 1..=last_number + id_count).map(&has_unpaired_offer)).await?
+            {
+                offer_count += usize::from(result == Some(true));
+                unused_count += usize::from(result.is_none());
             }
+            last_number += id_count;
         }
-        Ok(offer_count)
+        Ok(offer_count.min(identical.rows.len()))
     }
 
     /// Repeats the writes of `terms` that may have used `request_id`. Only the original one returns an offer.
@@ -127,25 +168,5 @@ impl ReferenceGroup {
             }
         }
         Ok(false)
-    }
-}
-
-/// Sends a fill of an offer that cannot exist. The cluster checks the id first, and does not store a permanent rejection.
-async fn is_id_used(client: &Client, request_id: &RequestId, terms: &OfferTerms) -> Result<bool> {
-    let offer_id = OfferId::new(Revision(0), terms.member_id.slot());
-    let probe = Operation::Fill { member_id: terms.member_id, offer_id, quantity: 1 };
-    let result = client.write(encode_write(request_id, &probe)).await;
-    match result.reason() {
-        Reason::IdConflict => Ok(true),
-        Reason::OfferNotFound => Ok(false),
-        reason => Err(folkring_client::Error::new(reason, result.message).into()),
-    }
-}
-
-/// Fails unless the write has committed.
-fn decode_offer(result: v1::WriteResult) -> folkring_client::Result<Offer> {
-    match result.offer {
-        Some(offer) => Ok((*offer).try_into()?),
-        None => Err(folkring_client::Error::new(result.reason(), result.message)),
     }
 }

@@ -12,14 +12,23 @@ pub(crate) fn compute_terms_key(terms: &OfferTerms) -> TermsKey {
     (terms.member_id, hash_terms(terms))
 }
 
-/// The id of the post `number`, counted from 1, among all that imports have made for one member and `reference`.
+/// The id of the entry `number`, counted from 1, in the [sequence](crate::post_sequence) of one member and `reference`.
 pub(crate) fn format_post_id(reference: &str, number: usize) -> RequestId {
     let hash = xxh3_128(reference.as_bytes()) >> 48;
     format!("{}{hash:020x}-{number}", RequestId::SHARED_PREFIX).as_str().into()
 }
 
+/// The indexes and ids of the round of a block that begins at `first_index`.
+pub(crate) fn list_round_ids(
+    entry_id: &RequestId,
+    first_index: usize,
+) -> impl Iterator<Item = (usize, RequestId)> {
+    (first_index..2 * first_index + 2)
+        .map(move |index| (index, format!("{entry_id}-{index}").as_str().into()))
+}
+
 /// The id of the write `number`, counted from 1, by which one subject gives the terms with `hash` to an offer of a member.
-/// Edits use these ids, and so did the posts of releases up to 0.2.0.
+/// Edits use these ids, and so did the posts of releases up to 0.2.0. Later ones reserve them after their posts.
 pub(crate) fn format_terms_id(hash: u128, number: usize) -> RequestId {
     let suffix = if number == 1 { String::new() } else { format!("-{number}") };
     format!("csv-{hash:020x}{suffix}").as_str().into()
@@ -46,14 +55,18 @@ impl RequestIds {
         self.0.entry(key).or_default().edit_count += 1;
     }
 
-    /// Returns the ids that an edit tries in turn. The unchanged offers may have taken the first numbers, so the second id
-    /// follows theirs and the first ids of all edits. That leaves no gap in the numbers.
+    /// The rows with `key` that have an offer.
+    pub fn count_paired_rows(&self, key: TermsKey) -> usize {
+        self.0.get(&key).map_or(0, |counts| counts.unchanged_count + counts.edit_count)
+    }
+
+    /// Returns the ids that an edit tries in turn. Other offers may have taken the first numbers, so the second id follows
+    /// those of the unchanged offers and the first ids of all edits. That leaves no gap in the numbers.
     pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> Vec<RequestId> {
         let counts = self.0.entry(key).or_default();
         counts.allocated_count += 1;
         let RowCounts { unchanged_count, edit_count, allocated_count: number } = *counts;
-        let second_number = (number <= unchanged_count).then(|| unchanged_count.max(edit_count) + number);
-        [number].into_iter().chain(second_number).map(|number| format_terms_id(hash, number)).collect()
+        [number, unchanged_count.max(edit_count) + number].map(|number| format_terms_id(hash, number)).into()
     }
 }
 
@@ -94,5 +107,7 @@ mod tests {
             assert_eq!(ids, ["csv-52e1862147f0cbc88c58", "csv-52e1862147f0cbc88c58-2"]);
         }
         assert_eq!(format_post_id("a", 1).to_string(), "folkring-shared:a96faf705af16834e6c6-1");
+        let ids = Vec::from_iter(list_round_ids(&"entry".into(), 2).map(|(_, id)| id.to_string()));
+        assert_eq!(ids, ["entry-2", "entry-3", "entry-4", "entry-5"]);
     }
 }

@@ -1,5 +1,7 @@
 //! Imports of files whose rows correct open offers.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use folkring_book::MemberId;
 use folkring_client::{Client, ClientOptions};
 use folkring_csv::{Import, OfferFile};
@@ -7,7 +9,7 @@ use folkring_deployment::local::LocalCluster;
 use folkring_host::token::Role;
 use serde_json::{Value, json};
 
-use crate::api::{Api, parse_u64};
+use crate::api::{Api, Reply, parse_u64};
 use crate::support::{run_command, start_cluster};
 
 fn import_rows(cluster: &LocalCluster, rows: &str, options: &str) -> Result<Value, String> {
@@ -304,36 +306,139 @@ fn new_row_with_earlier_terms_of_a_corrected_sibling_is_posted_once() {
     }
 }
 
+/// The row for which [`post_as_release_0_2_0`] stands.
+fn format_released_row(offer_id: u64) -> String {
+    format!("a,1,0,5,1,3,4,{offer_id}\na,1,0,5,2,3,4,{offer_id}\n")
+}
+
+/// Sends the post of that release's import. `id_suffix` numbers identical rows from the second on.
+fn post_as_release_0_2_0(api: &Api, id_suffix: &str) -> Reply {
+    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
+    let body = json!({
+        "request_id": format!("csv-52e1862147f0cbc88c58{id_suffix}"), "client_reference": "a",
+        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
+    });
+    api.post("/v1/offers", body)
+}
+
+fn import_released_rows(cluster: &LocalCluster, row_count: u64) -> Value {
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
+    let rows = String::from_iter((1..=row_count).map(format_released_row));
+    update_from_text(cluster, &format!("{header}\n{rows}")).unwrap()
+}
+
+fn edit_and_cancel_offer(api: &Api, offer: &Value) {
+    api.change_offer(offer, "edit", json!({ "quantity": 6 })).expect_success();
+    api.change_offer(offer, "cancel", json!({})).expect_success();
+}
+
 #[test]
 fn row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cancel() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
-    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
-    let offer = api.post_offer(json!({
-        "request_id": "csv-52e1862147f0cbc88c58", "client_reference": "a",
-        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
-    }));
-    api.change_offer(&offer, "edit", json!({ "quantity": 6 })).expect_success();
-    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    edit_and_cancel_offer(&api, &post_as_release_0_2_0(&api, "").expect_success()["offer"]);
     let revision = api.get_revision();
+    assert_eq!(import_released_rows(&cluster, 1)["added_count"], 0);
+    assert_eq!(api.get_revision(), revision);
     let report = import_rows(&cluster, "a,1,0,5,1,3,4\na,1,0,5,2,3,4\nb,1,0,9,1,3,4\n", "").unwrap();
     assert_eq!([&report["offer_count"], &report["added_count"]], [2, 1]);
-    assert_eq!((list_open_quantities(&api), api.get_revision()), (vec![9], revision + 1));
+    assert_eq!(list_open_quantities(&api), [9]);
+}
+
+#[test]
+fn second_of_two_identical_rows_that_release_0_2_0_imported_is_not_posted_again() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // The first row equals an offer that no import has posted, so its id stays unused.
+    post_as_release_0_2_0(&api, "-unrelated").expect_success();
+    edit_and_cancel_offer(&api, &post_as_release_0_2_0(&api, "-2").expect_success()["offer"]);
+    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 0);
+    assert_eq!(import_released_rows(&cluster, 3)["added_count"], 1);
+}
+
+#[test]
+fn release_0_2_0_does_not_post_an_imported_row_again_after_an_edit_and_a_cancel() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 2);
+    list_open_offers(&api).iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
+    for id_suffix in ["", "-2"] {
+        assert_eq!(post_as_release_0_2_0(&api, id_suffix).body["reason"], "ID_CONFLICT");
+    }
+    // No offer counts twice, under the id of its post and under that of its terms.
+    assert_eq!(import_released_rows(&cluster, 3)["added_count"], 1);
+}
+
+#[test]
+fn edit_to_the_first_terms_of_a_sibling_is_not_posted_after_its_offer_has_closed() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    import_boxes(&cluster, &[(1, 10)], "").unwrap();
+    let first_id = parse_u64(&list_open_offers(&api)[0]["offer_id"]);
+    let second = post_box(&api, 20);
+    let rows = [(first_id, 30), (parse_u64(&second["offer_id"]), 10)];
+    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["updated_count"], 2);
+    edit_and_cancel_offer(&api, &second);
+    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 0);
+}
+
+/// Compares rows with one reference and these quantities with the cluster.
+async fn prepare_import(cluster: &LocalCluster, subject: &str, quantities: &[u64]) -> (Import, Client) {
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
+    let token = cluster.create_token(Role::Trader, subject, None).unwrap();
+    let options = ClientOptions::new(cluster.get_access().unwrap().endpoints, token, None);
+    let client = Client::connect(options).await.unwrap();
+    let rows = (1..).zip(quantities).map(|(id, quantity)| format!("a,1,2,{quantity},3,1,1,{id}\n"));
+    let text = header.to_owned() + &String::from_iter(rows);
+    let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
+    (Import::prepare(file, &client, false).await.unwrap(), client)
+}
+
+fn list_sorted_quantities(cluster: &LocalCluster) -> Vec<u64> {
+    let page = Api::for_gateway(cluster, 0).get("/v1/members/1/offers?page_size=10000").expect_success();
+    let offers = page["offers"].as_array().unwrap();
+    let mut quantities = Vec::from_iter(offers.iter().map(|offer| parse_u64(&offer["quantity"])));
+    quantities.sort_unstable();
+    quantities
+}
+
+#[tokio::test]
+async fn offers_of_one_reference_share_their_round_trips() {
+    let (cluster, quantities) = (start_cluster(), Vec::from_iter(1..=1_001));
+    // The second import reads the posts of the first.
+    for row_count in [1_000, 1_001] {
+        let (import, client) = prepare_import(&cluster, "shop", &quantities[..row_count]).await;
+        import.write_offers(&client, drop).await.unwrap();
+        assert_eq!(list_sorted_quantities(&cluster), quantities[..row_count]);
+        let message_count = client.statistics().write_message_count.load(Relaxed);
+        assert!(message_count < 1_000, "message_count is {message_count}");
+    }
+}
+
+#[tokio::test]
+async fn import_of_one_reference_that_resumes_after_another_has_finished_posts_no_offer_twice() {
+    let (cluster, quantities) = (start_cluster(), Vec::from_iter(1..=200));
+    let (import, client) = prepare_import(&cluster, "shop", &quantities).await;
+    let mut paused_import = Box::pin(import.write_offers(&client, drop));
+    while list_sorted_quantities(&cluster).len() < 5 {
+        assert!(futures::poll!(&mut paused_import).is_pending());
+        tokio::task::yield_now().await;
+    }
+    let reversed = Vec::from_iter(quantities.iter().copied().rev());
+    assert_eq!(
+        import_concurrently(&cluster, &[("shop", &reversed), ("operator", &quantities)]).await,
+        [""; 0]
+    );
+    assert_eq!(paused_import.await.unwrap().offer_count, 200);
+    assert_eq!(list_sorted_quantities(&cluster), quantities);
 }
 
 /// Each import has a subject and the quantities of its rows, which share one reference. All compare their files with the
 /// cluster before any writes. Returns the messages of those that fail.
 async fn import_concurrently(cluster: &LocalCluster, files: &[(&str, &[u64])]) -> Vec<String> {
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
     let mut imports = Vec::new();
     for (subject, quantities) in files {
-        let token = cluster.create_token(Role::Trader, subject, None).unwrap();
-        let options = ClientOptions::new(cluster.get_access().unwrap().endpoints, token, None);
-        let client = Client::connect(options).await.unwrap();
-        let rows = (1..).zip(*quantities).map(|(id, quantity)| format!("a,1,2,{quantity},3,1,1,{id}\n"));
-        let text = header.to_owned() + &String::from_iter(rows);
-        let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
-        let import = Import::prepare(file, &client, false).await.unwrap();
+        let (import, client) = prepare_import(cluster, subject, quantities).await;
         imports.push(async move { import.write_offers(&client, drop).await });
     }
     let results = futures::future::join_all(imports).await;
