@@ -89,10 +89,13 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
         let mut results = Vec::with_capacity(seed_indexes.len());
         for &seed_index in seed_indexes.iter().take_while(|_| !self.is_stopped()) {
             let result = Search::new(self.book, self.graph, excluded, limits).find_loop(seed_index);
-            if let SearchResult::Found(legs) = &result
-                && self.reserve_offers(legs)
-            {
-                loops.push(legs.clone());
+            match &result {
+                SearchResult::Found(legs) if self.reserve_offers(legs) => loops.push(legs.clone()),
+                // The other passes repeat for such a seed.
+                SearchResult::Found(_) if is_exhaustive => {
+                    loops.extend(self.reserve_other_loop(seed_index, limits))
+                }
+                _ => {}
             }
             results.push((seed_index, result));
         }
@@ -102,6 +105,17 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
             sweep.record_result(*seed_index, result);
         }
         !seed_indexes.is_empty()
+    }
+
+    /// A seed whose first loop has a reserved offer can have another loop without one.
+    fn reserve_other_loop(&self, seed_index: OfferIndex, limits: SearchLimits) -> Option<Vec<Leg>> {
+        loop {
+            match Search::new(self.book, self.graph, self.reservations, limits).find_loop(seed_index) {
+                SearchResult::Found(legs) if self.reserve_offers(&legs) => return Some(legs),
+                SearchResult::Found(_) => {}
+                SearchResult::NotFound | SearchResult::StepLimitReached => return None,
+            }
+        }
     }
 
     /// Reserves all offers of `legs` and returns `true`, unless one is reserved already.

@@ -176,6 +176,20 @@ fn concurrent_searches_reserve_each_offer_once() {
 }
 
 #[test]
+fn reserved_loop_hides_no_loop_of_the_other_offers() {
+    for released_ids in [[0, 1, 2], [3, 4, 5]] {
+        let mut book = BookReplica::default();
+        for offer_id in 0..6 {
+            book.insert_offer(&build_ring_offer(offer_id, Revision(0)));
+        }
+        let mut solver = Solver::new(book, 0);
+        assert_eq!(reserve_until_idle(&mut solver).len(), 6);
+        released_ids.into_iter().for_each(|offer_id| solver.release_offer(OfferId(offer_id)));
+        assert_eq!(reserve_until_idle(&mut solver), released_ids);
+    }
+}
+
+#[test]
 fn reservation_survives_an_edit_and_ends_with_a_closure() {
     let mut solver = Solver::new(BookReplica::default(), 0);
     let mut apply_and_search = |offer_ids: [u64; 3], build_change: fn(u64, Revision) -> OfferChange| {
