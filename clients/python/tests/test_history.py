@@ -27,6 +27,27 @@ def test_member_listings_select_and_order(client: Client) -> None:
     assert client.list_member_offers(77, status="all").offers == (results[2].offer,)
 
 
+def test_change_feed_starts_at_its_call(client: Client) -> None:
+    events = client.follow_changes()
+    offer = client.write(Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])).get_offer()
+    time.sleep(0.5)  # Every gateway receives the post.
+    event = next(event for event in events if event.revision >= offer.version)
+    assert [change.offer_id for change in event.offers] == [offer.offer_id]
+
+
+def test_asynchronous_change_feed_starts_at_its_call(client: Client) -> None:
+    async def check_feed() -> None:
+        async_client = await AsyncClient.connect()
+        events = async_client.follow_changes()
+        post = Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])
+        offer = (await async_client.write(post)).get_offer()
+        await asyncio.sleep(0.5)  # Every gateway receives the post.
+        event = await anext(event async for event in events if event.revision >= offer.version)
+        assert [change.offer_id for change in event.offers] == [offer.offer_id]
+
+    asyncio.run(check_feed())
+
+
 def test_change_feed_groups_changes_by_transaction(client: Client) -> None:
     post = Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)], client_reference="order-2")
     offer = client.write(post).get_offer()
