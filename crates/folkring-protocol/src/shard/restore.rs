@@ -1,11 +1,11 @@
 //! Builds the shards of a new cluster from a backup and the log after it, without running a node.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use folkring_book::store::{InvariantError, OfferRecord, OfferStore};
 use folkring_book::{Revision, Slot, UnixMillis};
-use folkring_storage::{FileSystem, LogPosition, ObjectStore, StorageError};
+use folkring_storage::{FileSystem, LogPosition, ObjectStore, RunFile, StorageError};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -34,7 +34,15 @@ pub enum RestoreError {
     ArchiveMissing,
     #[error("the backup refers to history that cannot be read at the --archive location: {0}")]
     ArchiveUnreadable(StorageError),
+    #[error(
+        "the backup refers to damaged history at the --archive location: {0}; repair that object, or pass \
+         --skip-archive-checksums for a cluster whose reads of the damaged history fail"
+    )]
+    ArchiveCorrupt(StorageError),
 }
+
+const ARCHIVE_READER_COUNT: usize = 8;
+const ARCHIVE_READ_BYTES: usize = 4 << 20;
 
 /// Describes the state of any set of slots, whatever shards hold them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +98,8 @@ pub struct ClusterRestore {
     /// For each shard, the slots that the log changes. Empty if it changes all.
     log_slots: Vec<SlotSet>,
     archive: Option<Archive>,
+    /// Of the archived history, only the lengths and the footers are checked.
+    pub skips_archive_checksums: bool,
     /// Of the last batch that was applied.
     log_time: Option<UnixMillis>,
 }
@@ -121,6 +131,7 @@ impl ClusterRestore {
             shards,
             log_slots: Vec::new(),
             archive: None,
+            skips_archive_checksums: false,
             log_time: None,
         })
     }
@@ -210,7 +221,14 @@ impl ClusterRestore {
             return Ok(());
         }
         let archive = self.archive.as_ref().ok_or(RestoreError::ArchiveMissing)?;
-        archive.check_segments(catalog_ids).map_err(RestoreError::ArchiveUnreadable)
+        let segments = archive.check_segments(catalog_ids).map_err(RestoreError::ArchiveUnreadable)?;
+        if self.skips_archive_checksums {
+            return Ok(());
+        }
+        verify_segments(segments).map_err(|error| match error.is_corruption() {
+            true => RestoreError::ArchiveCorrupt(error),
+            false => RestoreError::ArchiveUnreadable(error),
+        })
     }
 
     /// `revision` is the last one that was restored.
@@ -234,6 +252,20 @@ impl ClusterRestore {
         }
         Ok(())
     }
+}
+
+fn verify_segments(segments: Vec<RunFile>) -> Result<(), StorageError> {
+    let queue = Mutex::new(segments);
+    let lock_queue = || queue.lock().expect("no thread panics while it holds the lock");
+    let verify_queued_segments = || {
+        std::iter::from_fn(|| lock_queue().pop())
+            .try_for_each(|segment| segment.verify_records(ARCHIVE_READ_BYTES))
+            .inspect_err(|_| lock_queue().clear())
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); ARCHIVE_READER_COUNT].map(|()| scope.spawn(verify_queued_segments));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no reader has panicked"))
+    })
 }
 
 fn flush_full_memtable(state: &mut ShardState, file_system: &dyn FileSystem) -> Result<(), RestoreError> {

@@ -253,6 +253,17 @@ impl RunFile {
         Ok(())
     }
 
+    /// Reads the whole file, about `read_bytes` at a time, and verifies the checksum of every record.
+    pub fn verify_records(&self, read_bytes: usize) -> Result<()> {
+        let mut reader = RecordReader::new(self.file.clone(), FILE_HEADER_BYTES, self.extent.file_length);
+        loop {
+            reader.set_read_ahead(read_bytes);
+            if reader.read_record()?.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns `None` if the run was written without a filter.
     pub(super) fn read_filter(&self) -> Result<Option<BloomFilter>> {
         let (start, end) = (self.get_last_page().offsets.end, self.extent.footer_offset);

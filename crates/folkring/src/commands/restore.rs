@@ -48,6 +48,9 @@ pub struct Arguments {
     settings: Vec<String>,
     #[command(flatten)]
     archive: ArchiveOption,
+    /// Check only that the objects of --archive exist, instead of reading all of them
+    #[arg(long, requires = "archive")]
+    skip_archive_checksums: bool,
 }
 
 fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
@@ -90,6 +93,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
                 StagedRestore::begin(directory.clone(), map.clone(), config.clone())?;
             if let Some(location) = &config.archive {
                 restore.set_archive(HistoryArchive::create_restore_store(location));
+                restore.skips_archive_checksums = arguments.skip_archive_checksums;
             }
             Ok((staging, restore))
         };

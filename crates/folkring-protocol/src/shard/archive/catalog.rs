@@ -281,18 +281,21 @@ impl Archive {
         Ok(self.segments.insert(entry.object, Arc::new(RunFile::from_file(file, &name, extent)?)))
     }
 
-    /// Reads the footer of every segment, and checks that each of their parts exists with its full length.
-    pub fn check_segments(&self, catalog_ids: impl IntoIterator<Item = CatalogId>) -> Result<()> {
-        let mut segments = BTreeMap::new();
+    /// Reads the footer of every segment, and checks that each of their parts exists with its full length. Returns the
+    /// segments, whose reads bypass the cache.
+    pub fn check_segments(&self, catalog_ids: impl IntoIterator<Item = CatalogId>) -> Result<Vec<RunFile>> {
+        let mut objects = BTreeSet::new();
         for id in catalog_ids {
-            segments.extend(self.list_runs(id, &|_| true)?.into_iter().map(|entry| (entry.object, entry)));
+            objects.extend(self.list_runs(id, &|_| true)?.into_iter().map(|entry| entry.object));
         }
-        for (object, entry) in segments {
-            self.open_segment(&entry)?;
+        let check_segment = |object: Object| {
             let (name, extent) = object.locate_run();
-            ObjectFile::new(self.store.clone(), &name).check_length(extent.file_length)?;
-        }
-        Ok(())
+            let file = Arc::new(ObjectFile::new(self.store.clone(), &name));
+            let run = RunFile::from_file(file.clone(), &name, extent)?;
+            file.check_length(extent.file_length)?;
+            Ok(run)
+        };
+        objects.into_iter().map(check_segment).collect()
     }
 
     pub fn open_segments(
