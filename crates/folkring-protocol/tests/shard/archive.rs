@@ -404,3 +404,54 @@ fn backup_refers_to_the_archive_and_restores_only_with_it() {
     target.assert_matches_model(0, target.get_revision());
     target.assert_scrubs_succeed();
 }
+
+#[test]
+fn restore_refuses_an_archive_with_one_corrupt_block() {
+    let mut source = start_cluster(15, true);
+    source.commit_slowly(1_500);
+    source.run_for(5_000);
+    let revision = source.get_revision();
+    let (chunks, _) = export_chunks(&mut source, revision);
+    let objects = source.get_archive().objects.lock().clone();
+    for directory in ["segments", "open-offers"] {
+        let (name, object) = objects.iter().find(|(name, _)| name.contains(directory)).unwrap();
+        let mut damaged = object.to_vec();
+        // The headers of the file and of its first block have 40 bytes.
+        damaged[41] ^= 1;
+        let archive = Arc::new(MemoryObjectStore { objects: objects.clone().into(), ..Default::default() });
+        archive.objects.lock().insert(name.clone(), damaged.into());
+
+        let (map, disk) = (ClusterMap { epoch: 1, ..create_map(1) }, Arc::new(MemoryFileSystem::new(0)));
+        let mut restore = ClusterRestore::new(map.into(), &source.settings, vec![disk]).unwrap();
+        restore.set_archive(archive);
+        chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        let message = restore.write_checkpoints(revision).unwrap_err().to_string();
+        assert!(message.contains(&format!("{} is corrupt", name.rsplit_once('/').unwrap().0)), "{message}");
+    }
+}
+
+#[test]
+fn unreachable_or_unshared_location_is_reported_before_the_first_upload() {
+    let mut cluster = start_cluster(16, true);
+    let count_failing_replicas = |cluster: &mut Cluster| {
+        cluster.run_for(3_000);
+        cluster.count_events("shard_archive_failing")
+    };
+    assert_eq!(count_failing_replicas(&mut cluster), 0);
+    assert_eq!(cluster.count_events("shard_archive_failures"), 0);
+    *cluster.get_archive().is_unreachable.lock() = true;
+    assert_eq!(count_failing_replicas(&mut cluster), 6);
+    *cluster.get_archive().is_unreachable.lock() = false;
+
+    // One host has another directory at the location.
+    let (replica, shared) = (cluster.get_first_replica(), cluster.archive.replace(Arc::default()));
+    cluster.cut_power(replica);
+    assert_eq!(count_failing_replicas(&mut cluster), 0);
+    cluster.start_replica(replica);
+    assert_eq!(count_failing_replicas(&mut cluster), 1);
+    cluster.archive = shared;
+    cluster.cut_power(replica);
+    cluster.start_replica(replica);
+    assert_eq!(count_failing_replicas(&mut cluster), 0);
+    assert_eq!(cluster.count_events("shard_archive_uploads"), 0);
+}

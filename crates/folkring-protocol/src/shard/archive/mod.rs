@@ -12,6 +12,7 @@
 
 mod anchor;
 pub mod catalog;
+mod location;
 mod open_offers;
 pub mod reads;
 mod upload;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::anchor::check_anchor;
 use self::catalog::{Archive, format_catalog_name};
+use self::location::{check_peer_objects, create_check_object};
 use self::upload::{Upload, UploadError};
 use super::ShardMessage;
 use super::disk_space::count_local_replicas;
@@ -57,6 +59,8 @@ pub enum ArchiveMessage {
     Announcement {
         revision_sum: u128,
         is_uploading: bool,
+        /// The sender has created its object for the test of the [`location`].
+        has_check_object: bool,
     },
     Slots(Box<PeerSlots>),
 }
@@ -80,7 +84,7 @@ impl PeerSlots {
 pub enum ArchiveOutcome {
     UploadStep(Box<Upload>, std::result::Result<Option<Vec<(Slot, ArchivedSlot)>>, UploadError>),
     CatalogsRead(std::io::Result<Box<PeerSlots>>),
-    AnchorChecked(std::io::Result<()>),
+    AnchorChecked { has_check_object: bool, result: std::io::Result<()> },
 }
 
 pub struct Archiver {
@@ -103,6 +107,9 @@ pub struct Archiver {
     /// `None` while a job checks the anchor.
     next_check_at: Option<Instant>,
     has_failed_check: bool,
+    has_check_object: bool,
+    /// The peers that have announced `has_check_object` since the last check.
+    checked_peers: BTreeSet<NodeId>,
 }
 
 /// This replica's share of its machine's `local_history_bytes`.
@@ -167,6 +174,8 @@ impl Archiver {
             has_unreadable_peer_upload: false,
             next_check_at: Some(Instant::default()),
             has_failed_check: false,
+            has_check_object: false,
+            checked_peers: BTreeSet::new(),
         }
     }
 
@@ -190,7 +199,8 @@ impl Archiver {
         message: ArchiveMessage,
     ) {
         match message {
-            ArchiveMessage::Announcement { revision_sum, is_uploading } => {
+            ArchiveMessage::Announcement { revision_sum, is_uploading, has_check_object } => {
+                self.checked_peers.extend(has_check_object.then_some(from));
                 let has_precedence =
                     find_turn(context, state, context.node_id) < find_turn(context, state, from);
                 if is_uploading && !(self.is_uploading() && has_precedence) {
@@ -235,6 +245,7 @@ impl Archiver {
             let message = ArchiveMessage::Announcement {
                 revision_sum: compute_revision_sum(state),
                 is_uploading: self.is_uploading(),
+                has_check_object: self.has_check_object,
             };
             for peer in list_peers(context, replica.state.shard_id) {
                 context.send_message(peer, Message::Shard(ShardMessage::Archive(message.clone())));
@@ -254,15 +265,21 @@ impl Archiver {
             }
             None => find_anchor_name(&self.archive, &replica.state),
         };
-        let Some(anchor_name) = anchor_name else {
-            self.has_failed_check = false;
-            return;
-        };
         self.next_check_at = None;
-        let store = self.archive.store.clone();
+        let (store, node_id) = (self.archive.store.clone(), context.node_id);
+        let peers = std::mem::take(&mut self.checked_peers);
         replica.run_job(context, DiskLane::ArchiveWrite, move || {
-            let result = check_anchor(&*store, &anchor_name);
-            JobOutcome::History(HistoryOutcome::Archive(ArchiveOutcome::AnchorChecked(result)))
+            let (has_check_object, result) = match anchor_name {
+                Some(anchor_name) => (false, check_anchor(&*store, &anchor_name)),
+                None => {
+                    let result = create_check_object(&*store, node_id);
+                    (result.is_ok(), result.and_then(|()| check_peer_objects(&*store, &peers)))
+                }
+            };
+            JobOutcome::History(HistoryOutcome::Archive(ArchiveOutcome::AnchorChecked {
+                has_check_object,
+                result,
+            }))
         });
     }
 
@@ -363,7 +380,8 @@ impl Archiver {
         outcome: ArchiveOutcome,
     ) -> Result<()> {
         let PeerSlots { slots, horizons, deleted_ids, .. } = match outcome {
-            ArchiveOutcome::AnchorChecked(result) => {
+            ArchiveOutcome::AnchorChecked { has_check_object, result } => {
+                self.has_check_object = has_check_object;
                 if let Err(error) = &result {
                     self.report_failure(context, error);
                     self.unconfirmed_upload.take_if(|_| error.kind() == ErrorKind::NotFound);
