@@ -8,6 +8,6 @@ keeps its log for 65 s.
 **Fix.** The log after the revision in `end.json` is copied during the listing. The listing stays, because it shows whether a snapshot
 connects to that revision.
 
-**Cost.** None for a listing shorter than the interval. An archive of an earlier release gets the record at its first resumption.
+**Cost.** None for a listing shorter than the interval. An archive of an earlier release gets the record at its [first resumption](follower-without-an-end-record.md).
 
 **Test.** `follower_copies_the_log_while_it_lists_the_archive`.

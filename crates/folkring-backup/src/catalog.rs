@@ -98,6 +98,14 @@ pub struct Catalog {
     recorded_end: Option<Revision>,
 }
 
+/// The result is sorted.
+pub(crate) async fn list_snapshots(archive: &Archive) -> Result<Vec<SnapshotId>> {
+    let names = archive.list_names(MANIFEST_PREFIX).await?;
+    let mut snapshots: Vec<_> = names.iter().filter_map(|name| SnapshotId::parse_name(name)).collect();
+    snapshots.sort_unstable();
+    Ok(snapshots)
+}
+
 async fn requires_end_record(archive: &Archive, newest_snapshot: Option<&SnapshotId>) -> Result<bool> {
     let Some(snapshot) = newest_snapshot else { return Ok(false) };
     match archive.read_json::<Manifest>(&snapshot.format_manifest_name()).await {
@@ -111,12 +119,8 @@ impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
         // The record is read first, because a running backup writes it last.
         let mut recorded_end = archive.read_end().await?;
-        let (manifest_names, log_names) =
-            (archive.list_names(MANIFEST_PREFIX).await?, archive.list_names(LOG_PREFIX).await?);
-        let mut snapshots: Vec<_> =
-            manifest_names.iter().filter_map(|name| SnapshotId::parse_name(name)).collect();
+        let (snapshots, log_names) = (list_snapshots(archive).await?, archive.list_names(LOG_PREFIX).await?);
         let mut log_ranges: Vec<_> = log_names.iter().filter_map(|name| LogRange::parse_name(name)).collect();
-        snapshots.sort_unstable();
         log_ranges.sort_unstable();
         if recorded_end.is_none() && !requires_end_record(archive, snapshots.last()).await? {
             recorded_end = Some(Revision(0));

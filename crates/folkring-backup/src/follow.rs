@@ -2,7 +2,8 @@
 //! revision, a new snapshot starts another restorable range.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -10,7 +11,7 @@ use folkring_book::Revision;
 use futures::FutureExt;
 
 use crate::archive::ArchiveAbsent;
-use crate::catalog::{LOG_PREFIX, LogRange};
+use crate::catalog::{LOG_PREFIX, LogRange, list_snapshots};
 use crate::log::LogBuffer;
 use crate::source::is_expired;
 use crate::store::StoreError;
@@ -117,36 +118,43 @@ async fn backfill_log(
 }
 
 /// Listing a large archive can take longer than the cluster retains its log, so the log after the recorded end is copied
-/// meanwhile. The result includes that log.
+/// meanwhile. The result includes that log. Earlier releases record no end, so it can be anywhere in the cluster's log.
 async fn read_catalog_while_copying(
     source: &Source,
     archive: &Archive,
     interval: Duration,
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Catalog> {
-    let Some(after_revision) = archive.read_end().await? else { return Catalog::read(archive).await };
-    let last_revision = AtomicU64::new(after_revision.0);
-    let get_last_revision = || Revision(last_revision.load(Relaxed));
+    let min_end = match archive.read_end().await? {
+        None => list_snapshots(archive).await?.pop().map(|snapshot| snapshot.revision),
+        recorded_end => recorded_end,
+    };
+    let Some(min_end) = min_end else { return Catalog::read(archive).await };
+    // One for each attempt.
+    let ranges = Mutex::new(Vec::<LogRange>::new());
+    let lock_ranges = || ranges.lock().expect("nothing panics while it holds the lock");
     let record_event = |event| {
-        if let FollowEvent::LogWritten(revision) = event {
-            last_revision.store(revision.0, Relaxed);
+        if let (FollowEvent::LogWritten(revision), Some(range)) = (&event, lock_ranges().last_mut()) {
+            range.last_revision = *revision;
         }
         report_event(event);
     };
     let copy_with_retries = async {
         loop {
             tokio::time::sleep(interval).await;
+            let end = lock_ranges().last().map_or(min_end, |range| range.last_revision);
             // An error that lasts recurs after the listing, and is handled then.
+            let Ok(after_revision) = source.find_log_start(end).await else { continue };
+            lock_ranges().push(LogRange { after_revision, last_revision: after_revision });
             let has_snapshot = AtomicBool::new(false);
-            let _ =
-                copy_log(source, archive, get_last_revision(), &has_snapshot, interval, &record_event).await;
+            let _ = copy_log(source, archive, after_revision, &has_snapshot, interval, &record_event).await;
         }
     };
     let mut catalog = tokio::select! {
         catalog = Catalog::read(archive) => catalog?,
         never = copy_with_retries => never,
     };
-    catalog.add_log_range(LogRange { after_revision, last_revision: get_last_revision() });
+    lock_ranges().iter().for_each(|&range| catalog.add_log_range(range));
     Ok(catalog)
 }
 

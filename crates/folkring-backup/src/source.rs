@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use folkring_book::Revision;
 use folkring_client::{Client, v1};
 use folkring_protocol::codec::encode_value;
 use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupRequest, BackupStart};
@@ -35,6 +36,21 @@ impl Source {
     /// Selects the current commit revision for a snapshot.
     pub async fn start_snapshot(&self) -> Result<BackupStart> {
         self.read_data(BackupRequest::Start).await
+    }
+
+    /// Returns the first revision from `min_revision` on after which the cluster still has the log.
+    pub(crate) async fn find_log_start(&self, min_revision: Revision) -> Result<Revision> {
+        let mut candidates = min_revision..self.start_snapshot().await?.revision;
+        let mut after_revision = min_revision;
+        while !candidates.is_empty() {
+            match self.read_data::<()>(BackupRequest::Log { after_revision }).await {
+                Ok(()) => candidates.end = after_revision,
+                Err(error) if is_expired(&error) => candidates.start = after_revision.next(),
+                Err(error) => return Err(error),
+            }
+            after_revision = Revision(candidates.start.0.midpoint(candidates.end.0));
+        }
+        Ok(candidates.start)
     }
 
     /// Tells the cluster, for its metrics, that every write acknowledged before `start_time` can be restored.

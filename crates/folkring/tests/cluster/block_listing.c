@@ -1,4 +1,4 @@
-// Blocks the listing of an archive's manifests while the file BLOCK_FILE exists.
+// Blocks the listing of a directory whose path contains BLOCK_PATH while the file BLOCK_FILE exists.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -8,6 +8,6 @@
 
 DIR *opendir(const char *path) {
     DIR *(*next_opendir)(const char *) = dlsym(RTLD_NEXT, "opendir");
-    while (strstr(path, "/manifests") && access(getenv("BLOCK_FILE"), F_OK) == 0) usleep(10000);
+    while (strstr(path, getenv("BLOCK_PATH")) && access(getenv("BLOCK_FILE"), F_OK) == 0) usleep(10000);
     return next_opendir(path);
 }

@@ -106,23 +106,61 @@ fn compile_preload_library(name: &str, output_directory: &Path) -> PathBuf {
     library
 }
 
-#[test]
-fn follower_copies_the_log_while_it_lists_the_archive() {
-    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
-    let (api, location) = (Api::for_gateway(&cluster, 0), format!("{}/archive", temporary.path().display()));
-    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
-    let block_file = temporary.path().join("block");
+/// Starts a follower whose listing of `prefix` blocks, and requires that it continues the archive `archive` in `directory`.
+fn assert_log_is_copied_during_a_listing(cluster: &LocalCluster, directory: &Path, prefix: &str) {
+    let (api, location) = (Api::for_gateway(cluster, 0), format!("{}/archive", directory.display()));
+    let block_file = directory.join("block");
     std::fs::write(&block_file, "").unwrap();
     let mut command = build_command(&format!("backup {location} --follow --interval-ms 100 --directory"));
     command.arg(cluster.directory().path()).env("BLOCK_FILE", &block_file).stderr(Stdio::null());
-    command.env("LD_PRELOAD", compile_preload_library("block_listing", temporary.path()));
+    command.env("BLOCK_PATH", format!("/archive/{prefix}"));
+    command.env("LD_PRELOAD", compile_preload_library("block_listing", directory));
     let _archiver = Archiver(command.spawn().unwrap());
     api.post_offer(json!({}));
-    wait_until_archived(&cluster, &location);
+    wait_until_archived(cluster, &location);
     std::fs::remove_file(block_file).unwrap();
     api.post_offer(json!({}));
-    assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
-    assert_eq!(list_files(&temporary.path().join("archive/manifests")).len(), 1);
+    assert_eq!(wait_until_archived(cluster, &location).len(), 1);
+    assert_eq!(list_files(&directory.join("archive/manifests")).len(), 1);
+}
+
+#[test]
+fn follower_copies_the_log_while_it_lists_the_archive() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    run_command(cluster.directory(), &format!("backup {}/archive", temporary.path().display())).unwrap();
+    assert_log_is_copied_during_a_listing(&cluster, temporary.path(), "manifests");
+}
+
+/// Release 0.2.0 writes no `end.json`, and does not update one.
+#[test]
+fn follower_copies_the_log_while_it_lists_an_archive_whose_end_record_is_missing_or_stale() {
+    let settings = ["revision_retention_ms=4000", "sequencer_segment_bytes=8192", "replica_log_bytes=8192"];
+    let (cluster, temporary) = (start_custom_cluster(3, &settings), tempfile::tempdir().unwrap());
+    let (api, location) = (Api::for_gateway(&cluster, 0), format!("{}/archive", temporary.path().display()));
+    let end_path = temporary.path().join("archive/end.json");
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    let stale_record = std::fs::read(&end_path).unwrap();
+    let archiver = Archiver::start(&cluster, &location);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(connect_client(&api));
+    wait_until(|| {
+        (0..20).for_each(|_| drop(api.post_offer(json!({}))));
+        let request = encode_value(&BackupRequest::Log { after_revision: Revision(0) });
+        let call = client
+            .call_with_retry(v1::ReadBackupRequest { request }, |mut stub, request| async move {
+                stub.read_backup(request).await
+            });
+        runtime.block_on(call).is_err_and(|error| error.reason == v1::Reason::RevisionExpired)
+    });
+    wait_until_archived(&cluster, &location);
+    drop(archiver);
+
+    std::fs::remove_file(&end_path).unwrap();
+    api.post_offer(json!({}));
+    assert_log_is_copied_during_a_listing(&cluster, temporary.path(), "log");
+    std::fs::write(&end_path, stale_record).unwrap();
+    api.post_offer(json!({}));
+    assert_log_is_copied_during_a_listing(&cluster, temporary.path(), "log");
 }
 
 /// Runs `restore`, and kills it before its rename number `rename_number` outside the staging directory. Returns whether
