@@ -4,6 +4,7 @@
 //! location has the same `archive.json` before and after it as when it was opened. A command that ran before the mount
 //! leaves a second archive beneath the mount point, and only the mounts show which of the two is the real one.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -46,6 +47,8 @@ pub struct Archive {
     identity: Identity,
     /// See [`read_mount_depth`]. It is read before `identity`, so a concurrent mount makes it too low and not too high.
     mount_depth: Option<usize>,
+    /// See [`read_file_id`].
+    file_id: Option<(u64, u64)>,
 }
 
 /// Returns a checksum followed by the compressed encoding of `value`.
@@ -100,6 +103,13 @@ async fn read_identity(store: &Store, location: &str) -> Result<Option<Identity>
     Ok(Some(Identity { written_at: Some(written_at), ..identity }))
 }
 
+/// The device and the inode of the file that `identity` was read from. `None` in a bucket, or if the file has changed since.
+async fn read_file_id(location: &str, identity: &Identity) -> Option<(u64, u64)> {
+    let path = std::path::Path::new(location).join(IDENTITY_NAME);
+    let metadata = tokio::task::spawn_blocking(move || path.metadata()).await.ok()?.ok()?;
+    (metadata.modified().ok() == identity.written_at).then(|| (metadata.dev(), metadata.ino()))
+}
+
 impl Archive {
     /// Opens an archive that a backup has written. `location` is a directory or `s3://BUCKET/PREFIX`.
     pub async fn open_existing(location: &str) -> Result<Self> {
@@ -107,7 +117,7 @@ impl Archive {
         let identity = read_identity(&store, location)
             .await?
             .with_context(|| format!("{location} contains no backup"))?;
-        Ok(Self { store, location: location.to_owned(), identity, mount_depth })
+        Ok(Self { store, location: location.to_owned(), identity, mount_depth, file_id: None })
     }
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
@@ -123,14 +133,21 @@ impl Archive {
             let result = store.write_object(IDENTITY_NAME, contents).await;
             result.with_context(|| format!("cannot write {IDENTITY_NAME} in {location}"))?;
         }
-        Self { store, location: location.to_owned(), identity, mount_depth: None }.reopen_location().await
+        Self { store, location: location.to_owned(), identity, mount_depth: None, file_id: None }
+            .reopen_location()
+            .await
     }
 
-    /// Switches to an archive that was mounted over this one, or that replaced it in a bucket. Fails with [`ArchiveAbsent`]
-    /// for any other, which an unmount may have uncovered.
+    /// Switches to an archive that was mounted over this one, or that replaced it in a bucket, and accepts a new modification
+    /// time of the same `archive.json`. Fails with [`ArchiveAbsent`] for any other archive, which an unmount may have uncovered.
     pub(crate) async fn switch_to_mounted_archive(&mut self) -> Result<()> {
         let current = self.reopen_location().await?;
-        if current.mount_depth.is_none() || current.mount_depth > self.mount_depth {
+        // A file system that is mounted again can have another device number.
+        let is_same_archive =
+            current.identity == self.identity || current.file_id.is_some() && current.file_id == self.file_id;
+        if is_same_archive {
+            (self.identity, self.file_id) = (current.identity, current.file_id.or(self.file_id));
+        } else if current.mount_depth.is_none() || current.mount_depth > self.mount_depth {
             *self = current;
         }
         self.check_presence().await
@@ -147,7 +164,8 @@ impl Archive {
             "{location} holds backups of cluster {}, not of cluster {cluster_id}; use another location",
             identity.cluster_id
         );
-        Ok(Self { identity, mount_depth, ..self.clone() })
+        let file_id = read_file_id(location, &identity).await;
+        Ok(Self { identity, mount_depth, file_id, ..self.clone() })
     }
 
     pub(crate) fn get_cluster_id(&self) -> &str {
@@ -273,13 +291,29 @@ mod tests {
     async fn switches_only_to_an_archive_on_a_deeper_mount() {
         let directory = tempfile::tempdir().unwrap();
         let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
-        let identity_file = std::fs::File::open(directory.path().join(IDENTITY_NAME)).unwrap();
-        identity_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let [path, copy] = [IDENTITY_NAME, "copy"].map(|name| directory.path().join(name));
+        std::fs::copy(&path, &copy).and_then(|_| std::fs::rename(&copy, &path)).unwrap();
+        std::fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         let depth = archive.mount_depth.unwrap();
         for (previous_depth, expected) in [(depth - 1, true), (depth, false), (depth + 1, false)] {
             let mut previous = Archive { mount_depth: Some(previous_depth), ..archive.clone() };
             assert_eq!(previous.switch_to_mounted_archive().await.is_ok(), expected);
             assert_eq!(previous.write_bytes("log/object", "contents".into()).await.is_ok(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn resumes_after_the_modification_time_of_its_identity_has_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut archive =
+            Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let identity_file = std::fs::File::open(directory.path().join(IDENTITY_NAME)).unwrap();
+        for time_s in [1, 2] {
+            identity_file
+                .set_modified(SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(time_s))
+                .unwrap();
+            archive.switch_to_mounted_archive().await.unwrap();
+            archive.write_bytes("log/object", "contents".into()).await.unwrap();
         }
     }
 
