@@ -11,7 +11,7 @@ at the end of each log object, where the checksum covers them, pruning cannot se
 The restore refuses a time if a rewind before the resulting revision began at a later time.
 
 **Cost.** Each page of the log takes one more request to the leader. After clocks that were a year ahead, `--time` is refused for a year, also in a new
-archive; the message names the `--revision` to pass. Logs of earlier releases lack the rewinds, and nothing can recover them.
+archive; the message names the `--revision` to pass. Logs of earlier releases lack the rewinds, so the restore [infers them](rewinds-in-old-logs.md).
 
 **Tests.** `restore_refuses_a_time_that_recurs_after_a_rewind_before_the_first_snapshot` and
 `time_that_recurs_after_a_rewind_without_writes_is_refused`.

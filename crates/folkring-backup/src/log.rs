@@ -5,7 +5,7 @@ use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control};
 use folkring_protocol::map::{TimeFloors, TimeRewind};
 use folkring_protocol::shard::backup::BackupRequest;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::archive::encode_object;
 use crate::catalog::LogRange;
@@ -15,21 +15,37 @@ use crate::{Archive, Source};
 const OBJECT_BYTES: usize = 32 << 20;
 
 /// The contents of a log object, and the response to [`BackupRequest::Log`]. It also decodes as `batches` alone.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 pub(crate) struct LogContents {
     pub batches: Vec<CommittedBatch>,
     /// From a cluster map that is no older than `batches`. Their times do not show a rewind during a period without writes.
-    #[serde(deserialize_with = "deserialize_appended_field")]
-    pub time_rewinds: Vec<TimeRewind>,
+    /// `None` if the server or the `backup` was of release 0.2.0 or earlier.
+    #[serde(deserialize_with = "deserialize_optional_field")]
+    pub time_rewinds: Option<Vec<TimeRewind>>,
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub time_floors: TimeFloors,
+}
+
+impl Serialize for LogContents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.time_rewinds {
+            Some(time_rewinds) => (&self.batches, time_rewinds, &self.time_floors).serialize(serializer),
+            None => self.batches.serialize(serializer),
+        }
+    }
+}
+
+fn deserialize_optional_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(T::deserialize(deserializer).ok())
 }
 
 /// The data of releases 0.1.0 and 0.2.0 ends before this field.
 fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
     deserializer: D,
 ) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
+    deserialize_optional_field(deserializer).map(Option::unwrap_or_default)
 }
 
 /// The batches that have been read from the cluster and not yet written.
@@ -62,8 +78,11 @@ impl LogBuffer {
         while self.last_revision() < commit_revision && !self.is_full() {
             let request = BackupRequest::Log { after_revision: self.last_revision() };
             let response: LogContents = source.read_data(request).await?;
-            self.contents.time_rewinds.retain(|rewind| !response.time_rewinds.contains(rewind));
-            self.contents.time_rewinds.extend(response.time_rewinds);
+            if let Some(new_rewinds) = response.time_rewinds {
+                let rewinds = self.contents.time_rewinds.get_or_insert_default();
+                rewinds.retain(|rewind| !new_rewinds.contains(rewind));
+                rewinds.extend(new_rewinds);
+            }
             self.contents.time_floors.merge_floors(&response.time_floors);
             for batch in response.batches.into_iter().filter(|batch| !batch.transactions.is_empty()) {
                 ensure!(

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
+use folkring_protocol::map::TimeRewind;
 use folkring_protocol::shard::restore::find_export_times;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
@@ -101,7 +102,7 @@ impl Timeline<'_> {
             rewind_revisions.insert(period.end);
             earlier_revisions.extend(point.map(|(revision, _)| revision));
         }
-        for rewind_revision in self.list_rewinds_across_time(revision, time).await? {
+        for rewind_revision in self.list_rewinds_across_time(periods, revision, time).await? {
             rewind_revisions.insert(rewind_revision);
             if self.read_time(rewind_revision).await.is_ok_and(|last_time| last_time <= time) {
                 earlier_revisions.insert(rewind_revision);
@@ -130,18 +131,54 @@ impl Timeline<'_> {
     /// The revisions before `revision` after which the log time was set back from a time later than `time`.
     async fn list_rewinds_across_time(
         &self,
+        periods: &[Range<Revision>],
         revision: Revision,
         time: UnixMillis,
     ) -> Result<BTreeSet<Revision>> {
-        let mut revisions = BTreeSet::new();
+        let mut lists = Vec::new();
         for &range in &self.catalog.log_ranges {
             if (range.after_revision..=range.last_revision).contains(&revision) {
-                let mut rewinds = self.read_log(range).await?.time_rewinds;
-                rewinds.retain(|rewind| rewind.revision < revision && rewind.log_time > time);
-                revisions.extend(rewinds.iter().map(|rewind| rewind.revision));
+                lists.extend(self.read_log(range).await?.time_rewinds);
             }
         }
-        Ok(revisions)
+        if lists.is_empty() && self.is_continued(revision) {
+            lists.push(self.infer_rewinds(periods, revision.epoch()).await?);
+        }
+        let rewinds =
+            lists.iter().flatten().filter(|rewind| rewind.revision < revision && rewind.log_time > time);
+        Ok(rewinds.map(|rewind| rewind.revision).collect())
+    }
+
+    /// The rewinds in `epoch_number` that any object shows, for a log object that lists none because an earlier release
+    /// wrote it. Each `log_time` is an upper bound.
+    async fn infer_rewinds(&self, periods: &[Range<Revision>], epoch_number: u32) -> Result<Vec<TimeRewind>> {
+        let listed = match self.catalog.log_ranges.iter().max_by_key(|range| range.last_revision) {
+            Some(&range) => self.read_log(range).await?.time_rewinds.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        let (_, mut boundaries) = self.read_snapshot_boundaries().await?;
+        boundaries.extend(periods.iter().skip(1).map(|period| period.start));
+        boundaries.extend(listed.iter().map(|rewind| rewind.revision));
+        // The log of a restored cluster begins with time 0.
+        boundaries.retain(|revision| revision.epoch() == epoch_number && !revision.can_start_epoch());
+        let build_rewind = |revision| {
+            // The cluster omits a rewind only after a later one from a later time.
+            let later_times = listed.iter().filter(|rewind| rewind.revision >= revision);
+            let log_time = later_times.map(|rewind| rewind.log_time).max().unwrap_or(UnixMillis::MAX);
+            TimeRewind { revision, log_time }
+        };
+        Ok(boundaries.into_iter().map(build_rewind).collect())
+    }
+
+    /// The revision of the newest intact snapshot, and those before it after which the log time may have decreased.
+    async fn read_snapshot_boundaries(&self) -> Result<(Revision, BTreeSet<Revision>)> {
+        for &snapshot in self.catalog.snapshots.iter().rev() {
+            match self.read_snapshot_times(snapshot).await {
+                Err(error) if error.is::<Damage>() => {}
+                result => return Ok((snapshot.revision, result?.1.into_iter().map(Revision).collect())),
+            }
+        }
+        Ok(Default::default())
     }
 
     fn is_continued(&self, revision: Revision) -> bool {
@@ -152,14 +189,7 @@ impl Timeline<'_> {
     /// The newest intact snapshot lists the decreases before it, so only the log after it is read.
     async fn list_ascending_periods(&self) -> Result<Vec<Range<Revision>>> {
         let Catalog { snapshots, log_ranges, .. } = self.catalog;
-        let (mut boundaries, mut min_revision) = (BTreeSet::new(), Revision(0));
-        for &snapshot in snapshots.iter().rev() {
-            if let Ok((_, revisions)) = self.read_snapshot_times(snapshot).await {
-                boundaries.extend(revisions.into_iter().map(Revision));
-                min_revision = snapshot.revision;
-                break;
-            }
-        }
+        let (mut min_revision, mut boundaries) = self.read_snapshot_boundaries().await?;
         let mut log_time = 0;
         for &range in log_ranges {
             if range.last_revision < min_revision {
@@ -265,7 +295,6 @@ async fn find_last_match<T: Copy, R>(
 #[cfg(test)]
 mod tests {
     use folkring_protocol::batch::Position;
-    use folkring_protocol::map::TimeRewind;
 
     use super::*;
     use crate::archive::encode_object;
@@ -279,7 +308,8 @@ mod tests {
             let batch =
                 CommittedBatch { previous, position, log_time, control: None, transactions: Bytes::new() };
             let range = LogRange { after_revision: previous.revision, last_revision: position.revision };
-            archive.write_bytes(&range.format_name(LOG_PREFIX), encode_object(&vec![batch])).await.unwrap();
+            let object = encode_object(&(vec![batch], Vec::<TimeRewind>::new()));
+            archive.write_bytes(&range.format_name(LOG_PREFIX), object).await.unwrap();
         }
         archive
     }
@@ -318,7 +348,10 @@ mod tests {
         for range in &catalog.log_ranges[1..] {
             let name = range.format_name(LOG_PREFIX);
             let mut contents: LogContents = archive.read_object(&name).await.unwrap();
-            contents.time_rewinds.push(TimeRewind { revision: Revision(1), log_time: 900 });
+            contents
+                .time_rewinds
+                .get_or_insert_default()
+                .push(TimeRewind { revision: Revision(1), log_time: 900 });
             archive.write_bytes(&name, encode_object(&contents)).await.unwrap();
             // Earlier releases decode this type.
             assert_eq!(archive.read_object::<Vec<CommittedBatch>>(&name).await.unwrap(), contents.batches);
@@ -331,6 +364,73 @@ mod tests {
         for (time, expected) in [(100, 1), (209, 1), (900, 2), (955, 3)] {
             assert_eq!(timeline.find_revision(time).await.unwrap(), Revision(expected), "time {time}");
         }
+    }
+
+    /// Removes the lists of rewinds, which release 0.2.0 did not write. The last object gets `last_rewinds` instead.
+    async fn convert_log_to_format_3(archive: &Archive, last_rewinds: Option<Vec<TimeRewind>>) -> Catalog {
+        let mut catalog = Catalog::read(archive).await.unwrap();
+        catalog.snapshots.insert(0, SnapshotId { revision: Revision(0), start_revision: Revision(0) });
+        for range in &catalog.log_ranges {
+            let name = range.format_name(LOG_PREFIX);
+            let batches: Vec<CommittedBatch> = archive.read_object(&name).await.unwrap();
+            let object = match last_rewinds.as_ref().filter(|_| catalog.log_ranges.last() == Some(range)) {
+                Some(rewinds) => encode_object(&(batches, rewinds)),
+                None => encode_object(&batches),
+            };
+            archive.write_bytes(&name, object).await.unwrap();
+        }
+        catalog
+    }
+
+    /// Writes a snapshot of format 3 with one `SlotRecord::Horizons`, whose `restored_revisions` are `values`.
+    async fn write_snapshot_horizons(archive: &Archive, revision: Revision, log_time: u64, values: &[u64]) {
+        let chunk = folkring_protocol::codec::encode_value(&(3_u8, log_time, [0_u8; 3], values, [0_u8; 2]));
+        let parts = vec![format!("snapshots/{revision}")];
+        archive.write_bytes(&parts[0], encode_object(&vec![(Slot(0), Bytes::from(chunk))])).await.unwrap();
+        let name = SnapshotId { revision, start_revision: revision }.format_manifest_name();
+        let manifest = crate::archive::encode_json(&Manifest { revision, parts, ..Manifest::default() });
+        archive.write_bytes(&name, manifest.unwrap()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn rewind_that_a_log_of_format_3_omits_is_taken_from_a_later_log_object_or_snapshot() {
+        let rewind = TimeRewind { revision: Revision(1), log_time: 900 };
+        for (has_snapshot, has_new_log) in [(false, true), (true, false), (true, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let archive = write_log(&directory, &[(1, 100), (2, 210), (3, 950), (4, 960), (5, 970)]).await;
+            if has_snapshot {
+                write_snapshot_horizons(&archive, Revision(5), 980, &[0b11 << 62 | 1]).await;
+            }
+            let catalog = convert_log_to_format_3(&archive, has_new_log.then(|| vec![rewind])).await;
+            let timeline = Timeline { archive: &archive, catalog: &catalog };
+            assert_eq!(timeline.find_revision(150).await.unwrap(), Revision(1));
+            let message = timeline.find_revision(500).await.unwrap_err().to_string();
+            assert!(message.contains("pass --revision 1 or --revision 2,"), "{message}");
+            // A snapshot does not state the time from which the log was set back.
+            assert_eq!(timeline.find_revision(955).await.ok(), has_new_log.then_some(Revision(3)));
+        }
+    }
+
+    #[tokio::test]
+    async fn time_after_a_decrease_in_a_log_of_format_3_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        // The log time may have passed 500 between revisions 1 and 2.
+        let archive = write_log(&directory, &[(1, 100), (2, 60), (3, 500), (4, 510)]).await;
+        let catalog = convert_log_to_format_3(&archive, None).await;
+        let error = Timeline { archive: &archive, catalog: &catalog }.find_revision(500).await.unwrap_err();
+        assert!(error.to_string().contains("pass --revision 1 or --revision 3,"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn start_of_a_restored_cluster_is_no_rewind_in_its_log_of_format_3() {
+        let (directory, start) = (tempfile::tempdir().unwrap(), Revision::from_epoch(7 << 8 | 1).0);
+        let archive = write_log(&directory, &[(start + 1, 100), (start + 2, 200)]).await;
+        let values = [9, 0b10 << 62 | start, 0b11 << 62 | 5, 0b11 << 62 | start];
+        write_snapshot_horizons(&archive, Revision(start), 50, &values).await;
+        let mut catalog = convert_log_to_format_3(&archive, None).await;
+        catalog.snapshots.remove(0);
+        let timeline = Timeline { archive: &archive, catalog: &catalog };
+        assert_eq!(timeline.find_revision(150).await.unwrap(), Revision(start + 1));
     }
 
     #[tokio::test]

@@ -34,6 +34,11 @@ impl Revision {
         self.epoch() == get_epoch_number(epoch) && self >= Self::from_epoch(epoch)
     }
 
+    /// Whether this is the result of [`Self::from_epoch`] for some restore. One in 131,072 later revisions is such a result too.
+    pub fn can_start_epoch(self) -> bool {
+        self.epoch() > 0 && self.0.trailing_zeros() >= START_SHIFT
+    }
+
     /// The revision that precedes the first transaction of `epoch`.
     pub fn from_epoch(epoch: u32) -> Self {
         let (number, start) = (get_epoch_number(epoch), epoch >> NUMBER_BITS);
