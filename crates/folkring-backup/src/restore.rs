@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId, trace_log};
+use crate::end::is_damage;
 use crate::log::LogContents;
 use crate::manifest::format_snapshot_prefix;
 use crate::{Archive, Catalog, Manifest};
@@ -36,13 +37,14 @@ pub async fn execute_restore<S>(
     begin_restore: impl Fn() -> Result<(S, ClusterRestore)>,
     report_progress: impl Fn(u64, u64),
 ) -> Result<RestoreOutcome<S>> {
-    let mut snapshot_errors = Vec::new();
+    let (mut snapshot_errors, mut has_storage_failed) = (Vec::new(), false);
     for &snapshot in catalog.snapshots.iter().rev().filter(|snapshot| snapshot.revision <= revision) {
         let (reached_revision, log_ranges) = trace_log(&catalog.log_ranges, snapshot.revision, revision);
         ensure!(
             reached_revision == revision,
-            "{}; the log of the older snapshots ends earlier: --revision {reached_revision} restores its last state",
-            snapshot_errors.join("; ")
+            "{}; the log of the older snapshots ends earlier; {}",
+            snapshot_errors.join("; "),
+            format_advice(has_storage_failed, reached_revision)
         );
         let (staging, restore) = begin_restore()?;
         let mut loader = Loader {
@@ -57,6 +59,7 @@ pub async fn execute_restore<S>(
             Ok(()) => {}
             Err(error) if is_destination_error(&error) => return Err(error),
             Err(error) => {
+                has_storage_failed |= !is_damage(&error);
                 snapshot_errors
                     .push(format!("the snapshot of revision {} is unusable: {error:#}", snapshot.revision));
                 continue;
@@ -64,7 +67,10 @@ pub async fn execute_restore<S>(
         }
         match loader.apply_log(LOG_PREFIX, &log_ranges, revision).await {
             Err(error) if !is_destination_error(&error) => {
-                bail!("{error:#}; --revision {} restores the last state before this damage", loader.revision)
+                bail!(
+                    "{error:#}; {}",
+                    format_advice(has_storage_failed || !is_damage(&error), loader.revision)
+                )
             }
             result => result?,
         }
@@ -73,6 +79,17 @@ pub async fn execute_restore<S>(
         return Ok(RestoreOutcome { staging, digest, snapshot_errors });
     }
     bail!("{}; the archive has no older snapshot", snapshot_errors.join("; "))
+}
+
+/// An earlier revision omits acknowledged writes, which an archive whose storage has failed probably still has.
+fn format_advice(has_storage_failed: bool, revision: Revision) -> String {
+    match has_storage_failed {
+        true => format!(
+            "the storage failed a read, so repeat the command when it works; only if an object stays unreadable, \
+             --revision {revision} restores the last state before it"
+        ),
+        false => format!("--revision {revision} restores the last state before this damage"),
+    }
 }
 
 /// Whether the new cluster's disk failed, which no other snapshot or revision would avoid.
@@ -170,5 +187,54 @@ impl Loader<'_> {
     fn count_object(&mut self) {
         self.loaded_count += 1;
         (self.report_progress)(self.loaded_count as u64, self.object_count.max(self.loaded_count) as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+    use folkring_protocol::{ClusterMap, Settings};
+    use folkring_storage::MemoryFileSystem;
+
+    use super::*;
+    use crate::archive::encode_json;
+
+    #[tokio::test]
+    async fn failure_of_the_storage_is_not_reported_as_damage() {
+        let [first, second] = [1, 2]
+            .map(|revision| SnapshotId { revision: Revision(revision), start_revision: Revision(revision) });
+        let range = LogRange { after_revision: first.revision, last_revision: second.revision };
+        let begin_restore = || {
+            let options = TopologyOptions { shard_count: Some(1), ..Default::default() };
+            let map = ClusterMap { epoch: 1, ..plan_cluster(vec![Default::default(); 3], &options)? };
+            let disk = Arc::new(MemoryFileSystem::new(0));
+            Ok(((), ClusterRestore::new(map.into(), &Settings::default(), vec![disk])?))
+        };
+        for name in [range.format_name(LOG_PREFIX), second.format_manifest_name()] {
+            let directory = tempfile::tempdir().unwrap();
+            let archive =
+                Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+            let manifest =
+                encode_json(&Manifest { revision: first.revision, ..Manifest::default() }).unwrap();
+            archive.write_bytes(&first.format_manifest_name(), manifest).await.unwrap();
+            archive.write_bytes(&name, "damaged contents".into()).await.unwrap();
+            let catalog = Catalog::read(&archive).await.unwrap();
+            for is_outage in [false, true] {
+                if is_outage {
+                    // A read of a link to itself fails, although the object is not missing.
+                    let path = directory.path().join(&name);
+                    std::fs::remove_file(&path)
+                        .and_then(|()| std::os::unix::fs::symlink(&path, &path))
+                        .unwrap();
+                }
+                let result =
+                    execute_restore(&archive, &catalog, second.revision, begin_restore, |_, _| ()).await;
+                let message = result.err().unwrap().to_string();
+                assert_eq!(message.contains("repeat the command"), is_outage, "{message}");
+                assert!(message.contains("--revision 1 "), "{message}");
+            }
+        }
     }
 }
