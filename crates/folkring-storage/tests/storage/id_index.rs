@@ -1,4 +1,4 @@
-//! The number of reads with which the index table finds or excludes a key.
+//! The number of reads with which the index table finds or excludes a key, and its answers from a damaged disk.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{collections::BTreeSet, io, sync::Arc};
@@ -10,7 +10,7 @@ use folkring_storage::{
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::create_disk;
+use crate::{corrupt_each_byte, create_disk};
 
 #[derive(Debug)]
 struct CountingFile {
@@ -93,5 +93,62 @@ fn new_key_is_searched_in_at_most_two_runs_while_paced_merges_run() {
     }
     for &key in keys.iter().step_by(7) {
         assert!(store.select_candidates(key, None).unwrap().contains_key_prefix(key).unwrap());
+    }
+}
+
+#[test]
+fn damaged_index_never_excludes_a_key_that_it_had() {
+    for filter_bytes in [0, 4096] {
+        let (disk, file_system, mut random) = create_disk(0);
+        let options = HistoryOptions {
+            filter_bytes: [filter_bytes; 2],
+            ..HistoryOptions::with_memtable_bytes(8 << 10)
+        };
+        let mut store = HistoryStore::open(&file_system, &HistoryManifest::default(), options).unwrap();
+        let keys = Vec::from_iter((0..80).map(|_| generate_key(&mut random)));
+        for run_keys in keys.chunks(40) {
+            run_keys.iter().for_each(|&key| store.insert(&build_entry(key)));
+            store.flush_memtables(0).unwrap();
+        }
+        // Returns whether the damage was reported.
+        let look_up_keys = || {
+            let Ok(store) = HistoryStore::open(&file_system, &store.get_manifest(), options) else {
+                return true;
+            };
+            let results = keys.iter().map(|&key| {
+                store.select_candidates(key, None).map_or(Ok(false), |view| view.contains_key_prefix(key))
+            });
+            let results = Vec::from_iter(results.map(Result::ok));
+            assert!(!results.contains(&Some(false)), "the index excludes a key that it had");
+            results.contains(&None)
+        };
+        assert!(!look_up_keys());
+        corrupt_each_byte(&disk, |_, _| _ = look_up_keys());
+
+        let names = file_system.list_files().unwrap();
+        let [contents, other_contents] = [0, 1].map(|index| {
+            let file = file_system.open_file(&names[index]).unwrap();
+            let mut contents = vec![0; file.get_length().unwrap() as usize];
+            file.read_at(0, &mut contents).map(|()| contents).unwrap()
+        });
+        let write_run =
+            |contents: &[u8]| file_system.create_file(&names[0]).unwrap().write_at(0, contents).unwrap();
+        for offset in (0..contents.len()).step_by(8) {
+            write_run(&contents[..offset]);
+            assert!(look_up_keys(), "a truncation at offset {offset} is not reported");
+            // A lost write, and misdirected writes of the same file and of another.
+            for source in [&[0; 256], &contents[24..], other_contents.get(offset..).unwrap_or_default()] {
+                let mut damaged = contents.clone();
+                damaged[offset..].iter_mut().zip(source).take(256).for_each(|(byte, other)| *byte = *other);
+                write_run(&damaged);
+                look_up_keys();
+            }
+            write_run(&contents);
+            disk.fail_reads_at(&names[0], offset as u64).unwrap();
+            look_up_keys();
+            disk.clear_read_failures();
+        }
+        file_system.rename_file(&names[1], &names[0]).unwrap();
+        assert!(look_up_keys());
     }
 }
