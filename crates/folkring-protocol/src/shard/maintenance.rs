@@ -238,7 +238,7 @@ impl Maintenance {
             state.apply_time_floors(state.history.get_newest_memtable_time().unwrap_or_default());
         let can_merge =
             self.compute_data_merge_limit(context) >= context.settings.shard_memtable_bytes as u64;
-        let job = match may_buffer && can_merge && !self.is_urgent(state) {
+        let job = match may_buffer && can_merge && !self.is_urgent(context, state) {
             true => state.history.begin_buffered_flush(flush_time),
             false => state.history.begin_flush(flush_time),
         };
@@ -272,7 +272,7 @@ impl Maintenance {
     fn begin_compaction(&mut self, context: &mut Context, state: &mut ShardState, family: RunFamily) {
         // The input of a compaction stays on the disk until the next checkpoint.
         if family == RunFamily::Data && state.history.is_compacting(family)
-            || self.disk_space.exceeds_obsolete_limit(&context.settings, state.history.get_obsolete_bytes())
+            || self.exceeds_obsolete_limit(context, state)
         {
             return;
         }
@@ -321,14 +321,26 @@ impl Maintenance {
     }
 
     /// Whether the replica's redundancy or its free space waits for the background work.
-    fn is_urgent(&self, state: &ShardState) -> bool {
-        self.needs_immediate_checkpoint || self.disk_space.is_full || !state.slots().is_recoverable()
+    fn is_urgent(&self, context: &Context, state: &ShardState) -> bool {
+        // A restart from an urgent checkpoint loses the retained revisions before it, so one replica keeps its pace.
+        let keeps_pace = || {
+            (context.map().shards.get(state.shard_id.index()))
+                .is_some_and(|shard| shard.replicas[0] == context.node_id)
+        };
+        self.needs_immediate_checkpoint
+            || self.disk_space.is_full
+            || self.exceeds_obsolete_limit(context, state) && !keeps_pace()
+            || !state.slots().is_recoverable()
+    }
+
+    fn exceeds_obsolete_limit(&self, context: &Context, state: &ShardState) -> bool {
+        self.disk_space.exceeds_obsolete_limit(&context.settings, state.history.get_obsolete_bytes())
     }
 
     fn advance_history_tasks(&mut self, context: &mut Context, state: &ShardState) {
         for index in (0..self.history_tasks.len()).rev() {
             let has_backlog = state.history.get_memtable_bytes() > 3 * context.settings.shard_memtable_bytes;
-            let is_urgent = self.is_urgent(state) || has_backlog;
+            let is_urgent = self.is_urgent(context, state) || has_backlog;
             let PacedTask { task, pacer } = &mut self.history_tasks[index];
             let Some(mut entry_count) = pacer.try_begin_step(context, state, is_urgent) else { continue };
             // Steps follow the inserts, which stop while the log waits for this flush.

@@ -1,10 +1,12 @@
-//! Bulk queries take only the time that clearing leaves.
+//! Bulk queries take only the time that clearing leaves, and work that frees a low disk does not wait.
 
 use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_protocol::{DiskLane, Message, Role, Settings, ShardId};
+use folkring_storage::FileSystem;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, create_map, create_settings};
+use crate::movement::{begin_move, finish_move};
 
 const SCAN_COUNT: u64 = 20;
 
@@ -98,4 +100,37 @@ fn step_of_a_page_of_receipts_does_not_wait_for_the_background_disk_thread() {
             "{reply:?}"
         );
     }
+}
+
+#[test]
+fn majority_on_low_disks_frees_moved_history_within_the_retention_and_old_revisions_survive_a_restart() {
+    let settings =
+        Settings { disk_reserve_bytes: 16 << 10, revision_retention_ms: 65_000, ..create_settings() };
+    let mut cluster = Cluster::new(20, create_map(2), settings);
+    cluster.start_log();
+    cluster.commit_transactions(4_000);
+    cluster.run_for(140_000);
+    begin_move(&mut cluster, ShardId(1));
+    cluster.run_for(140_000);
+    let disks = cluster.map.shards[0].replicas.map(|replica| cluster.disks[&replica].clone());
+    let list_runs = |rank: usize| {
+        let names = disks[rank].list_files().unwrap();
+        Vec::from_iter(names.into_iter().filter(|name| name.ends_with(".run")))
+    };
+    let initial_runs = [0, 1, 2].map(list_runs);
+    for disk in &disks {
+        disk.set_capacity(disk.get_used_bytes() + 12 * cluster.settings.disk_reserve_bytes);
+    }
+    finish_move(&mut cluster);
+    let old_revision = cluster.get_revision();
+    cluster.run_for(1_000);
+    cluster.commit_transactions(10);
+    cluster.run_for(40_000);
+    for rank in [1, 2] {
+        let remaining_count = list_runs(rank).iter().filter(|name| initial_runs[rank].contains(name)).count();
+        // The last replaced runs are within their limit, and wait for an ordinary checkpoint.
+        assert!(remaining_count < initial_runs[rank].len() / 4, "{remaining_count} runs remain");
+    }
+    cluster.restart_all();
+    cluster.assert_matches_model(0, old_revision);
 }

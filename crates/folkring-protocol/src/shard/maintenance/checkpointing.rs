@@ -36,7 +36,7 @@ impl Maintenance {
         log_bytes >= stagger_threshold(context, threshold, threshold / 2)
             || state.has_dropped_slots
             || can_free_space
-            || self.disk_space.exceeds_obsolete_limit(&context.settings, state.history.get_obsolete_bytes())
+            || self.exceeds_obsolete_limit(context, state)
             || self
                 .local_history_limit
                 .is_some_and(|limit| state.history.get_obsolete_bytes() > limit / 100 * 2 * MERGE_PERCENT)
@@ -64,7 +64,7 @@ impl Maintenance {
     }
 
     pub(super) fn advance_checkpoint(&mut self, context: &mut Context, state: &ShardState) {
-        let is_urgent = self.checkpoint.is_some() && self.is_urgent(state);
+        let is_urgent = self.checkpoint.is_some() && self.is_urgent(context, state);
         let Some(checkpoint) = &mut self.checkpoint else { return };
         let slots = state.slots();
         let has_new_slots = checkpoint.scan.summary.metadata.slots.copy_count != slots.copy_count;
