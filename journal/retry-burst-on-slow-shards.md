@@ -17,7 +17,4 @@ Repeating the writes in groups of 100 made the seeds pass, but only by changing 
 
 **Test.** `burst_of_retried_writes_on_a_slow_shard_gets_results_in_time`.
 
-## Seed 7100061
-
-In commit `4081e11` the last fault ends at 59.3 s, with two slot moves and several replacements pending. They copy two items per page and finish after 66 s, against a limit of 60 s.
-No stall was found, and the limit is unchanged.
+Seed 7100061 had [another cause](copies-from-one-source.md).

@@ -23,7 +23,7 @@ use super::state::StateMetadata;
 use crate::background::BackgroundBudget;
 use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor};
-use crate::{Context, Instant, Message, NodeId};
+use crate::{Context, Instant, Message, NodeId, Role};
 
 /// Consecutive requests without a reply after which another source is sought.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -93,11 +93,22 @@ impl CopyReply {
     }
 }
 
+/// The index of this replica in its shard, or that of the replica which it succeeds. A search starts there, so that the
+/// three replicas which copy one shard at the same time use the disks of three sources.
+fn find_own_rank(context: &Context) -> Option<usize> {
+    let Role::Shard(shard_id) = context.get_own_spec()?.role else { return None };
+    let predecessor = context.map().joining_nodes.get(&context.node_id).copied().flatten();
+    let replicas = context.map().shards.get(shard_id.index())?.replicas;
+    replicas.iter().position(|&replica| replica == predecessor.unwrap_or(context.node_id))
+}
+
 /// Asks candidates in turn, one per tick, until one describes its state. A reply is judged by its
 /// contents, so a late or repeated one is harmless.
 #[derive(Debug, Default)]
 pub struct SourceSearch {
     pub attempt_count: usize,
+    /// The value of `attempt_count` when a source last worked.
+    first_attempt_index: usize,
     next_attempt_at: Instant,
     /// With the number of times that it is still asked before the other candidates.
     preferred: Option<(NodeId, u32)>,
@@ -106,6 +117,7 @@ pub struct SourceSearch {
 impl SourceSearch {
     /// Makes the next poll ask `source`, without delay. Its runs continue those that were copied from it.
     pub fn prefer_source(&mut self, source: NodeId) {
+        self.first_attempt_index = self.attempt_count;
         (self.preferred, self.next_attempt_at) = (Some((source, MAX_ATTEMPT_COUNT)), Instant::default());
     }
 
@@ -123,9 +135,10 @@ impl SourceSearch {
             *remaining_count -= 1;
             return context.send_message(*source, Message::Shard(ShardMessage::BeginCopy));
         }
+        let position = find_own_rank(context).unwrap_or(0) + self.attempt_count - self.first_attempt_index;
         self.attempt_count += 1;
         let candidates = list_candidates(context);
-        if let Some(index) = (self.attempt_count + context.node_id.0 as usize).checked_rem(candidates.len()) {
+        if let Some(index) = position.checked_rem(candidates.len()) {
             context.send_message(candidates[index], Message::Shard(ShardMessage::BeginCopy));
         }
     }
