@@ -64,6 +64,9 @@ use crate::status::RoleStatus;
 use crate::stream::{DurableReport, GapPolicy, ReportRepeater, StreamEvent, Subscriber};
 use crate::{Context, DiskCompletion, DiskLane, Message, NodeConfig, NodeId, Pacer, RoleMachine, ShardId};
 
+/// The revision before which a replica cannot serve retained revisions because it was copied later, or else 0.
+pub(crate) const FIRST_REVISION_GAUGE: &str = "shard_first_complete_revision";
+
 /// Messages between shard replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
@@ -433,6 +436,7 @@ impl RoleMachine for Shard {
     fn publish_counters(&self, context: &mut Context) {
         let state = &self.replica.state;
         context.set_gauge("shard_open_offers", state.offers.open_count() as u64);
+        context.set_gauge(FIRST_REVISION_GAUGE, state.slots().find_first_complete_revision().0);
         self.publish_history_counters(context);
         context.set_gauge("shard_log_bytes", self.replica.log_writer.log.get_disk_bytes());
     }

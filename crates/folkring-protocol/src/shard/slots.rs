@@ -118,6 +118,12 @@ impl SlotOwnership {
         self.find_first_revision(slot).is_some_and(|first| first <= revision)
     }
 
+    /// The revision before which some owned slot lacks retained versions, or 0 if none does.
+    pub fn find_first_complete_revision(&self) -> Revision {
+        let entries = self.first_revisions.iter().filter(|(slots, _)| slots.intersects(&self.owned));
+        entries.map(|&(_, first)| first).max().unwrap_or_default()
+    }
+
     pub fn prune_first_revisions(&mut self, oldest_revision: Revision) {
         self.first_revisions.retain(|(_, first)| *first > oldest_revision);
     }

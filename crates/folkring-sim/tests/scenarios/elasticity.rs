@@ -1,5 +1,7 @@
 //! Changes of machines and slot owners under load, with a crash during each change.
 
+mod drains;
+
 use folkring_book::{MemberId, Operation, SLOT_COUNT};
 use folkring_protocol::map::RelayTier;
 use folkring_protocol::{

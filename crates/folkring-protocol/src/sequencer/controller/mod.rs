@@ -23,6 +23,7 @@ pub(super) use self::commands::execute_command;
 use super::entry::AppliedState;
 use super::health::HealthTable;
 use crate::map::Load;
+use crate::shard::FIRST_REVISION_GAUGE;
 use crate::stream::DurableReport;
 use crate::topology::placement::Placement;
 use crate::topology::{Fitness, align_zones, assign_jobs, assign_links};
@@ -62,6 +63,8 @@ struct Assessment {
     sustained_load: Option<Load>,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
+    /// The [`FIRST_REVISION_GAUGE`] of each healthy node of a shard that has a joining node.
+    first_revisions: BTreeMap<NodeId, u64>,
 }
 
 impl Assessment {
@@ -200,6 +203,7 @@ impl Controller {
             leader_load_percent: context.load_percent,
             ..Assessment::default()
         };
+        let joining_roles = Vec::from_iter(state.map.joining_nodes.keys().map(|id| state.map.nodes[id].role));
         let previous_silences = std::mem::take(&mut self.silences);
         for (&node_id, spec) in &state.map.nodes {
             let Some(node_health) = health.get_report(context, node_id) else {
@@ -219,6 +223,11 @@ impl Controller {
                 assessment.full_replicas.extend(report.is_disk_full.then_some(node_id));
                 let is_installed = is_healthy && report.installed_map_version >= state.move_start_version;
                 assessment.installed_replicas.extend(is_installed.then_some(node_id));
+                if is_healthy && joining_roles.contains(&spec.role) {
+                    let mut counters = node_health.decode_status().counters.into_iter();
+                    let gauge = counters.find(|(name, _)| name == FIRST_REVISION_GAUGE);
+                    assessment.first_revisions.insert(node_id, gauge.map_or(0, |(_, value)| value));
+                }
             }
             assessment.healthy_nodes.extend(is_healthy.then_some(node_id));
         }

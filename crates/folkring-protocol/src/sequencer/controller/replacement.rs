@@ -105,6 +105,14 @@ fn needs_own_machine(placement: &Placement, node_id: NodeId) -> bool {
         })
 }
 
+/// Whether `replica` serves retained revisions that no other healthy node of its shard does. A copy has no old versions, so
+/// this ends one retention period after the first of those nodes was copied.
+fn has_unique_revisions(map: &ClusterMap, assessment: &Assessment, role: Role, replica: NodeId) -> bool {
+    let peers = map.list_nodes(role).filter(|&peer| peer != replica);
+    let mut peer_revisions = peers.filter_map(|peer| assessment.first_revisions.get(&peer));
+    assessment.first_revisions.get(&replica).is_some_and(|first| peer_revisions.all(|other| first < other))
+}
+
 /// Completes each join whose node has caught up, and abandons each one whose node has died, must leave or
 /// is no longer needed.
 pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
@@ -114,6 +122,11 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
             (Role::Sequencer, Some(predecessor)) => !assessment.voters.contains(&predecessor),
             // The cluster has shrunk again, so the node will not become a voter. It is then removed as surplus.
             (Role::Sequencer, None) if compute_voter_count(map) == MIN_VOTER_COUNT => true,
+            (Role::Shard(_), Some(predecessor))
+                if has_unique_revisions(map, assessment, role, predecessor) =>
+            {
+                false
+            }
             _ => assessment.healthy_nodes.contains(&node_id),
         };
         let is_needless =
