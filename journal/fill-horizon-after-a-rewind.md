@@ -22,11 +22,9 @@ affected, since a replica knows which of them it has deleted.
 the fills of that period were missing. `restore_keeps_the_fills_that_committed_while_the_clocks_were_behind` repeats that. The test also showed that
 [the listing in revision order](listing-with-fill-retention.md) ignored the floors, so a shard now tells the gateway from which revision on they apply.
 
-**Still open.** That tester also found that a restore resets a horizon that is in the future, which exposes the legs of expired loops that only some shards had deleted. A floor at the start of the
-new epoch would hide them, but the restore would then no longer end the pause below. That is not built, and
-`known_issue_restore_after_fast_clocks_lists_the_expired_fills_that_a_shard_still_stored` shows the bug.
+That tester also found that [a restore dropped a horizon that was in the future](restored-horizon-after-fast-clocks.md).
 
 **Cost.** Deletion pauses until the clocks reach the floor, as it did while the log time stood still. History from before the horizon's time is not in the replicas' hashes,
-so during the pause only checksums protect new history. A restore ends the pause if the horizon is still in the future.
+so during the pause only checksums protect new history. A restore ends the pause.
 
 **Tests.** `log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early` and `fills_after_a_time_floor_survive_compactions_a_restart_and_a_restore`.

@@ -11,11 +11,10 @@ that it reads after a revision.
 
 A restore is also the way out of a cluster time that is far ahead. Keeping that cluster's horizon would delete every new fill, so a
 shard drops a horizon that is later than the log time. My first version checked that at the log's first entry, whose time is 0, and so dropped
-every horizon. The test on real processes showed it.
+every horizon. The test on real processes showed it. Dropping the horizon was [a bug of its own](restored-horizon-after-fast-clocks.md).
 
 **Cost.** Seven bytes per archived batch, with `fill_retention_ms` only. Log that earlier releases archived has no horizon, so its restore
 uses the snapshot's. `fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to` uncovered the stored records by logging
-horizon 0. It now sets the log time back instead, and asserts the same.
+horizon 0. It now adds a time floor instead, and asserts the same.
 
-**Tests.** `restore_keeps_expired_offers_hidden_whether_a_snapshot_or_the_log_has_the_horizon` and
-`restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks`.
+**Tests.** `restore_keeps_expired_offers_hidden_whether_a_snapshot_or_the_log_has_the_horizon`.

@@ -158,8 +158,8 @@ pub enum ShardReply {
     /// The replica's `fill_horizon` is later than that of a [`ScanTable::Fills`].
     FillsExpired {
         fill_horizon: UnixMillis,
-        /// See [`crate::map::TimeFloors::find_floor_revision`].
-        floor_revision: Revision,
+        /// These compute the times to which `fill_horizon` applies.
+        time_floors: crate::map::TimeFloors,
     },
     /// The offers of a [`ShardQuery::Offers`] have more than [`MAX_REPLY_WANT_COUNT`] wants in all.
     TooManyWants,

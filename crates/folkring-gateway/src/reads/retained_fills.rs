@@ -8,6 +8,7 @@ use std::time::Duration;
 use folkring_api::v1;
 use folkring_book::{MemberFill, Revision, Slot};
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_protocol::map::TimeFloors;
 use folkring_protocol::query::{Scan, ScanCursor, ScanTable};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -23,34 +24,28 @@ use crate::page_token::PageToken;
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The state of a listing, which its page token holds.
-#[derive(Clone, Copy)]
+/// The state of a listing. Its page token holds all but `time_floors`.
 pub(super) struct RetainedFillListing {
     /// That of the first page, and never 0.
     fill_horizon: u64,
-    /// Later fills are retained although they can be older than `fill_horizon`, because the log time was set back.
-    floor_revision: Revision,
+    time_floors: TimeFloors,
     after_revision: Revision,
     end_revision: Revision,
 }
 
 impl RetainedFillListing {
-    fn from_token(PageToken { table, revision, cursor }: PageToken) -> Option<Self> {
-        let ScanTable::Fills { fill_horizon: fill_horizon @ 1.. } = table else { return None };
-        Some(Self {
-            fill_horizon,
-            floor_revision: Revision(cursor.key.1),
-            after_revision: Revision(cursor.key.0),
-            end_revision: revision,
-        })
-    }
-
-    fn to_token(self) -> PageToken {
+    fn to_token(&self) -> PageToken {
         PageToken {
             table: ScanTable::Fills { fill_horizon: self.fill_horizon },
             revision: self.end_revision,
-            cursor: ScanCursor { slot: Slot(0), key: (self.after_revision.0, self.floor_revision.0) },
+            cursor: ScanCursor { slot: Slot(0), key: (self.after_revision.0, 0) },
         }
+    }
+
+    fn contains_fill(&self, record: &MemberFill) -> bool {
+        record.revision <= self.end_revision
+            && self.time_floors.compute_retention_time(record.revision, record.committed_at)
+                >= self.fill_horizon
     }
 }
 
@@ -61,25 +56,29 @@ impl Service {
         page_token: &str,
     ) -> ApiResult<Option<RetainedFillListing>> {
         let scan = Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1);
-        if !page_token.is_empty() {
-            let token = PageToken::decode(page_token, &scan)?;
-            // A scan refuses the token of another restore epoch.
-            let is_current_epoch = token.revision.is_in_epoch(self.core.view.borrow().map.epoch);
-            return Ok(RetainedFillListing::from_token(token).filter(|_| is_current_epoch));
+        if page_token.is_empty() {
+            let (fill_horizon @ 1.., time_floors) = self.read_fill_horizon(scan).await? else {
+                return Ok(None);
+            };
+            let (after_revision, end_revision) = (Revision(0), self.read_revision().await?);
+            return Ok(Some(RetainedFillListing { fill_horizon, time_floors, after_revision, end_revision }));
         }
+        let PageToken { table, revision: end_revision, cursor } = PageToken::decode(page_token, &scan)?;
+        let ScanTable::Fills { fill_horizon: fill_horizon @ 1.. } = table else { return Ok(None) };
+        // A scan refuses the token of another restore epoch.
+        if !end_revision.is_in_epoch(self.core.view.borrow().map.epoch) {
+            return Ok(None);
+        }
+        let (time_floors, after_revision) = (self.read_fill_horizon(scan).await?.1, Revision(cursor.key.0));
+        Ok(Some(RetainedFillListing { fill_horizon, time_floors, after_revision, end_revision }))
+    }
+
+    /// A replica states its horizon when it refuses `scan`, which has none.
+    async fn read_fill_horizon(&self, scan: Scan) -> Result<(u64, TimeFloors), ReadError> {
         let request = ReadRequest::Scan { scan: Scan { end_slot: Slot(1), ..scan }, revision: None };
         match self.core.try_read(request).await {
-            Ok(_) => Ok(None),
-            Err(ReadError::FillsExpired { fill_horizon, floor_revision }) => {
-                let end_revision = self.read_revision().await?;
-                Ok(Some(RetainedFillListing {
-                    fill_horizon,
-                    floor_revision,
-                    after_revision: Revision(0),
-                    end_revision,
-                }))
-            }
-            Err(error) => Err(error.into()),
+            Err(ReadError::FillsExpired { fill_horizon, time_floors }) => Ok((fill_horizon, time_floors)),
+            result => result.map(|_| Default::default()),
         }
     }
 
@@ -90,11 +89,8 @@ impl Service {
         listing: RetainedFillListing,
         limit: u32,
     ) -> ApiResult<v1::FillPage> {
-        let (mut fills, mut last_revision) = self.read_stored_fills(listing, limit).await?;
-        fills.retain(|record| {
-            record.revision <= listing.end_revision
-                && (record.committed_at >= listing.fill_horizon || record.revision > listing.floor_revision)
-        });
+        let (mut fills, mut last_revision) = self.read_stored_fills(&listing, limit).await?;
+        fills.retain(|record| listing.contains_fill(record));
         if let Some(first_excess) = fills.get(limit as usize) {
             last_revision = Revision(first_excess.revision.0 - 1).max(fills[0].revision);
             fills.retain(|record| record.revision <= last_revision);
@@ -115,7 +111,7 @@ impl Service {
     /// to which they are complete.
     async fn read_stored_fills(
         &self,
-        RetainedFillListing { mut after_revision, end_revision, .. }: RetainedFillListing,
+        &RetainedFillListing { mut after_revision, end_revision, .. }: &RetainedFillListing,
         limit: u32,
     ) -> Result<(Vec<MemberFill>, Revision), ReadError> {
         let limit = limit.min(self.compute_receipt_step_length() as u32);

@@ -182,14 +182,10 @@ impl Reads {
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
                 build_expired(oldest_revision)
             }
-            Message::QueryReply {
-                reply: ShardReply::FillsExpired { fill_horizon, floor_revision }, ..
-            } => {
+            Message::QueryReply { reply: ShardReply::FillsExpired { fill_horizon, time_floors }, .. } => {
                 call.cancel_query(context, tag, Some(from));
-                return self.finish_read(
-                    call.read_id,
-                    Err(ReadError::FillsExpired { fill_horizon, floor_revision }),
-                );
+                return self
+                    .finish_read(call.read_id, Err(ReadError::FillsExpired { fill_horizon, time_floors }));
             }
             Message::QueryReply { reply: ShardReply::TooManyWants, .. } => {
                 call.cancel_query(context, tag, Some(from));

@@ -92,7 +92,7 @@ pub enum ReadError {
     #[error("the read needs archived history, and the archive is unavailable: {0}")]
     ArchiveUnavailable(String),
     #[error("fill_retention_ms has expired more fills during this listing; repeat it without page_token")]
-    FillsExpired { fill_horizon: folkring_book::UnixMillis, floor_revision: Revision },
+    FillsExpired { fill_horizon: folkring_book::UnixMillis, time_floors: crate::map::TimeFloors },
 }
 
 #[derive(Clone, Copy, Debug, Default)]

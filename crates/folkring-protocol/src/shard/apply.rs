@@ -40,7 +40,6 @@ impl ShardState {
         if let Some(Control::Map(map)) = &batch.control {
             self.metadata.horizons.time_floors.merge_floors(&map.extension.time_floors);
         }
-        self.metadata.horizons.reset_restored_fill_time(batch);
         match self.is_history_stored {
             true => self.history.skip_to_revision(batch.position.revision.0),
             false => self.history.mark_revision(batch.position.revision.0),

@@ -199,8 +199,8 @@ impl ShardState {
                 })
             }
             ScanTable::Fills { fill_horizon } if fill_horizon < fill_time => {
-                let floor_revision = self.metadata.horizons.time_floors.find_floor_revision(fill_time);
-                QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time, floor_revision })
+                let time_floors = self.metadata.horizons.time_floors.clone();
+                QueryPlan::Reply(ShardReply::FillsExpired { fill_horizon: fill_time, time_floors })
             }
             ScanTable::Fills { fill_horizon } => {
                 let is_retained = self.metadata.horizons.build_retention_filter(fill_horizon);
@@ -211,7 +211,7 @@ impl ShardState {
             ScanTable::MemberFills(mut selection) => {
                 let is_retained = self.metadata.horizons.build_retention_filter(fill_time);
                 // The search skips the expired fills, unless a floor retains some that have earlier times.
-                if !is_retained(revision, 0) {
+                if self.metadata.horizons.time_floors.iter().all(|(_, floor)| floor < fill_time) {
                     selection.start_time = selection.start_time.max(fill_time);
                 }
                 let time_boundaries = self.metadata.horizons.list_time_boundaries();

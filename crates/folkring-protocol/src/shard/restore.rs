@@ -238,8 +238,13 @@ impl ClusterRestore {
         let fill_horizon =
             self.shards.iter().map(|(state, _)| state.ledger.deletion_horizon).max().unwrap_or(0);
         for (mut state, file_system) in self.shards {
-            (state.metadata.horizons.fill_time, state.ledger.deletion_horizon) = (fill_horizon, fill_horizon);
-            state.metadata.horizons.record_epoch_change(revision, self.map.epoch);
+            let horizons = &mut state.metadata.horizons;
+            horizons.time_floors.add_restored_horizon(revision, fill_horizon);
+            horizons.fill_time = horizons.time_floors.get_min_fill_horizon();
+            horizons.record_epoch_change(revision, self.map.epoch);
+            // Compactions also delete what the horizons of earlier restores had expired.
+            let restored_horizons = horizons.time_floors.list_restored_horizons();
+            state.ledger.deletion_horizon = restored_horizons.map(|(_, horizon)| horizon).max().unwrap_or(0);
             state.offers.expire_before(state.metadata.position.revision);
             flush_history(&mut state)?;
             recompute_hashes(&mut state)?;

@@ -18,7 +18,7 @@ use super::history::reader::HistoryReader;
 use super::loader::HistoryLoader;
 use super::slots::SlotOwnership;
 use crate::ShardId;
-use crate::batch::{CommittedBatch, Position};
+use crate::batch::Position;
 use crate::map::TimeFloors;
 
 /// No revision has these bits.
@@ -31,7 +31,8 @@ const TIME_BOUNDARY_FLAG: u64 = 0b11 << 62;
 pub struct Horizons {
     /// UUIDv7 ids before this time may be deleted, and are not executed. The log can also lower it.
     pub id_time: UnixMillis,
-    /// Fills, receipts and closed offers before this time may be deleted. Only the log advances it.
+    /// Fills, receipts and closed offers before this time may be deleted. Only the log advances it beyond
+    /// [`TimeFloors::get_min_fill_horizon`].
     pub fill_time: UnixMillis,
     /// Receipts up to this revision may have been deleted.
     pub receipt_revision: Revision,
@@ -52,6 +53,7 @@ impl Horizons {
         self.receipt_revision = self.receipt_revision.max(other.receipt_revision);
         self.restored_revisions.extend(other.restored_revisions);
         self.time_floors.merge_floors(&other.time_floors);
+        self.fill_time = self.fill_time.max(self.time_floors.get_min_fill_horizon());
     }
 
     /// Returns a predicate of an entry's revision and log time, which is true if `fill_horizon` has not expired it.
@@ -61,17 +63,6 @@ impl Horizons {
     ) -> impl Fn(Revision, UnixMillis) -> bool + use<> {
         let floors = self.time_floors.clone();
         move |revision, log_time| floors.compute_retention_time(revision, log_time) >= fill_horizon
-    }
-
-    /// A restored horizon that is later than the log time came from wrong clocks, and would delete every new fill. A
-    /// rewind in the epoch of `batch` adds a floor instead. The first entries of a log have time 0.
-    pub fn reset_restored_fill_time(&mut self, batch: &CommittedBatch) {
-        let epoch = batch.position.revision.epoch();
-        if (1..self.fill_time).contains(&batch.log_time)
-            && self.time_floors.iter().all(|(revision, _)| revision.epoch() < epoch)
-        {
-            (self.fill_time, self.time_floors) = Default::default();
-        }
     }
 
     /// Records that the history ends at `last_revision` and continues in `epoch`.

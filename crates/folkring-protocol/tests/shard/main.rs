@@ -9,6 +9,7 @@ mod generator;
 mod id_probe;
 mod movement;
 mod recovery;
+mod restored_horizon;
 mod retention;
 mod scrub;
 mod time_floors;

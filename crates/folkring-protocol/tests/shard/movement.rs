@@ -12,7 +12,6 @@ use folkring_protocol::{ClusterMap, ShardId};
 use folkring_storage::FileSystem;
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
-use crate::scrub::create_scrub_settings;
 
 pub fn begin_move(cluster: &mut Cluster, destination: ShardId) {
     cluster.commit_map(|map| map.slot_moves.extend((300..1_000).map(|slot| (Slot(slot), destination))));
@@ -291,36 +290,6 @@ fn fills_are_selected_by_time_across_rewinds_after_a_move_a_restart_and_a_restor
     target.start_log();
     target.commit_transactions(300);
     target.assert_all_current();
-}
-
-#[test]
-fn restored_fill_horizon_never_decreases_unless_it_is_ahead_of_the_clocks() {
-    let mut source = Cluster::with_history(7, create_settings());
-    let (revision, fill_horizon) = (source.get_revision(), source.generator.log_time);
-    source.commit_batch(0, Some(Control::FillHorizon(fill_horizon)));
-    source.wait_until_durable();
-    let chunks = export_chunks(&mut source, revision).0;
-    for (log_time, expected_horizon) in [(fill_horizon + 5_000, fill_horizon), (fill_horizon - 60_000, 1_000)]
-    {
-        let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_scrub_settings());
-        for replica in target.map.shards[0].replicas {
-            let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
-            let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
-            chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
-            restore.write_checkpoints(revision).unwrap();
-        }
-        (target.generator.position, target.generator.log_time) = (Position::from_epoch(1), log_time);
-        target.start_log();
-        target.commit_batch(0, Some(Control::FillHorizon(1_000)));
-        target.wait_until_durable();
-        target.restart_all();
-        let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1));
-        assert_eq!(
-            target.query_replica(target.get_first_replica(), target.get_revision(), query),
-            ShardReply::FillsExpired { fill_horizon: expected_horizon, floor_revision: Revision(u64::MAX) }
-        );
-        target.assert_scrubs_succeed();
-    }
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn scans_omit_expired_fills_that_are_still_stored_and_refuse_an_earlier_horizon(
     let query = ShardQuery::Scan(Scan::new(ScanTable::Fills { fill_horizon: fill_horizon - 1 }, 7));
     assert_eq!(
         cluster.query_replica(cluster.find_replica(Slot(0), 0), revision, query),
-        ShardReply::FillsExpired { fill_horizon, floor_revision: Revision(u64::MAX) }
+        ShardReply::FillsExpired { fill_horizon, time_floors: Default::default() }
     );
 }
 
@@ -199,9 +199,9 @@ fn fill_retention_deletes_the_closed_offers_that_no_retained_cancel_refers_to() 
     for rank in 0..3 {
         assert_eq!(list_visible_closed_offers(&mut cluster, &closed_ids, rank), BTreeSet::new());
     }
-    // A log time before the horizon removes it, so that a replica returns every record that is still on its disk.
-    cluster.generator.log_time = find_fill_horizon(&cluster) - 1_000;
-    cluster.commit_batch(0, None);
+    // With this floor, a replica returns every record that is still on its disk.
+    let fill_horizon = find_fill_horizon(&cluster);
+    cluster.commit_map(|map| map.extension.time_floors.add_floor(Revision(0), fill_horizon));
     cluster.run_for(1_000);
     cluster.restart_all();
     for rank in 0..3 {

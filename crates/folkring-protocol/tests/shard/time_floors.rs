@@ -58,28 +58,3 @@ fn fills_after_a_time_floor_survive_compactions_a_restart_and_a_restore() {
     target.start_log();
     assert_lists_fills_after(&mut target, peak_time, rewind_revision);
 }
-
-/// Other shards can have deleted the other legs of these fills' loops.
-#[test]
-#[should_panic(expected = "the restored shard lists expired fills")]
-fn known_issue_restore_after_fast_clocks_lists_the_expired_fills_that_a_shard_still_stored() {
-    let mut source = Cluster::with_history(7, create_settings());
-    let (revision, fill_horizon) = (source.get_revision(), source.generator.log_time + 1);
-    let chunks = export_chunks(&mut source, revision).0;
-    let last_batch = source.log.last().unwrap().clone();
-    let last_batch = CommittedBatch { control: Some(Control::FillHorizon(fill_horizon)), ..last_batch };
-
-    let mut target = Cluster::new(7, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
-    for replica in target.map.shards[0].replicas {
-        let disks = vec![target.disks[&replica].clone() as Arc<dyn FileSystem>];
-        let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
-        chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
-        restore.apply_batch(&last_batch, revision, revision).unwrap();
-        restore.write_checkpoints(revision).unwrap();
-    }
-    (target.generator.position, target.generator.log_time) = (Position::from_epoch(1), fill_horizon - 60_000);
-    target.start_log();
-    let pages = target.scan_table(0, target.get_revision(), ScanTable::Fills { fill_horizon: 0 });
-    let has_fills = pages.iter().any(|page| matches!(page, ScanItems::Fills(fills) if !fills.is_empty()));
-    assert!(!has_fills, "the restored shard lists expired fills");
-}

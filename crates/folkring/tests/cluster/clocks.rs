@@ -61,13 +61,17 @@ fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway()
     }
 }
 
-/// Returns when the log time has been set back.
-fn restart_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
-    cluster.stop().unwrap();
+fn start_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
     let mut command = build_command("cluster start --directory");
     command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(library_directory));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+/// Returns when the log time has been set back.
+fn restart_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
+    cluster.stop().unwrap();
+    start_with_slow_clocks(cluster, library_directory);
     // An `expires_at` between the clocks and the log time makes the leader set the log time back at once.
     let expiry_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S / 2;
     let terms = json!({ "expires_at": folkring_csv::format_time(expiry_s as u64 * 1_000) });
@@ -107,6 +111,37 @@ fn restore_keeps_the_fills_that_committed_while_the_clocks_were_behind() {
     run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
     run_command(cluster.directory(), "cluster start").unwrap();
     assert_eq!(count_fills(), expected_count);
+}
+
+#[test]
+fn restore_with_earlier_clocks_lists_every_fill_but_those_that_had_expired() {
+    let settings = ["fill_retention_ms=2000", "revision_retention_ms=4000", "max_pin_ms=4000"];
+    let (cluster, temporary) = (start_custom_cluster(3, &settings), tempfile::tempdir().unwrap());
+    let list_fill_revisions = |path: &str| {
+        let page = Api::for_gateway(&cluster, 0).get(path).expect_success();
+        Vec::from_iter(page["fills"].as_array().unwrap().iter().map(|fill| parse_u64(&fill["revision"])))
+    };
+    // The offers stay open, so only its time hides a loop.
+    let clear_loop = || {
+        let api = Api::for_gateway(&cluster, 0);
+        let ring = api.post_ring(3, json!({}));
+        let revision = parse_u64(&api.clear_loop(&ring, 40)["revision"]);
+        (revision, format!("/v1/members/{}/fills", parse_u64(&ring[0]["member_id"])))
+    };
+    let (expired_revision, member_path) = clear_loop();
+    wait_until(|| list_fill_revisions(&member_path).is_empty());
+    run_command(cluster.directory(), "cluster settings --set fill_retention_ms=0").unwrap();
+    run_command(cluster.directory(), "cluster restart").unwrap();
+    let restored_revision = clear_loop().0;
+    let location = format!("{}/archive", temporary.path().display());
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+
+    destroy_cluster(&cluster);
+    run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
+    start_with_slow_clocks(&cluster, temporary.path());
+    let new_revision = clear_loop().0;
+    assert_eq!(list_fill_revisions("/v1/fills"), [[restored_revision; 3], [new_revision; 3]].concat());
+    assert!(!list_fill_revisions(&member_path).contains(&expired_revision));
 }
 
 #[test]

@@ -50,8 +50,10 @@ impl RetentionPolicy {
                 Table::IdIndex => is_loop_result(entry) || self.should_retain_id(entry),
                 // The result of its loop refers to it.
                 Table::Receipts => is_recent || self.should_retain_id(entry),
-                Table::ClosedOffers => (self.deletable_offers.as_ref())
-                    .is_none_or(|offers| !offers.contains(parse_closed_offer_key(entry.key), time)),
+                // A sweep finds the cancels that refer to an offer by their own time.
+                Table::ClosedOffers => (self.deletable_offers.as_ref()).is_none_or(|offers| {
+                    !offers.contains(parse_closed_offer_key(entry.key), time.max(entry.time_ms))
+                }),
                 Table::Fills | Table::OwnerFills => is_recent,
             }
     }

@@ -1,6 +1,7 @@
 //! The layout of [`Horizons`], which is embedded in other positional records and so cannot gain a field.
 //!
-//! Format 4 appends [`SEPARATOR`] and the time floors to its list. Values of earlier formats decode unchanged.
+//! Format 4 appends [`SEPARATOR`] and the time floors to its list, and then another separator and the restored
+//! horizons. Values of earlier formats decode unchanged.
 
 use folkring_book::{Revision, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -23,19 +24,27 @@ impl From<Horizons> for StoredHorizons {
     fn from(horizons: Horizons) -> Self {
         let Horizons { id_time, fill_time, receipt_revision, restored_revisions, time_floors } = horizons;
         let mut values = Vec::from_iter(restored_revisions.iter().map(|revision| revision.0));
-        values.extend((time_floors.iter().len() > 0).then_some(SEPARATOR));
-        values.extend(time_floors.iter().flat_map(|(revision, time)| [revision.0, time]));
+        if time_floors != TimeFloors::default() {
+            let encode_pair = |(revision, time): (Revision, UnixMillis)| [revision.0, time];
+            values.push(SEPARATOR);
+            values.extend(time_floors.iter().flat_map(encode_pair));
+            values.push(SEPARATOR);
+            values.extend(time_floors.list_restored_horizons().flat_map(encode_pair));
+        }
         Self { id_time, fill_time, receipt_revision, values }
     }
 }
 
 impl From<StoredHorizons> for Horizons {
     fn from(StoredHorizons { id_time, fill_time, receipt_revision, values }: StoredHorizons) -> Self {
-        let mut lists = values.splitn(2, |&value| value == SEPARATOR);
+        let mut lists = values.split(|&value| value == SEPARATOR);
         let restored_revisions = lists.next().into_iter().flatten().copied().map(Revision).collect();
         let mut time_floors = TimeFloors::default();
         for pair in lists.next().unwrap_or_default().chunks_exact(2) {
             time_floors.add_floor(Revision(pair[0]), pair[1]);
+        }
+        for pair in lists.next().unwrap_or_default().chunks_exact(2) {
+            time_floors.add_restored_horizon(Revision(pair[0]), pair[1]);
         }
         Self { id_time, fill_time, receipt_revision, restored_revisions, time_floors }
     }
