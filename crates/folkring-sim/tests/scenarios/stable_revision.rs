@@ -9,6 +9,7 @@ use folkring_protocol::{
     admin::AdminCommand,
     gateway::{ReadRequest, ReadResponse},
     map::TokenIdentity,
+    query::{Scan, ScanItems, ScanTable},
 };
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
 use folkring_storage::FileSystem;
@@ -252,6 +253,58 @@ fn replica_that_missed_the_recovery_shows_no_dropped_write() {
             let Ok(ReadResponse::Offers { offers, .. }) = result else { panic!("the read gave {result:?}") };
             assert_eq!(offers[0], fixture.offers[0], "gateway {gateway} shows the dropped cancel");
         }
+    });
+}
+
+#[test]
+fn upload_of_a_replica_that_missed_the_recovery_brings_back_no_dropped_fill() {
+    let configure = |config: &mut SimulationConfig| {
+        config.shrink_retention();
+        (config.has_archive, config.settings.local_history_bytes) = (true, 1);
+    };
+    run_configured_scenario(configure, |fixture| {
+        let ([first, second, absent], member_id) = (fixture.get_replicas(), fixture.offers[0].member_id);
+        let add_history = |fixture: &mut Fixture| {
+            for _ in 0..100 {
+                fixture.commit_operation(Operation::Post(Workload::create_terms(member_id, 1)));
+            }
+        };
+        add_history(fixture);
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::Hint(_) | Message::Shard(_))
+                || carries_log(&envelope.message) && [first, second].contains(&envelope.to)
+        });
+        let operation = fixture.build_fill(1);
+        let (fill, gateway) = (fixture.workload.create_request(operation), fixture.gateways[0]);
+        fixture.submit_write(&fill, Some(gateway));
+        fixture.run_for(20 * SECOND);
+        assert!(fixture.cluster.get_process_counter(absent, "shard_archive_uploads") > 0);
+
+        fixture.cluster.set_paused(absent, true);
+        let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+        let other_nodes =
+            Vec::from_iter(fixture.cluster.map.nodes.keys().copied().filter(|&id| id != absent));
+        fixture.cycle_power(other_nodes);
+        lose_log(fixture, &sequencers);
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        fixture.post_offers(3);
+        fixture.run_for(2 * SECOND);
+        // The replica answers its peers before it learns of the recovery.
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            envelope.to == absent && !matches!(envelope.message, Message::Shard(_))
+        });
+        fixture.cluster.set_paused(absent, false);
+        fixture.run_for(3 * SECOND);
+        fixture.cluster.clear_faults();
+        for _ in 0..2 {
+            add_history(fixture);
+            fixture.run_for(20 * SECOND);
+        }
+        let scan = Scan::new(ScanTable::MemberFills(member_id.into()), 100);
+        let result = fixture.execute_read(ReadRequest::Scan { scan, revision: None }, None);
+        let Ok(ReadResponse::Scan { items, .. }) = result else { panic!("the scan gave {result:?}") };
+        assert_eq!(items, ScanItems::Fills(Vec::new()), "the dropped fill is listed");
     });
 }
 

@@ -39,6 +39,7 @@ use super::integrity::list_peers;
 use super::pacing::StepPacer;
 use super::replica::{JobOutcome, Replica};
 use super::state::{Horizons, ShardState};
+use crate::batch::LogGeneration;
 use crate::codec::encode_value;
 use crate::map::REPLICA_COUNT;
 use crate::{Context, DiskLane, Instant, Message, NodeId};
@@ -78,6 +79,11 @@ impl PeerSlots {
     fn new(state: &ShardState, slots: Vec<(Slot, ArchivedSlot)>) -> Self {
         let (horizons, deleted_ids) = (state.metadata.horizons.clone(), state.metadata.deleted_ids.clone());
         Self { log_index: state.position().index, horizons, deleted_ids, slots }
+    }
+
+    /// Such an upload can include transactions that the recovery of a lost log has dropped.
+    fn is_of_earlier_generation(&self, state: &ShardState) -> bool {
+        self.log_index < LogGeneration::from_index(state.position().index).first_index()
     }
 }
 
@@ -237,6 +243,7 @@ impl Archiver {
             let state = &replica.state;
             self.unconfirmed_upload.take_if(|upload| {
                 compute_revision_sum(state) > 0
+                    || upload.is_of_earlier_generation(state)
                     || !upload.slots.iter().any(|(slot, _)| state.slots().owned.contains(*slot))
             });
             self.begin_anchor_check(context, replica);
@@ -289,6 +296,7 @@ impl Archiver {
         if self.is_reading_catalogs {
             return;
         }
+        self.peer_slots.retain(|(_, peer)| !peer.is_of_earlier_generation(state));
         // A peer repeats its upload after each announcement, until this replica has one that reaches as far.
         self.has_unreadable_peer_upload &= !self.peer_slots.is_empty();
         let is_ready = |(_, peer): &mut (NodeId, Box<PeerSlots>)| {
