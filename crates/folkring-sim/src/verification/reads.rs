@@ -118,11 +118,8 @@ fn verify_scan(
             assert_eq!(remaining.next(), None, "read {read_id} lacks an offer");
         }
         ScanItems::Fills(fills) => {
-            let is_listed = |offer: &Offer| {
-                fills
-                    .iter()
-                    .any(|entry| (entry.fill.offer_id, entry.revision) == (offer.offer_id, offer.version))
-            };
+            // An expired transaction is listed whole or not at all.
+            let is_listed = |offer: &Offer| fills.iter().any(|entry| entry.revision == offer.version);
             verify_fills(log, read_id, fills, |offer| {
                 is_selected(offer.member_id)
                     && offer.version <= revision
