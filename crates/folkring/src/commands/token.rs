@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_client::v1;
+use folkring_host::operator::{Operator, find_leader};
 use folkring_host::token::Role;
 use serde_json::json;
 
@@ -49,8 +50,18 @@ enum Command {
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     match arguments.command {
         Command::Create { role, subject, member_id, expires_in } => {
-            let issued =
-                globals.require_cluster_directory()?.create_token(role, &subject, member_id, expires_in)?;
+            let directory = globals.require_cluster_directory()?;
+            let mut operator = directory.open_operator()?;
+            let is_confirmed = fetch_leader_map(&mut operator)?;
+            let version = operator.map().get_revocation_version();
+            let issued = directory.create_token_at_version(role, &subject, member_id, expires_in, version)?;
+            if !is_confirmed {
+                eprintln!(
+                    "warning: no leading sequencer answered, so this token is invalid if subject {subject:?} has been \
+                     revoked, or the keys have been rotated, since map version {}",
+                    operator.map().version
+                );
+            }
             if !globals.json {
                 let expires_at = jiff::Timestamp::now().saturating_add(expires_in)?;
                 eprintln!("token_id {}, valid until {expires_at:.0}", issued.token_id);
@@ -72,4 +83,15 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             globals.print_result(&result, || format!("Revoked in map version {}.", result.map_version))
         }
     }
+}
+
+/// Updates the operator's map, and returns whether it is as new as the leader's. Any other node can lack a revocation.
+fn fetch_leader_map(operator: &mut Operator) -> Result<bool> {
+    operator.refresh_map()?;
+    let views = operator.fetch_sequencer_views()?;
+    let Some(leader) = find_leader(&views) else { return Ok(false) };
+    if operator.map().version < views[&leader].map_version {
+        operator.fetch_map(vec![leader])?;
+    }
+    Ok(operator.map().version >= views[&leader].map_version)
 }

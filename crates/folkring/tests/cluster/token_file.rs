@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use folkring_client::v1::Outcome;
 use folkring_client::{Client, ClientOptions, CredentialSource, Operation};
+use folkring_deployment::local::Fault;
 use folkring_host::token::Role;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{from_value, json};
@@ -54,4 +55,18 @@ async fn unacknowledged_write_is_retried_with_a_new_token_only_of_the_same_subje
         assert!(count_offers() <= 1, "the post committed twice");
         assert_eq!(result.outcome(), expected, "{}", result.message);
     }
+}
+
+#[test]
+fn token_create_warns_unless_the_leader_confirms_the_latest_revocation() {
+    let cluster = start_cluster();
+    let has_warning = || {
+        let mut command = build_command("token create --role solver --subject fleet --json --directory");
+        let output = command.arg(cluster.directory().path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap().contains("if subject \"fleet\" has been revoked")
+    };
+    wait_until(|| !has_warning());
+    cluster.inject_fault(&[1, 2], Fault::Kill).unwrap();
+    wait_until(has_warning);
 }
