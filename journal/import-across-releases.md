@@ -10,7 +10,7 @@ the new import stopped looking after one unused number for each absent row.
 import gets `ID_CONFLICT`, which it takes for an imported row. Reserving first would save a request, but after an interruption the old import would skip rows that were never
 posted. An edit whose id is reserved takes the next number.
 
-**Cost.** Each posted row takes a second log entry and a second stored result. On a saturated host, an import of 50,000 rows took about twice as long (45 and 46 s instead of 19 and 30 s).
+**Cost.** Each posted row takes a second log entry and a second stored result. On a saturated host, an import of 50,000 rows took 25 to 46 s instead of 19 to 30 s in four pairs of runs, with a less optimized build of the new command.
 
 **What remains.** The reservation is not atomic with the post. The old import can repeat a row if the new one was interrupted between the two, and the offer was then edited and closed.
 Closing that gap needs a post with two ids in the log and the history. As in release 0.2.0, these ids count only for the same subject.
