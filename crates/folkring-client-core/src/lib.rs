@@ -2,6 +2,7 @@
 //! depending on gRPC.
 
 pub mod cursor;
+mod delivery_times;
 pub mod download;
 pub mod feed_delay;
 pub mod feed_silence;

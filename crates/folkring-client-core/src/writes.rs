@@ -3,7 +3,11 @@
 //!
 //! A gateway is *silent* if a write has waited for [`SILENCE_TIMEOUT_US`] while no other write committed or failed.
 //! The client then leaves it and retransmits the writes in flight, without waiting for their attempts to time out.
-//! The whole cluster may be stalled instead, so each departure doubles the timeout until a write commits.
+//! The whole cluster may be stalled instead, so each departure doubles the timeout until a write commits at its first
+//! attempt.
+//!
+//! On a slow link a write waits behind the earlier ones of its stream, and a copy would only lengthen that queue. So both
+//! timeouts restart whenever the stream delivers results, until it delivers one for a write that was sent later.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use crate::delivery_times::DeliveryTimes;
 use crate::pacing::SendPacer;
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
 use crate::selection::{GatewaySelector, StandbyStream};
@@ -53,7 +58,7 @@ struct PendingWrite<W> {
     /// The gateway of the transmission in flight.
     gateway: Option<usize>,
     sent_us: u64,
-    /// When the attempt times out. A retransmission keeps it. `None` between attempts.
+    /// When the attempt times out at the earliest. A retransmission keeps it. `None` between attempts.
     deadline_us: Option<u64>,
 }
 
@@ -68,6 +73,7 @@ struct Stream {
     last_progress_us: u64,
     /// The send time of the latest batch that gave a latency sample.
     sampled_send_us: Option<u64>,
+    deliveries: DeliveryTimes,
 }
 
 /// Holds the writes, of type `W`, that have no final result.
@@ -96,7 +102,7 @@ pub struct WriteScheduler<W> {
     next_alternate_us: u64,
     streams: Vec<Stream>,
     next_check_us: u64,
-    /// Departures from a silent gateway since the last commit.
+    /// Departures from a silent gateway since the last commit of a first attempt.
     silence_count: u32,
     random: SmallRng,
 }
@@ -255,6 +261,11 @@ impl<W> WriteScheduler<W> {
         streams.flat_map(|stream| stream.tags).filter(|&tag| is_in_flight(&self.pending, tag)).collect()
     }
 
+    /// Reports that more bytes of an incomplete message have arrived from `gateway`.
+    pub fn handle_partial_result(&mut self, gateway: usize, now_us: u64) {
+        self.record_delivery(gateway, None, now_us);
+    }
+
     /// A verdict is final even from an earlier transmission. Returns `None` if the write had finished already.
     pub fn handle_verdict(
         &mut self,
@@ -263,15 +274,21 @@ impl<W> WriteScheduler<W> {
         is_commit: bool,
         now_us: u64,
     ) -> Option<FinishedWrite<W>> {
-        let write = self.pending.remove(&(tag >> TRANSMISSION_BITS))?;
+        let write = self.pending.remove(&(tag >> TRANSMISSION_BITS));
+        let last_transmission = write.as_ref().filter(|write| write.transmission_count == tag as u16);
+        self.record_delivery(gateway, last_transmission.map(|write| write.sent_us), now_us);
+        let write = write?;
         if let Some(stream) = write.gateway.and_then(|gateway| self.find_stream(gateway)) {
             stream.in_flight_count -= 1;
         }
         if is_commit {
-            self.silence_count = 0;
             // The stored result of a repeated id returns faster than a commit.
             let sample =
                 (!write.retry.has_unknown_attempt()).then(|| (write.sent_us, now_us - write.sent_us));
+            // Without a sample, the timeout that caused the retransmission would be too short again.
+            if sample.is_some() {
+                self.silence_count = 0;
+            }
             self.record_progress(gateway, sample, now_us);
         }
         Some(FinishedWrite {
@@ -362,14 +379,21 @@ impl<W> WriteScheduler<W> {
     fn check_stream(&mut self, index: usize, now_us: u64, timeouts: &mut Vec<(usize, u64)>) {
         let (stream, pending) = (&mut self.streams[index], &mut self.pending);
         while stream.tags.pop_front_if(|tag| !is_in_flight(pending, *tag)).is_some() {}
-        let Some(oldest_tag) = stream.tags.front() else { return };
-        let oldest = &pending[&(oldest_tag >> TRANSMISSION_BITS)];
-        let silence_us = now_us - oldest.sent_us.max(stream.last_progress_us);
+        let oldest = stream.tags.front().map(|tag| &pending[&(tag >> TRANSMISSION_BITS)]);
+        stream.deliveries.remove_older_deliveries(oldest.map_or(now_us, |oldest| oldest.sent_us));
+        let Some(oldest) = oldest else { return };
+        let has_timed_out = |write: &PendingWrite<W>| {
+            write.deadline_us <= Some(now_us)
+                && (stream.deliveries.get_progress_us(write.sent_us))
+                    .is_none_or(|progress_us| progress_us + self.policy.attempt_timeout_us <= now_us)
+        };
+        let progress_us = stream.deliveries.get_progress_us(oldest.sent_us).unwrap_or(oldest.sent_us);
+        let silence_us = now_us - progress_us.max(stream.last_progress_us);
         let latency_us = self.selector.get_recent_latency_us();
         let timeout_us =
             SILENCE_TIMEOUT_US.max(LATENCIES_PER_SILENCE_TIMEOUT * latency_us) << self.silence_count.min(16);
         let is_silent = silence_us >= timeout_us.min(self.policy.attempt_timeout_us);
-        if !is_silent && oldest.deadline_us > Some(now_us) {
+        if !is_silent && !has_timed_out(oldest) {
             return;
         }
         if is_silent {
@@ -381,7 +405,7 @@ impl<W> WriteScheduler<W> {
         for &tag in &stream.tags {
             let (sequence, is_current) = (tag >> TRANSMISSION_BITS, is_in_flight(pending, tag));
             let Some(write) = pending.get_mut(&sequence).filter(|_| is_current) else { continue };
-            if write.deadline_us <= Some(now_us) {
+            if has_timed_out(write) {
                 timeouts.push((stream.gateway, tag));
             } else if can_retransmit {
                 write.retry.record_retransmission();
@@ -389,6 +413,12 @@ impl<W> WriteScheduler<W> {
                 self.unsent[Route::Usual as usize].push(sequence);
                 self.send_time_us = Some(now_us);
             }
+        }
+    }
+
+    fn record_delivery(&mut self, gateway: usize, sent_us: Option<u64>, now_us: u64) {
+        if let Some(stream) = self.find_stream(gateway) {
+            stream.deliveries.record_delivery(sent_us, now_us);
         }
     }
 

@@ -4,18 +4,47 @@ use folkring_client_core::retry::RetryPolicy;
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Route, WriteScheduler};
 
-#[test]
-#[should_panic(expected = "a queued write timed out")]
-fn known_issue_queued_write_times_out_while_the_earlier_ones_still_commit() {
-    let selector = GatewaySelector::new(0, vec![0], Vec::new(), 1);
-    let mut scheduler = WriteScheduler::new(selector, RetryPolicy::default(), 1, 200, 1);
+/// Sends 51 writes to gateway 0, each in a batch of its own, and returns their tags.
+fn send_writes(gateways: Vec<usize>) -> (WriteScheduler<()>, Vec<u64>) {
+    let selector = GatewaySelector::new(0, gateways, Vec::new(), 1);
+    let mut scheduler = WriteScheduler::new(selector, RetryPolicy::default(), 100, 200, 1);
     let tags = Vec::from_iter((0..51).map(|now_us| {
         scheduler.submit_write((), Route::Usual, now_us);
         scheduler.poll_batch(now_us).unwrap().tags[0]
     }));
-    for (step, &tag) in (1..).zip(&tags[..50]) {
-        assert!(scheduler.handle_verdict(0, tag, true, step * 100_000).is_some());
-        assert_eq!(scheduler.poll_timeouts(step * 100_000), [], "a queued write timed out at step {step}");
+    (scheduler, tags)
+}
+
+#[test]
+fn queued_write_is_not_repeated_while_the_earlier_ones_still_get_verdicts() {
+    for is_commit in [true, false] {
+        let (mut scheduler, tags) = send_writes(vec![0, 1]);
+        for (now_us, &tag) in (100_000..).step_by(100_000).zip(&tags[..50]) {
+            assert!(scheduler.handle_verdict(0, tag, is_commit, now_us).is_some());
+            assert_eq!(scheduler.poll_timeouts(now_us), [], "a queued write timed out at {now_us} us");
+            assert!(scheduler.poll_batch(now_us).is_none(), "a queued write was repeated at {now_us} us");
+        }
+        assert_eq!(scheduler.poll_timeouts(7_000_000), [(0, tags[50])]);
     }
-    assert_eq!(scheduler.poll_timeouts(6_000_000), [(0, tags[50])]);
+}
+
+#[test]
+fn write_times_out_although_later_ones_get_verdicts() {
+    let (mut scheduler, tags) = send_writes(vec![0]);
+    for (now_us, &tag) in (100_000..=2_000_000).step_by(100_000).zip(&tags[1..]) {
+        scheduler.handle_verdict(0, tag, true, now_us);
+        scheduler.handle_partial_result(0, now_us);
+        let expected = Vec::from_iter((now_us == 2_000_000).then_some((0, tags[0])));
+        assert_eq!(scheduler.poll_timeouts(now_us), expected);
+    }
+}
+
+#[test]
+fn write_is_not_repeated_while_a_large_message_of_results_arrives() {
+    let (mut scheduler, _) = send_writes(vec![0, 1]);
+    for now_us in (100_000..5_000_000).step_by(100_000) {
+        scheduler.handle_partial_result(0, now_us);
+        assert_eq!(scheduler.poll_timeouts(now_us), []);
+        assert!(scheduler.poll_batch(now_us).is_none(), "a write was repeated at {now_us} us");
+    }
 }

@@ -1,11 +1,15 @@
 //! Keeps a replica current: subscribes, downloads a snapshot while buffering the feed, then forwards frames.
 //! If the feed position expires, it starts again with a new snapshot.
+//!
+//! A download that outlasts its revision has parts of later ones. A change states the offer's new values, so applying the
+//! feed from the oldest part's revision to the newest part's gives the exact book.
 
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use folkring_api::columns::{decode_changes, decode_offers};
 use folkring_api::v1::{self, Reason};
 use folkring_book::{OfferChange, Revision};
+use futures::TryStreamExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -25,7 +29,7 @@ pub enum BookUpdate {
 
 impl Client {
     /// Returns the updates for a replica that the caller owns; [`LiveBook`] applies them by itself.
-    /// An error reports an interruption longer than the request timeout, or downloads that outlast their revisions.
+    /// An error reports an interruption longer than the request timeout, or downloads of which one part outlasts its revision.
     /// Updates continue if it is transient.
     pub fn follow_book(&self) -> mpsc::Receiver<Result<BookUpdate>> {
         self.follow_book_for_goods(Vec::new())
@@ -55,14 +59,38 @@ impl Client {
     /// Downloads a snapshot into a replica.
     pub async fn download_replica(&self, request: v1::StreamSnapshotRequest) -> Result<BookReplica> {
         let add_chunk = |book: &mut BookReplica, chunk: v1::SnapshotChunk| {
-            for offer in decode_offers(&chunk.columns)? {
-                book.insert_offer(&offer);
-            }
             book.advance_revision(Revision(chunk.revision));
-            Ok(())
+            insert_offers(book, &chunk)
         };
         self.download_snapshot(request, BookReplica::default, add_chunk).await
     }
+}
+
+fn insert_offers(book: &mut BookReplica, chunk: &v1::SnapshotChunk) -> Result<()> {
+    for offer in decode_offers(&chunk.columns)? {
+        book.insert_offer(&offer);
+    }
+    Ok(())
+}
+
+/// Returns a replica with the revision of the oldest part, and the revision of the newest.
+async fn download_book(
+    client: &Client,
+    request: v1::StreamSnapshotRequest,
+) -> Result<(BookReplica, Revision)> {
+    let (mut parts, mut book) = (client.download_parts_across_revisions(request), BookReplica::default());
+    let (mut min_revision, mut max_revision) = (u64::MAX, 0);
+    while let Some(chunks) = parts.try_next().await? {
+        for chunk in chunks {
+            insert_offers(&mut book, &chunk)?;
+            (min_revision, max_revision) =
+                (min_revision.min(chunk.revision), max_revision.max(chunk.revision));
+            // The feed must not wait for a whole part.
+            tokio::task::yield_now().await;
+        }
+    }
+    book.advance_revision(Revision(min_revision));
+    Ok((book, Revision(max_revision)))
 }
 
 #[derive(Default)]
@@ -100,13 +128,12 @@ async fn forward_updates(
         let _ = sender.send(Err(Error::new(Reason::Unavailable, message))).await;
         std::future::pending().await
     };
-    let (book, buffered_frames) = tokio::select! {
+    let (book, mut buffered_frames) = tokio::select! {
         result = bootstrap_replica(client, goods, &mut feed) => result?,
         never = report_outdated_replica, if progress.has_snapshot => never,
     };
     *progress = DownloadProgress { has_snapshot: true, attempt_count: 0 };
     let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
-    let mut buffered_frames = buffered_frames.into_iter();
     loop {
         let frame = match buffered_frames.next() {
             Some(frame) => Ok(frame),
@@ -128,24 +155,30 @@ async fn bootstrap_replica(
     client: &Client,
     goods: &[u32],
     feed: &mut Feed,
-) -> Result<(BookReplica, Vec<v1::FeedFrame>)> {
+) -> Result<(BookReplica, std::vec::IntoIter<v1::FeedFrame>)> {
     let minimum_revision = Some(feed.next_frame().await?.last_revision);
-    let mut download = Box::pin(client.download_replica(v1::StreamSnapshotRequest {
-        minimum_revision,
-        goods: goods.to_vec(),
-        ..Default::default()
-    }));
+    let request = v1::StreamSnapshotRequest { minimum_revision, goods: goods.to_vec(), ..Default::default() };
+    let mut download = Box::pin(download_book(client, request));
     let (mut frames, mut byte_count) = (Vec::new(), 0);
-    loop {
+    let (mut book, max_revision) = loop {
         tokio::select! {
-            book = &mut download => return Ok((book?, frames)),
+            result = &mut download => break result?,
             frame = feed.next_frame(), if byte_count < MAX_BUFFERED_FEED_BYTES => {
                 let frame = frame?;
                 byte_count += size_of_val(&frame) + frame.columns.len();
                 frames.push(frame);
             }
         }
+    };
+    let mut frames = frames.into_iter();
+    while book.revision() < max_revision {
+        let frame = match frames.next() {
+            Some(frame) => frame,
+            None => feed.next_frame().await?,
+        };
+        book.apply_frame(&decode_changes(&frame.columns)?, Revision(frame.last_revision));
     }
+    Ok((book, frames))
 }
 
 /// A replica that a background task keeps current until this value is dropped.

@@ -1,9 +1,12 @@
 //! One authenticated gRPC connection to one gateway, without retries.
 
 mod credentials;
+mod progress;
 mod verifier;
 
 use std::net::IpAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,6 +16,7 @@ use folkring_api::v1::clearing_house_client::ClearingHouseClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -22,6 +26,7 @@ use tower::ServiceExt;
 pub use self::credentials::CredentialSource;
 pub(crate) use self::credentials::decode_subject;
 use self::credentials::{Credential, parse_token};
+pub(crate) use self::progress::MessageProgress;
 use self::verifier::GatewayVerifier;
 use crate::{Error, Result};
 
@@ -77,9 +82,21 @@ impl Connector {
         Ok(self.wrap_channel(self.create_channel(url)?))
     }
 
+    /// Like [`Self::create_stub`], for one streaming call.
+    pub(crate) fn create_monitored_stub(&self, url: &str, progress: &MessageProgress) -> Result<Stub> {
+        Ok(self.wrap_channel(self.create_counting_channel(url, progress.byte_count.clone())?))
+    }
+
     /// The `authorization` header that the next call would send.
     pub(crate) fn read_token(&self) -> AsciiMetadataValue {
         self.token.0.read_value()
+    }
+
+    /// Awaits a call that has not started. Its denial is transient if the token has been replaced meanwhile.
+    pub(crate) async fn await_call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let token = self.read_token();
+        call.await
+            .map_err(|error| if self.read_token() == token { error } else { Error::from_open_stream(error) })
     }
 
     /// A connector that sends `token`, a result of [`Self::read_token`], whatever the token file holds later.
@@ -94,14 +111,25 @@ impl Connector {
 
     /// Creates a connection that stubs with different tokens can share.
     pub fn create_channel(&self, url: &str) -> Result<Channel> {
+        self.create_counting_channel(url, Arc::default())
+    }
+
+    pub(crate) fn create_counting_channel(
+        &self,
+        url: &str,
+        received_byte_count: Arc<AtomicUsize>,
+    ) -> Result<Channel> {
         let mut sockets = HttpConnector::new();
         sockets.enforce_http(false);
         sockets.set_nodelay(true);
-        let sockets = sockets.map_response(|socket: TokioIo<TcpStream>| {
+        let sockets = sockets.map_response(move |socket: TokioIo<TcpStream>| {
             // BBR, the default of some systems, spreads the packets of one message over time.
             #[cfg(target_os = "linux")]
             let _ = rustix::net::sockopt::set_tcp_congestion(socket.inner(), "reno");
-            socket
+            let byte_count = received_byte_count.clone();
+            TokioIo::new(InspectReader::new(socket.into_inner(), move |bytes| {
+                byte_count.fetch_add(bytes.len(), Relaxed);
+            }))
         });
         Ok(self.create_endpoint(url)?.connect_with_connector_lazy(sockets))
     }

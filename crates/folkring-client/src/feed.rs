@@ -18,6 +18,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::{Interval, MissedTickBehavior};
 
+use crate::connection::MessageProgress;
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
 use crate::pool::{FeedAssignment, Gateway, GatewayPool};
 use crate::retry::RetryState;
@@ -31,6 +32,7 @@ const LEAD_TICK_COUNT: u64 = 4;
 struct Subscription {
     gateway: Arc<Gateway>,
     frames: BoxStream<'static, Result<v1::FeedFrame>>,
+    progress: MessageProgress,
     opened_us: u64,
     /// Frames that arrived during a race and are ahead of the other stream, with the `tick_count` at that time.
     early_frames: VecDeque<(u64, v1::FeedFrame)>,
@@ -40,15 +42,19 @@ struct Subscription {
 
 impl Subscription {
     fn open(pool: &GatewayPool, gateway: Arc<Gateway>, request: v1::StreamFeedRequest) -> Self {
-        let stub = pool.connector.create_stub(&gateway.endpoint);
+        let progress = MessageProgress::default();
+        let stub = pool.connector.create_monitored_stub(&gateway.endpoint, &progress);
+        let connector = pool.connector.clone();
         let call = async move {
-            Ok(stub?.stream_feed(request).await?.into_inner().map_err(Error::from_open_stream))
+            let response = connector.await_call(stub?.stream_feed(request).err_into()).await?;
+            Ok(response.into_inner().map_err(Error::from_open_stream))
         };
         let mut ticks = tokio::time::interval(Duration::from_micros(REQUIRED_LEAD_US / LEAD_TICK_COUNT));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             gateway,
             frames: call.try_flatten_stream().boxed(),
+            progress,
             opened_us: pool.get_time_us(),
             early_frames: VecDeque::new(),
             ticks,
@@ -117,7 +123,7 @@ pub struct Feed {
     goods: Vec<u32>,
     delay_monitor: FeedDelayMonitor,
     silence_monitor: SilenceMonitor,
-    /// The time spent waiting since the last frame. A pause of the caller is no fault of the gateway.
+    /// The time spent waiting since the last frame or part of one. A pause of the caller is no fault of the gateway.
     waited_us: u64,
     /// Whether the caller has received a frame.
     has_frame: bool,
@@ -221,6 +227,7 @@ impl Feed {
         (self.cursor.handle_frame(frame.after_revision, frame.last_revision, now_us))
             .map_err(|error| Error::new(Reason::Unavailable, error))?;
         self.waited_us = 0;
+        self.subscription.as_mut().expect("a subscription has delivered the frame").progress.record_message();
         let has_changes = frame.last_revision > frame.after_revision;
         self.silence_monitor.handle_frame(has_changes);
         self.competitor.take_if(|competitor| now_us >= competitor.opened_us + RACE_DURATION_US);
@@ -253,6 +260,10 @@ impl Feed {
                     }
                 }
                 () = tokio::time::sleep(Duration::from_micros(CHECK_INTERVAL_US)) => {
+                    if subscription.progress.poll_growth() {
+                        self.waited_us = 0;
+                        continue;
+                    }
                     self.waited_us += CHECK_INTERVAL_US;
                     let is_behind = Some(self.pool.acknowledged_revision.load(Relaxed)) > position;
                     if self.silence_monitor.poll_silence(is_behind) {

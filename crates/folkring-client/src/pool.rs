@@ -31,6 +31,8 @@ pub(crate) struct Gateway {
     pub index: usize,
     /// For reads. Created on first use, because each stub has a TLS configuration and a task of its own.
     stub: Mutex<Option<Result<Stub>>>,
+    /// By the connections of `stub`.
+    pub received_byte_count: Arc<AtomicUsize>,
     is_configured: bool,
     is_healthy: AtomicBool,
     /// Whether the cluster lists it, but not for reads.
@@ -129,7 +131,13 @@ impl GatewayPool {
     }
 
     pub fn get_stub(&self, gateway: &Gateway) -> Result<Stub> {
-        lock_list(&gateway.stub).get_or_insert_with(|| self.connector.create_stub(&gateway.endpoint)).clone()
+        let create_stub = || {
+            let channel = self
+                .connector
+                .create_counting_channel(&gateway.endpoint, gateway.received_byte_count.clone())?;
+            Ok(self.connector.wrap_channel(channel))
+        };
+        lock_list(&gateway.stub).get_or_insert_with(create_stub).clone()
     }
 
     /// Like [`Self::get_stub`], for a caller that visits all gateways. If those are many, the connection closes with the stub.
@@ -151,6 +159,7 @@ impl GatewayPool {
                 endpoint,
                 index,
                 stub,
+                received_byte_count: Arc::default(),
                 is_configured,
                 is_healthy: true.into(),
                 is_reserved_for_writes: false.into(),

@@ -7,11 +7,14 @@ use std::time::Duration;
 use folkring_api::v1::{self, Reason};
 
 use crate::connection::await_response;
+use crate::pool::Gateway;
 use crate::retry::RetryState;
 use crate::{Client, Result, Stub};
 
 /// A retry does not reduce `page_size` below this.
 const MIN_RETRY_PAGE_SIZE: u32 = 100;
+/// More than the handshakes, pings and lists of gateways that a connection receives during an attempt's timeout.
+const MIN_TRANSFER_BYTES: usize = 16 << 10;
 
 macro_rules! define_reads {
     ($($(#[$documentation:meta])* $name:ident($request:ident) -> $response:ident;)*) => {$(
@@ -38,6 +41,23 @@ macro_rules! define_page_reads {
     )*};
 }
 
+/// Like [`await_response`], but the timeout starts again while the connection is transferring responses.
+async fn await_transfer<T>(
+    gateway: &Gateway,
+    timeout: Duration,
+    call: impl Future<Output = Result<T, tonic::Status>>,
+) -> Result<T> {
+    // Only the timeout is an outer error.
+    let mut call = std::pin::pin!(async { Ok(call.await) });
+    loop {
+        let byte_count = gateway.received_byte_count.load(Relaxed);
+        match await_response(timeout, &mut call).await {
+            Err(_) if gateway.received_byte_count.load(Relaxed) - byte_count >= MIN_TRANSFER_BYTES => {}
+            result => return Ok(result??),
+        }
+    }
+}
+
 impl Client {
     /// Makes any idempotent call with failover. The attempt timeout grows with each failure, so that a slow
     /// call completes eventually.
@@ -50,7 +70,9 @@ impl Client {
             let gateway = self.pool.select_gateway();
             let timeout = Duration::from_micros(self.pool.policy.attempt_timeout_us)
                 * (1 + retry.failure_count().min(4));
-            match await_response(timeout, call(self.pool.get_stub(&gateway)?, request.clone())).await {
+            let response =
+                await_transfer(&gateway, timeout, call(self.pool.get_stub(&gateway)?, request.clone()));
+            match self.pool.connector.await_call(response).await {
                 Ok(response) => return Ok(response.into_inner()),
                 Err(error) => self.pool.wait_for_retry(&mut retry, &gateway, error).await?,
             }

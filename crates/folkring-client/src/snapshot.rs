@@ -1,4 +1,4 @@
-//! Downloads the open offers at one revision.
+//! Downloads the open offers.
 //!
 //! The whole book comes in [parts](folkring_client_core::download) from all gateways. A part reaches the caller only when
 //! it is complete, so a broken or slow stream costs only that part.
@@ -40,7 +40,7 @@ impl Client {
     ) -> BoxStream<'static, Result<v1::SnapshotChunk>> {
         let pool = self.pool.clone();
         let parts = if (request.first_slot, request.end_slot) == (0, None) {
-            download_parts(pool, request).try_flatten_stream().boxed()
+            download_parts(pool, request, false).try_flatten_stream().boxed()
         } else {
             async move { download_from_any_gateway(&pool, request).await }.into_stream().boxed()
         };
@@ -52,6 +52,14 @@ impl Client {
             stream::iter(chunks).map(Ok)
         };
         parts.map_ok(list_chunks).try_flatten().boxed()
+    }
+
+    /// Yields the chunks of each part of the whole book. If the revision expires, the remaining parts have later ones.
+    pub(crate) fn download_parts_across_revisions(
+        &self,
+        request: v1::StreamSnapshotRequest,
+    ) -> BoxStream<'static, Result<Vec<v1::SnapshotChunk>>> {
+        download_parts(self.pool.clone(), request, true).try_flatten_stream().boxed()
     }
 
     /// Passes each chunk of [`Self::download_chunks`] to `add_chunk`, and returns the resulting state.
@@ -106,7 +114,7 @@ async fn download_from_any_gateway(
     let mut retry = None;
     loop {
         let gateway = pool.select_gateway();
-        match collect_chunks(pool.get_stub(&gateway)?, request.clone()).await {
+        match pool.connector.await_call(collect_chunks(pool.get_stub(&gateway)?, request.clone())).await {
             Err(error) => wait_for_retry(pool, &mut retry, &gateway, error).await?,
             chunks => return chunks,
         }
@@ -117,6 +125,7 @@ async fn download_from_any_gateway(
 async fn download_parts(
     pool: Arc<GatewayPool>,
     request: v1::StreamSnapshotRequest,
+    allows_later_revisions: bool,
 ) -> Result<BoxStream<'static, Result<Vec<v1::SnapshotChunk>>>> {
     // A request without slots only selects the revision.
     let empty_request = v1::StreamSnapshotRequest { end_slot: Some(0), ..request.clone() };
@@ -124,6 +133,7 @@ async fn download_parts(
     let revision = chunk.ok_or_else(|| ConversionError("the snapshot has no chunk".into()))?.revision;
     let download = Arc::new(DividedDownload {
         request: v1::StreamSnapshotRequest { revision: Some(revision), minimum_revision: None, ..request },
+        allows_later_revisions,
         gateways: pool.list_download_gateways(),
         durations: watch::Sender::default(),
         pool,
@@ -146,6 +156,7 @@ struct DividedDownload {
     pool: Arc<GatewayPool>,
     /// Names a revision.
     request: v1::StreamSnapshotRequest,
+    allows_later_revisions: bool,
     /// In the same order on every client.
     gateways: Vec<Arc<Gateway>>,
     durations: watch::Sender<PartDurations>,
@@ -157,7 +168,7 @@ impl DividedDownload {
         part_index: usize,
         slots: std::ops::Range<u32>,
     ) -> Result<Vec<v1::SnapshotChunk>> {
-        let request = v1::StreamSnapshotRequest {
+        let mut request = v1::StreamSnapshotRequest {
             first_slot: slots.start,
             end_slot: Some(slots.end),
             ..self.request.clone()
@@ -168,13 +179,19 @@ impl DividedDownload {
             let healthy = candidates.by_ref().take(self.gateways.len()).find(|gateway| gateway.is_healthy());
             let gateway = healthy.cloned().unwrap_or_else(|| self.pool.select_gateway());
             let start_time = Instant::now();
+            let download = collect_chunks(self.pool.get_temporary_stub(&gateway)?, request.clone());
             tokio::select! {
                 biased;
-                result = collect_chunks(self.pool.get_temporary_stub(&gateway)?, request.clone()) => match result {
+                result = self.pool.connector.await_call(download) => match result {
                     Ok(chunks) => {
                         let duration_us = start_time.elapsed().as_micros() as u64;
                         self.durations.send_modify(|durations| durations.record_duration(duration_us));
                         return Ok(chunks);
+                    }
+                    Err(Error { reason: v1::Reason::RevisionExpired, .. })
+                        if self.allows_later_revisions && request.revision.is_some() =>
+                    {
+                        request.minimum_revision = request.revision.take();
                     }
                     Err(error) => wait_for_retry(&self.pool, &mut retry, &gateway, error).await?,
                 },

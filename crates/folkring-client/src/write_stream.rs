@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
 use folkring_api::v1::{self, Outcome, Reason};
-use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tonic::metadata::AsciiMetadataValue;
 
+use crate::connection::MessageProgress;
 use crate::{Connector, Error, Result};
 
 pub(crate) enum StreamEvent {
@@ -22,6 +23,7 @@ pub(crate) enum StreamEvent {
 }
 
 pub(crate) struct WriteStream {
+    pub progress: MessageProgress,
     connector: Connector,
     endpoint: String,
     token: AsciiMetadataValue,
@@ -33,15 +35,38 @@ pub(crate) struct WriteStream {
     batches_before_open: Option<Vec<v1::WriteBatch>>,
 }
 
+/// Is pending once between two ready batches. Otherwise tonic joins them into one HTTP/2 frame, of which the gateway
+/// receives nothing before its last byte.
+fn separate_messages(mut batches: UnboundedReceiver<v1::WriteBatch>) -> impl Stream<Item = v1::WriteBatch> {
+    let (mut next_batch, mut was_ready) = (None, false);
+    stream::poll_fn(move |context| {
+        if next_batch.is_some() {
+            return Poll::Ready(next_batch.take());
+        }
+        match batches.poll_next_unpin(context) {
+            Poll::Ready(Some(batch)) if was_ready => {
+                next_batch = Some(batch);
+                context.waker().wake_by_ref();
+                Poll::Pending
+            }
+            result => {
+                was_ready = result.is_ready();
+                result
+            }
+        }
+    })
+}
+
 impl WriteStream {
     pub fn open(connector: &Connector, endpoint: &str, token: AsciiMetadataValue) -> Self {
-        let (stub, (sender, batches)) =
-            (connector.pin_token(token.clone()).create_stub(endpoint), unbounded());
+        let (progress, (sender, batches)) = (MessageProgress::default(), unbounded());
+        let stub = connector.pin_token(token.clone()).create_monitored_stub(endpoint, &progress);
         let call = async move {
-            let results = stub?.stream_writes(batches).await?.into_inner();
+            let results = stub?.stream_writes(separate_messages(batches)).await?.into_inner();
             Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(results.map_ok(StreamEvent::Results).err_into()))
         };
         Self {
+            progress,
             connector: connector.clone(),
             endpoint: endpoint.to_owned(),
             token,
@@ -77,6 +102,9 @@ impl WriteStream {
                     self.sender.close_channel();
                 }
                 event
+            }
+            Some(Err(error)) if self.connector.read_token() != self.token => {
+                StreamEvent::Closed(outcome, Error::from_open_stream(error))
             }
             Some(Err(error)) => StreamEvent::Closed(outcome, error),
             // A gateway ends a call without an error only after its last result.

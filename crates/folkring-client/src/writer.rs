@@ -24,8 +24,14 @@ use crate::write_stream::{StreamEvent, WriteStream};
 use crate::{ClientOptions, Error, Operation, Result, ResultHandler, WriteObserver};
 
 pub(crate) const BATCH_WRITE_COUNT: usize = MAX_BATCH_WRITE_COUNT / 4;
-/// A message closes on reaching this size, and no valid write is as large, so it fits in a request.
+/// No valid write is as large, and a message that ends with such a write still fits in a request.
 const BATCH_BYTES: usize = MAX_REQUEST_BYTES / 4;
+/// A message closes on reaching this size. No write has a result before its whole message has arrived, which on a slow
+/// link must not look like a silent gateway.
+const MESSAGE_BYTES: usize = 32 << 10;
+/// Replaces that size for repeated writes, and while results take longer than `SLOW_RESULT_US`.
+const SLOW_MESSAGE_BYTES: usize = 4 << 10;
+const SLOW_RESULT_US: u64 = 1_000_000;
 /// About the time that a thread needs to wake up.
 const TIMER_RESOLUTION_US: u64 = if cfg!(target_os = "linux") { 200 } else { 1_000 };
 
@@ -72,6 +78,8 @@ struct Writer {
     token: AsciiMetadataValue,
     /// That of `token`. It is empty for a malformed token, which every gateway refuses.
     subject: Arc<str>,
+    /// Whether the latest finished write took longer than `SLOW_RESULT_US`.
+    has_slow_results: bool,
 }
 
 /// The task ends when every sender is dropped and every write has its result.
@@ -99,6 +107,7 @@ pub(crate) fn spawn_writer(
         streams: Vec::new(),
         token: AsciiMetadataValue::from_static(""),
         subject: Arc::default(),
+        has_slow_results: false,
     };
     tokio::spawn(writer.run(submissions, timer));
     Ok(sender)
@@ -184,6 +193,7 @@ impl Writer {
     fn poll_streams(&mut self, context: &mut Context<'_>) -> Poll<(Arc<Gateway>, StreamEvent)> {
         for (index, (gateway, stream)) in self.streams.iter_mut().enumerate() {
             if let Poll::Ready(event) = stream.poll_event(context) {
+                stream.progress.record_message();
                 let gateway = gateway.clone();
                 // The other streams are polled first next time.
                 self.streams.rotate_left(index + 1);
@@ -242,6 +252,7 @@ impl Writer {
         else {
             return;
         };
+        self.has_slow_results = now_us > started_us + SLOW_RESULT_US;
         if !stage_times.is_empty() {
             add_client_stages(&mut stage_times, sent_us - submitted_us, now_us - sent_us);
         }
@@ -281,6 +292,11 @@ impl Writer {
             let (preferred, others) = self.pool.list_write_gateways();
             self.scheduler.selector.set_gateways(preferred, others, now_us);
         }
+        for (gateway, stream) in &mut self.streams {
+            if stream.progress.poll_growth() {
+                self.scheduler.handle_partial_result(gateway.index, now_us);
+            }
+        }
         for (gateway_index, tag) in self.scheduler.poll_timeouts(now_us) {
             let gateway = self.pool.get_gateway(gateway_index);
             self.pool.mark_unhealthy(&gateway);
@@ -290,8 +306,11 @@ impl Writer {
         while let Some(mut batch) = self.scheduler.poll_batch(now_us) {
             self.update_token();
             self.update_streams();
+            let is_repeated =
+                |&tag: &u64| self.scheduler.get_payload(tag).is_some_and(|write| write.subject.is_some());
+            let is_slow = self.has_slow_results || batch.tags.iter().any(is_repeated);
             self.fail_writes_of_other_subjects(&mut batch, now_us);
-            self.send_batch(batch);
+            self.send_batch(batch, if is_slow { SLOW_MESSAGE_BYTES } else { MESSAGE_BYTES });
         }
     }
 
@@ -332,7 +351,7 @@ impl Writer {
         self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
     }
 
-    fn send_batch(&mut self, Batch { gateway, send_time_us, tags }: Batch) {
+    fn send_batch(&mut self, Batch { gateway, send_time_us, tags }: Batch, message_bytes: usize) {
         let stream = self.streams.iter_mut().find(|(other, _)| other.index == gateway);
         let (_, stream) = stream.expect("the scheduler lists the gateway of each batch");
         let copy_write = |tag| v1::TaggedWrite {
@@ -348,7 +367,7 @@ impl Writer {
         while writes.len() > 0 {
             let mut byte_count = 0;
             let fits = |write: &&v1::TaggedWrite| {
-                let has_room = byte_count < BATCH_BYTES;
+                let has_room = byte_count < message_bytes;
                 byte_count += write.encoded_len();
                 has_room
             };

@@ -13,6 +13,7 @@ mod listings;
 mod operations;
 mod reads;
 mod revocation;
+mod slow_link;
 mod support;
 mod timing;
 mod writes;

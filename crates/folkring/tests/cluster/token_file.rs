@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use folkring_client::v1::Outcome;
+use folkring_client::v1::{Outcome, Reason};
 use folkring_client::{Client, ClientOptions, CredentialSource, Operation};
 use folkring_deployment::local::Fault;
 use folkring_host::token::Role;
@@ -69,4 +69,31 @@ fn token_create_warns_unless_the_leader_confirms_the_latest_revocation() {
     wait_until(|| !has_warning());
     cluster.inject_fault(&[1, 2], Fault::Kill).unwrap();
     wait_until(has_warning);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_in_flight_with_a_revoked_token_are_repeated_with_its_replacement() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    let create_token = || cluster.create_token(Role::Admin, "shop", None).unwrap();
+    std::fs::write(&token_file, create_token()).unwrap();
+    let options = ClientOptions::new(cluster.get_access().unwrap().endpoints, String::new(), None);
+    let token = CredentialSource::File(token_file.path().into());
+    let client = Client::connect(ClientOptions { token, ..options }).await.unwrap();
+    let post_offer = || client.write(Operation::Post(from_value(create_post(json!({}))).unwrap()));
+    run_command(cluster.directory(), "token revoke --subject shop").unwrap();
+    assert_eq!(client.get_revision().await.unwrap_err().reason, Reason::Unauthenticated);
+    assert_eq!(post_offer().await.reason(), Reason::Unauthenticated);
+
+    let new_token = create_token();
+    cluster.inject_fault(ALL_MACHINES, Fault::Pause).unwrap();
+    let replace_token = async {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        std::fs::write(&token_file, new_token).unwrap();
+        cluster.recover_machines(ALL_MACHINES).unwrap();
+    };
+    let (mut feed, download) = (client.follow_feed(None), client.download_replica(Default::default()));
+    let (read, frame, book, write, ()) =
+        tokio::join!(client.get_revision(), feed.next_frame(), download, post_offer(), replace_token);
+    let reasons = [read.err(), frame.err(), book.err()].map(|error| error.map(|error| error.reason));
+    assert_eq!((reasons, write.outcome()), ([None; 3], Outcome::Committed));
 }

@@ -1,0 +1,13 @@
+# A book that was too large for its link
+
+**Found by** the clients tester (a model). A download that took longer than `revision_retention_ms` started again forever. An [earlier fix](frozen-book.md) only reported that.
+
+**Cause.** All parts had one revision, and its expiry discarded those that had arrived.
+
+**Fix.** A part whose revision has expired is read at a later one. The follower already buffers the feed. A change states an offer's new values, so applying every change from the
+oldest part's revision to the newest part's gives the exact book, which the caller gets only then.
+
+**Cost.** After the expiry, each part takes a second request. The four concurrent parts, an eighth of the book, must still arrive within the retention, and the link must also carry the feed.
+`export` and the comparison of `import` follow no feed, and still fail with `REVISION_EXPIRED`.
+
+**Test:** `book_is_exact_although_its_download_outlasts_the_retention_of_revisions`.
