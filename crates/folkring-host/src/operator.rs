@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::batch::LogGeneration;
 use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
-use folkring_protocol::status::{ClusterStatus, NodeStatus};
+use folkring_protocol::status::{ClusterStatus, NodeExit, NodeStatus};
 use folkring_protocol::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub enum Envelope<S = ()> {
     RestartMachine,
     /// Between gateways.
     Statistics(Box<S>),
+    /// To the sequencers, from a supervisor whose nodes all keep exiting. It has no reply.
+    NodeExits(BTreeMap<NodeId, NodeExit>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -203,6 +205,12 @@ impl Operator {
     /// Restarts the machine of `node_id`.
     pub fn request_restart(&self, node_id: NodeId) -> Result<()> {
         self.exchange_messages([node_id], &Envelope::RestartMachine, |_, _| false).map(drop)
+    }
+
+    /// Gives `exits` to the sequencers, which include them in their machines' reports.
+    pub fn report_node_exits(&self, exits: BTreeMap<NodeId, NodeExit>) -> Result<()> {
+        let sequencers = self.map.list_nodes(Role::Sequencer);
+        self.exchange_messages(sequencers, &Envelope::NodeExits(exits), |_, _| false).map(drop)
     }
 
     /// Sends `request` to `recipients`, and collects one reply from each that is reachable, until a reply

@@ -245,6 +245,9 @@ impl EventLoop {
                 Envelope::Report(Box::new(NodeReport { incarnation, status, host: HostUsage::read() }))
             }
             Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
+            Envelope::NodeExits(exits) => {
+                return self.machine_monitor.remote_exits.insert_exits(self.node.context.now, exits);
+            }
             Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) | Envelope::Statistics(_) => {
                 return;
             }

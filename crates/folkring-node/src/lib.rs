@@ -7,6 +7,7 @@ mod disk;
 mod disk_forecast;
 mod envelope;
 mod event_loop;
+mod exit_reports;
 mod faults;
 mod huge_pages;
 mod logging;

@@ -6,15 +6,14 @@ use std::time::Duration;
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::host_usage::CpuTimes;
 use folkring_host::machine::Machine;
-use folkring_protocol::status::{MachineReport, NodeExit};
-use folkring_protocol::{ClusterMap, Context, NodeId, Settings};
+use folkring_protocol::status::MachineReport;
+use folkring_protocol::{ClusterMap, Context, Settings};
 use serde_json::json;
 
 use crate::disk_forecast::DiskForecast;
+use crate::exit_reports::{RemoteExits, list_node_exits};
 
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
-/// Every health report of the machine repeats the reason. The supervisor's log has all of it.
-const MAX_EXIT_REASON_CHARS: usize = 400;
 
 #[derive(Default)]
 pub struct MachineMonitor {
@@ -24,6 +23,7 @@ pub struct MachineMonitor {
     /// Initially zero, so the first load is the mean since the machine started.
     cpu_times: CpuTimes,
     next_cpu_sample_at: Duration,
+    pub remote_exits: RemoteExits,
 }
 
 impl MachineMonitor {
@@ -35,7 +35,8 @@ impl MachineMonitor {
             report.setting_overrides = list_overrides(&context.settings, context.map());
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;
         }
-        report.node_exits = list_node_exits(machine);
+        report.node_exits = list_node_exits(&machine.read_processes());
+        report.node_exits.extend(self.remote_exits.list_exits(context.now));
         report.wall_clock_s = folkring_host::token::get_unix_time_ms() / 1_000;
         report.disk_free_bytes = (rustix::fs::statvfs(&machine.data_directory).ok())
             .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize));
@@ -51,14 +52,6 @@ impl MachineMonitor {
             report.cpu_load_percent = Some((100.0 * (1.0 - idle_share)).round() as u8);
         }
     }
-}
-
-fn list_node_exits(machine: &Machine) -> BTreeMap<NodeId, NodeExit> {
-    let exits = machine.read_processes().into_iter().filter_map(|(node_id, state)| {
-        let reason = state.last_error?.chars().take(MAX_EXIT_REASON_CHARS).collect();
-        Some((node_id, NodeExit { failure_count: state.failure_count, reason }))
-    });
-    exits.collect()
 }
 
 fn list_overrides(settings: &Settings, map: &ClusterMap) -> BTreeMap<String, String> {

@@ -1,7 +1,7 @@
 //! Runs the nodes that the newest saved cluster map assigns to one machine.
 //!
 //! Nodes are crash-only: the supervisor always stops them with SIGKILL, and they die with it, so the
-//! recovery path runs on every start. The supervisor carries no traffic and sleeps between events.
+//! recovery path runs on every start. The supervisor carries no traffic of its nodes, and sleeps between events.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -30,6 +30,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 
+use crate::exit_reports::ExitReporter;
 use crate::logging::start_logging;
 use crate::mark_file::create_mark_file;
 
@@ -104,8 +105,14 @@ async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown
     let mut reload = signal(RELOAD_SIGNAL.as_raw().into())?;
     let mut restart = signal(RESTART_SIGNAL.as_raw().into())?;
     let (state_sender, mut state_updates) = mpsc::unbounded_channel();
-    let mut supervisor =
-        Supervisor { machine, nodes: BTreeMap::new(), removed_at: BTreeMap::new(), state_sender };
+    let exit_reporter = ExitReporter::start(machine.clone())?;
+    let mut supervisor = Supervisor {
+        machine,
+        nodes: BTreeMap::new(),
+        removed_at: BTreeMap::new(),
+        state_sender,
+        exit_reporter,
+    };
     let mut map_poll = tokio::time::interval(MAP_POLL_INTERVAL);
     map_poll.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut updates = Vec::new();
@@ -142,6 +149,7 @@ struct Supervisor<'a> {
     /// When each node directory was first seen without its node in the map.
     removed_at: BTreeMap<NodeId, Instant>,
     state_sender: StateSender,
+    exit_reporter: ExitReporter,
 }
 
 struct SupervisedNode {
@@ -196,6 +204,7 @@ impl Supervisor<'_> {
             self.nodes.entry(node_id).and_modify(|node| node.state = state);
         }
         let nodes = self.nodes.iter().map(|(&node_id, node)| (node_id, node.state.clone())).collect();
+        self.exit_reporter.observe_processes(&nodes);
         let (supervisor_pid, wire_version) = (std::process::id(), Some(WIRE_VERSION));
         let table = serde_json::json!(ProcessTable { supervisor_pid, wire_version, nodes });
         if let Err(error) = write_unsynced_file(&self.machine.processes_file(), table.to_string()) {

@@ -58,7 +58,8 @@ pub struct MachineReport {
     pub cpu_load_percent: Option<u8>,
     /// The wall clock at the time of this report, in Unix seconds.
     pub wall_clock_s: u64,
-    /// The machine's nodes that have exited. One that keeps exiting cannot report that itself.
+    /// The machine's nodes that have exited. One that keeps exiting cannot report that itself. A sequencer
+    /// adds those of the machines on which no node stays running.
     pub node_exits: BTreeMap<NodeId, NodeExit>,
 }
 

@@ -52,8 +52,10 @@ impl Observation {
     /// Leaves empty what only the cluster's directory knows: paths and process ids.
     pub fn build_status(mut self, config: &ClusterConfig, map: &ClusterMap) -> ClusterStatus {
         let leader = find_leader(&self.views);
+        let reports = self.reports.values().filter_map(|status| status.machine.as_ref());
+        let all_exits = reports.flat_map(|report| report.node_exits.clone()).collect();
         let machine_reports = self.take_machine_reports(map);
-        let machines = self.build_machines(map, leader, &machine_reports);
+        let machines = self.build_machines(map, leader, &machine_reports, &all_exits);
         let mut problems = self.list_sequencer_problems(map, leader);
         let mut causes = Vec::from_iter(leader.is_none().then_some("no leader"));
         for (cause, descriptions) in list_problems(map, &machines, &machine_reports) {
@@ -98,6 +100,7 @@ impl Observation {
         map: &ClusterMap,
         leader: Option<NodeId>,
         machine_reports: &MachineReports,
+        all_exits: &BTreeMap<NodeId, protocol::NodeExit>,
     ) -> Vec<MachineStatus> {
         let mut nodes_by_machine = BTreeMap::<MachineId, Vec<_>>::new();
         for (&node_id, spec) in &map.nodes {
@@ -106,9 +109,8 @@ impl Observation {
                 is_leader: leader == Some(node_id),
                 ..self.build_node(node_id, spec)
             };
-            if let Some(report) = machine_reports.get(&spec.machine_id)
-                && let Some(exit) = report.node_exits.get(&node_id)
-            {
+            let own_report = machine_reports.get(&spec.machine_id);
+            if let Some(exit) = own_report.map_or(all_exits, |report| &report.node_exits).get(&node_id) {
                 node.record_exit(exit.failure_count, exit.reason.clone());
             }
             nodes_by_machine.entry(spec.machine_id).or_default().push(node);

@@ -215,10 +215,19 @@ fn status_shows_why_a_node_exits() {
 }
 
 #[test]
-#[should_panic(expected = "the status has no exit reason")]
-fn known_issue_status_lacks_the_exit_reason_if_no_node_of_the_machine_runs() {
-    let problems = fail_nodes(&mut Hosts::start(), |_| true).describe_problems(20);
-    assert!(problems.contains("cannot open"), "the status has no exit reason: {problems}");
+fn status_shows_the_exit_reasons_if_no_node_of_the_machine_runs() {
+    let mut hosts = Hosts::start();
+    fail_nodes(&mut hosts, |_| true);
+    let has_exit_reason = |status: &ClusterStatus| status.describe_problems(20).contains("cannot open");
+    let status = wait_for_status(&hosts.directory, has_exit_reason);
+    assert!(status.machines[0].nodes.iter().all(|node| !node.healthy), "{status:?}");
+
+    hosts.stop_machine(1);
+    wait_for_status(&hosts.directory, |status| !status.has_leader() && has_exit_reason(status));
+    hosts.stop_machine(0);
+    wait_for_status(&hosts.directory, |status| {
+        status.machines[2].version.is_some() && !has_exit_reason(status)
+    });
 }
 
 #[test]
