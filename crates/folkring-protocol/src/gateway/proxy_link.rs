@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use folkring_book::{UnknownCause, WriteResult};
+use folkring_book::{Refusal, UnknownCause, WriteResult};
 use rustc_hash::FxHashMap;
 
 use super::joins::JoinKey;
@@ -239,8 +239,13 @@ impl ProxyLink {
         self.in_flight_weight -= state.weight;
         self.credits.record_result(state.started_at, context.now, state.weight);
         self.credits.record_completion(state.started_at, context.now, state.uncredited_weight as u64);
+        let is_write = matches!(state.caller, Caller::Write { .. });
         let response = match response {
-            Response::Write(WriteResult::Refused(_)) if state.was_resent => {
+            // No other task has an effect, and a lookup would take `Unknown` for the stored result.
+            Response::Write(WriteResult::Unknown(UnknownCause::Timeout)) if !is_write => {
+                Response::Write(WriteResult::Refused(Refusal::Unavailable))
+            }
+            Response::Write(WriteResult::Refused(_)) if is_write && state.was_resent => {
                 Response::Write(WriteResult::Unknown(UnknownCause::Timeout))
             }
             Response::TooManyWants { want_count, .. } if state.was_resent => {

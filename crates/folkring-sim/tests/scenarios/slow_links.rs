@@ -126,3 +126,14 @@ fn silent_sequencer_is_left_quickly_once_the_link_is_fast_again() {
         assert!(fixture.cluster.now - started_at < SECOND);
     }
 }
+
+#[test]
+fn proposal_lookup_that_times_out_is_a_failed_read() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+    let (subject, proposal_id) = (fixture.proposal.subject.clone(), fixture.proposal.request_id.clone());
+    fixture.intercept_messages(MessageFate::Drop, |envelope| {
+        matches!(envelope.message, Message::Validated { .. })
+    });
+    let result = fixture.execute_read(ReadRequest::Proposal { subject, proposal_id }, None);
+    assert_eq!(result, Err(ReadError::Unavailable));
+}
