@@ -145,3 +145,18 @@ fn gateway_that_missed_a_revocation_refuses_a_read_at_a_named_revision() {
         "a gateway that lacks a revocation refuses a read at a named revision"
     );
 }
+
+#[test]
+#[should_panic(expected = "a revoked subject got a rejection")]
+fn known_issue_gateway_that_missed_a_revocation_rejects_a_stale_proposal() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+    let (outdated, current) = (fixture.gateways[0], fixture.gateways[1]);
+    fixture.cancel_first_offer();
+    fixture.run_for(SECOND);
+    fixture.isolate_node(outdated);
+    let subject = fixture.proposal.subject.clone();
+    let command = AdminCommand::RevokeSubject { subject, issued_before: u64::MAX };
+    fixture.execute_read(ReadRequest::Admin(command), Some(current)).unwrap();
+    let result = fixture.execute_proposal(Some(outdated));
+    assert!(!matches!(result, WriteResult::Rejected(_)), "a revoked subject got a rejection: {result:?}");
+}

@@ -90,6 +90,16 @@ fn gateway_that_missed_a_revocation_serves_health_but_no_statistics() {
     let cluster_metrics = cluster_metrics.as_str().unwrap();
     assert!(!cluster_metrics.contains("fleet"), "{cluster_metrics}");
     assert_ne!(status["problems"], json!([]));
+
+    // An emulated partition does not block a status request's direct connections to the nodes.
+    cluster.inject_fault(&[1, 2], Fault::Kill).unwrap();
+    let status = api.get("/v1/cluster").expect_success();
+    assert!(status["problems"].to_string().contains("no node reports from machines 1, 2"), "{status}");
+    let cluster_metrics = api.get("/metrics/cluster").expect_success();
+    assert!(
+        cluster_metrics.as_str().unwrap().contains("\nfolkring_cluster_leaders 0\n"),
+        "{cluster_metrics}"
+    );
 }
 
 /// The command has an effect only without a leader, when no gateway can confirm a token.
