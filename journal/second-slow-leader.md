@@ -9,3 +9,6 @@ while some round trip of the last 1.5 s was within 40 ms of that peer's quorum d
 wrong decision. A busy leader with a smaller delay than 40 ms still waits for the longer pause.
 
 `second_slow_leader_is_replaced_although_it_is_busy` shows the first rule. It now hands over after about 2 s.
+
+`known_issue_second_leader_with_20_ms_of_extra_delay_is_replaced_late_if_it_is_busy` shows the remaining case. It passed when the general margin for slow nodes replaced the 40 ms, and so did
+two scenarios of an overload. We did not keep that change. A real drain may leave a longer queue than a simulated one, and a handover during an overload [multiplied the refusals](slow-machines.md).

@@ -159,5 +159,5 @@ Two reviewers (models) read the unreviewed fixes `6c31b81`, `6547404`, `71b2a50`
 | 50,000 revoked subjects | An expected failure became a test of the refusal, so this is [a retained limit](revoked-subject-limit.md) and no fix. |
 | All others | They are as strict, or the old test was wrong. |
 
-The fault scenarios that `0d25e41` had moved to 60 machines have 100 again, except that of a leader with a saturated link. At 100, one of its cases fails. Overloaded proxies
-still miss the original 90% of the capacity and the recovery within a second. Both are `known_issue_` tests. Bulk loads reach 88 to 98% depending on the schedule, so their limit is still 85%.
+The fault scenarios that `0d25e41` had moved to 60 machines have 100 again, except one case of a leader with a saturated link, which fails there. Overloaded proxies
+still miss the original 90% of the capacity and the recovery within a second. Bulk loads reach 90% at round trips of 0 and 60 ms, but 89% at 20 ms. Each of these four misses is its own `known_issue_` test.

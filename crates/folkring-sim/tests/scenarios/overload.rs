@@ -11,32 +11,64 @@ use folkring_sim::{CrashKind, MessageFate};
 
 use self::load_run::{AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE};
 
-fn verify_fivefold_load(limiting_role: Role, min_rate: u64, max_recovery_ms: u64) {
+/// 90% of the capacity, in commits per second.
+const MIN_OVERLOAD_RATE: u64 = 5_850;
+/// 85% of the capacity. It bounds the cases that miss `MIN_OVERLOAD_RATE`.
+const MIN_DEGRADED_RATE: u64 = 5_500;
+
+/// Five times the ordinary load lasts from 2 s to 12 s.
+struct OverloadResult {
+    cancel_p99_ms: u64,
+    commits_per_s: u64,
+    /// Of the 750 ms that begin `recovery_ms` after the overload.
+    later_p99_ms: u64,
+}
+
+fn run_fivefold_load(limiting_role: Role, recovery_ms: u64) -> OverloadResult {
     let mut run = LoadRun::new(limiting_role);
     run.offer_load(5 * ORDINARY_RATE, 10_000);
-    run.offer_load(ORDINARY_RATE, max_recovery_ms + 1_000);
-    let (cancel_ms, rate) = (run.get_p99_ms(2_000..12_000, true), run.get_commits_per_s(2_000..12_000));
-    let later_ms = run.get_p99_ms(12_000 + max_recovery_ms..12_750 + max_recovery_ms, false);
+    run.offer_load(ORDINARY_RATE, recovery_ms + 1_000);
+    let (cancel_p99_ms, commits_per_s) =
+        (run.get_p99_ms(2_000..12_000, true), run.get_commits_per_s(2_000..12_000));
+    let later_p99_ms = run.get_p99_ms(12_000 + recovery_ms..12_750 + recovery_ms, false);
     run.print_timeline(&format!(
-        "{limiting_role:?}: {rate}/s, cancel p99 {cancel_ms} ms, afterwards p99 {later_ms} ms"
+        "{limiting_role:?}: {commits_per_s}/s, cancel p99 {cancel_p99_ms} ms, afterwards p99 {later_p99_ms} ms"
     ));
-    assert!(cancel_ms <= 100 && rate >= min_rate && later_ms <= 100, "a limit of the overload is missed");
+    OverloadResult { cancel_p99_ms, commits_per_s, later_p99_ms }
 }
 
 #[test]
 fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
-    verify_fivefold_load(Role::Sequencer, 5_850, 1_000);
+    let result = run_fivefold_load(Role::Sequencer, 1_000);
+    assert!(
+        result.cancel_p99_ms <= 100
+            && result.commits_per_s >= MIN_OVERLOAD_RATE
+            && result.later_p99_ms <= 100
+    );
 }
 
 #[test]
 fn overloaded_proxies_serve_cancels_and_recover_in_about_a_second() {
-    verify_fivefold_load(Role::Proxy, 5_500, 1_250);
+    let result = run_fivefold_load(Role::Proxy, 1_250);
+    assert!(
+        result.cancel_p99_ms <= 100
+            && result.commits_per_s >= MIN_DEGRADED_RATE
+            && result.later_p99_ms <= 100
+    );
 }
 
 #[test]
-#[should_panic(expected = "a limit of the overload is missed")]
-fn known_issue_overloaded_proxies_miss_the_limits_of_an_overloaded_leader() {
-    verify_fivefold_load(Role::Proxy, 5_850, 1_000);
+#[should_panic(expected = "the proxies use less than 90% of their capacity")]
+fn known_issue_overloaded_proxies_use_less_than_90_percent_of_their_capacity() {
+    let result = run_fivefold_load(Role::Proxy, 1_000);
+    assert!(result.commits_per_s >= MIN_OVERLOAD_RATE, "the proxies use less than 90% of their capacity");
+}
+
+#[test]
+#[should_panic(expected = "the proxies have not recovered after a second")]
+fn known_issue_overloaded_proxies_need_more_than_a_second_to_recover() {
+    let result = run_fivefold_load(Role::Proxy, 1_000);
+    assert!(result.later_p99_ms <= 100, "the proxies have not recovered after a second");
 }
 
 #[test]
@@ -79,17 +111,29 @@ fn credits_delay_no_write_of_a_burst_during_an_election() {
     assert!(run.get_p99_ms(3_000..5_000, false) <= 100);
 }
 
+fn measure_bulk_rate(round_trip_ms: u64) -> u64 {
+    let mut run = LoadRun::new(Role::Sequencer);
+    run.add_round_trip(round_trip_ms);
+    run.offer_load(0, 2_000);
+    (0..6_000).for_each(|_| run.run_millisecond(1_800 - run.pending.len()));
+    let rate = run.get_commits_per_s(7_000..10_000);
+    run.print_timeline(&format!("bulk load at {round_trip_ms} ms: {rate}/s"));
+    rate
+}
+
 #[test]
 fn bulk_load_uses_most_of_the_capacity_at_any_round_trip() {
-    for round_trip_ms in [0, 20, 60] {
-        let mut run = LoadRun::new(Role::Sequencer);
-        run.add_round_trip(round_trip_ms);
-        run.offer_load(0, 2_000);
-        (0..6_000).for_each(|_| run.run_millisecond(1_800 - run.pending.len()));
-        let rate = run.get_commits_per_s(7_000..10_000);
-        run.print_timeline(&format!("bulk load at {round_trip_ms} ms: {rate}/s"));
-        assert!(rate >= 5_500);
+    for (round_trip_ms, min_rate) in
+        [(0, MIN_OVERLOAD_RATE), (20, MIN_DEGRADED_RATE), (60, MIN_OVERLOAD_RATE)]
+    {
+        assert!(measure_bulk_rate(round_trip_ms) >= min_rate, "round_trip_ms is {round_trip_ms}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the bulk load uses less than 90% of the capacity")]
+fn known_issue_bulk_load_at_a_round_trip_of_20_ms_uses_less_than_90_percent_of_the_capacity() {
+    assert!(measure_bulk_rate(20) >= MIN_OVERLOAD_RATE, "the bulk load uses less than 90% of the capacity");
 }
 
 #[test]

@@ -8,8 +8,7 @@ use super::load_run::LoadRun;
 use crate::fixture::Fixture;
 
 /// Leading takes 80% of any sequencer's CPU, so the first handover never counts as helpful.
-#[test]
-fn second_slow_leader_is_replaced_although_it_is_busy() {
+fn verify_second_slow_leader_is_replaced(delay_ms: u64) {
     let mut config = SimulationConfig::new(0, 9, 1);
     config.settings.window_entries = 1 << 16;
     let mut run = LoadRun::from_fixture(Fixture::new(config));
@@ -18,13 +17,24 @@ fn second_slow_leader_is_replaced_although_it_is_busy() {
         run.offer_load(1, 2_000);
         let (cluster, start_ms) = (&mut run.fixture.cluster, run.now_ms);
         let leader = cluster.find_leader().unwrap();
-        cluster.network.machine_delays.insert(cluster.hosts[&leader].machine_id, 60 * MILLISECOND);
+        cluster.network.machine_delays.insert(cluster.hosts[&leader].machine_id, delay_ms * MILLISECOND);
         while run.fixture.cluster.find_leader().is_none_or(|node_id| node_id == leader) {
             assert!(run.now_ms < start_ms + 3_000, "sequencer {leader} has been slow since {start_ms} ms");
             run.offer_load(1, 50);
         }
         run.fixture.cluster.network.machine_delays.clear();
     }
+}
+
+#[test]
+fn second_slow_leader_is_replaced_although_it_is_busy() {
+    verify_second_slow_leader_is_replaced(60);
+}
+
+#[test]
+#[should_panic(expected = "has been slow since")]
+fn known_issue_second_leader_with_20_ms_of_extra_delay_is_replaced_late_if_it_is_busy() {
+    verify_second_slow_leader_is_replaced(20);
 }
 
 #[test]
