@@ -75,4 +75,4 @@ so each of those may be its first second.
 - The loss of the leader during a burst. That fault also came late, and probably paused and killed a sequencer of the next cluster in its first seconds. That cluster did not become healthy within 180 s,
   and its status asked for `accept-surviving-disks`. We have not reproduced this. In 1,500 simulated starts of three or five voters, one was paused and killed at a random time,
   and in half of them another started late. All had a leader 6 s later. `new_cluster_becomes_healthy_although_a_sequencer_is_paused_and_killed_during_its_start` keeps 40 such starts.
-  A new cluster does wait with that status while two of five voters, or one of three, have not started as founders.
+  A new cluster does wait with that status while two of five voters, or one of three, have not started as founders. [An enumeration of the first start](first-start-enumeration.md) found no other cause.

@@ -72,7 +72,7 @@ impl<T> Follower<T> {
                 Err(error) if !(self.waits_during_outage && error.is_outage()) => return Err(error),
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
-            // Pages end at the durable revision, which stops without an error while a shard has no majority.
+            // The pages of release 0.2.0 stop advancing without an error while a shard has no majority.
             if !self.waits_during_outage && Instant::now() >= deadline {
                 if commit_revision > self.position {
                     let message = format!("revision {commit_revision} was not durable within {timeout:.1?}");

@@ -55,10 +55,9 @@ pub enum Response {
     /// Also the failure of any other task.
     Write(WriteResult),
     ResultNotFound,
-    /// Every transaction up to `commit_revision` is stable, and up to `durable_revision` meets the acknowledgement rule.
+    /// Every transaction up to `commit_revision` is stable.
     Revision {
         commit_revision: Revision,
-        durable_revision: Revision,
         /// Covers every revocation that was acknowledged before the task arrived.
         revocation_version: u64,
     },

@@ -3,15 +3,12 @@
 //! A listing by member has the legs of a loop on different pages, and the loop may expire between those. This one is in
 //! revision order and has each loop on one page, so it can continue however far the fill horizon has advanced.
 
-use std::time::Duration;
-
 use folkring_api::v1;
 use folkring_book::{MemberFill, Revision, Slot};
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::map::TimeFloors;
 use folkring_protocol::query::{Scan, ScanCursor, ScanTable};
 use rustc_hash::FxHashSet;
-use tokio::time::Instant;
 
 use super::fills::list_loop_fills;
 use crate::Service;
@@ -19,10 +16,6 @@ use crate::auth::Caller;
 use crate::background::Urgency;
 use crate::error::ApiResult;
 use crate::page_token::PageToken;
-
-/// Receipts end at the durable revision, which stops while a shard has no majority.
-const DURABILITY_TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state of a listing. Its page token holds all but `time_floors`.
 pub(super) struct RetainedFillListing {
@@ -115,7 +108,6 @@ impl Service {
         limit: u32,
     ) -> Result<(Vec<MemberFill>, Revision), ReadError> {
         let limit = limit.min(self.compute_receipt_step_length() as u32);
-        let deadline = Instant::now() + DURABILITY_TIMEOUT;
         while after_revision < end_revision {
             let request = ReadRequest::Receipts { after_revision, limit, includes_owner_fills: true };
             match self.core.try_read(request).await {
@@ -126,7 +118,6 @@ impl Service {
                     fills.sort_by_key(|record| record.revision);
                     return Ok((fills, last_revision));
                 }
-                Ok(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
                 Ok(_) => return Err(ReadError::Unavailable),
                 Err(ReadError::RevisionExpired { oldest_revision, .. })
                     if oldest_revision > after_revision =>

@@ -106,7 +106,7 @@ impl Reads {
             (Response::Revision { commit_revision, .. }, ReadRequest::Revocations) => {
                 Ok(ReadResponse::Revision(commit_revision))
             }
-            (Response::Revision { commit_revision, durable_revision, .. }, request) => {
+            (Response::Revision { commit_revision, .. }, request) => {
                 self.commit_revision = self.commit_revision.max(commit_revision);
                 let revision = request.get_named_revision().unwrap_or(commit_revision);
                 if revision <= self.commit_revision {
@@ -114,7 +114,7 @@ impl Reads {
                     return self.read_at_revision(
                         context,
                         read_id,
-                        if is_receipts { durable_revision } else { revision },
+                        if is_receipts { commit_revision } else { revision },
                     );
                 }
                 Err(ReadError::FutureRevision { revision, commit_revision })

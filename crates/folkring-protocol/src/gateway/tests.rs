@@ -191,11 +191,8 @@ fn retry_joins_only_an_equal_write_that_is_no_dry_run() {
 fn joined_retry_gets_the_result_only_after_the_leader_has_ruled_out_a_revocation() {
     let commit = WriteResult::Committed(Commit { revision: Revision(1), effect: Effect::CancelledAll });
     let refusal = WriteResult::Refused(Refusal::Unavailable);
-    let build_check = |revocation_version| Response::Revision {
-        commit_revision: Revision(1),
-        durable_revision: Revision(1),
-        revocation_version,
-    };
+    let build_check =
+        |revocation_version| Response::Revision { commit_revision: Revision(1), revocation_version };
     let failed_check = Response::Write(refusal.clone());
     for (check, expected) in [(build_check(0), &commit), (build_check(7), &refusal), (failed_check, &refusal)]
     {

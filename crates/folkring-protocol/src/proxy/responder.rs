@@ -21,8 +21,6 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub(super) struct Responder {
     /// Durable revisions by shard, with the map whose slot owners they refer to.
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
-    /// One slot of each shard that owns any in that map.
-    representative_slots: Vec<Slot>,
     pub(super) stable_revision: Revision,
     held: Vec<(Request, Response)>,
     /// Requests that are validated again when this version of this offer is stable.
@@ -81,9 +79,6 @@ impl Responder {
         self.send_at = Some(context.now);
         self.stable_revision = self.stable_revision.max(durability.stable_revision);
         if durability.map_version == context.map().version {
-            if self.durability.as_ref().is_none_or(|(map, _)| map.version != durability.map_version) {
-                self.representative_slots = context.map().list_representative_slots();
-            }
             self.durability = Some((context.map().clone(), durability.shard_revisions));
         }
         for (request, response) in std::mem::take(&mut self.held) {
@@ -92,15 +87,6 @@ impl Responder {
         if !self.is_holding_results() {
             self.waiting_since = None;
         }
-    }
-
-    /// The revision up to which every slot is durable.
-    pub(super) fn compute_durable_revision(&self) -> Revision {
-        self.representative_slots
-            .iter()
-            .map(|&slot| self.get_durable_revision(slot))
-            .min()
-            .unwrap_or_default()
     }
 
     fn get_durable_revision(&self, slot: Slot) -> Revision {

@@ -52,8 +52,7 @@ impl Proxy {
         }
         assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
         self.resume_deferred_requests(context);
-        let (commit_revision, durable_revision) =
-            (reply.commit_revision, self.responder.compute_durable_revision());
+        let commit_revision = reply.commit_revision;
         context.add_to_counter("proxy_deferred_rivals", batch.rivals.requests.len() as u64);
         for request in batch.rivals.requests {
             self.revalidate_request(context, request, commit_revision);
@@ -69,7 +68,7 @@ impl Proxy {
                 self.responder.respond(
                     context,
                     request,
-                    Response::Revision { commit_revision, durable_revision, revocation_version },
+                    Response::Revision { commit_revision, revocation_version },
                 );
             } else {
                 request.read_revision = Some(commit_revision);

@@ -1,8 +1,10 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
+mod first_start;
 mod lost_logs;
 mod outages;
 mod rebuilds;
+mod receipts;
 mod simulator;
 
 use folkring_book::{Operation, WriteResult};
