@@ -10,4 +10,4 @@ A first attempt timed each replica's unanswered writes. It passed a scenario wit
 replica that is down. The timer now follows the majority's progress. The leader also forgot a witness when it turned to the next. Another tester (a model) suspected, and the simulator
 confirmed, that replies which take over a second then stopped all reads. Late replies now count, which `reads_continue_when_every_witness_is_slow` checks.
 
-Reads wait one second for each witness that fails. The test is `reads_continue_when_the_leader_cannot_reach_the_first_witness`.
+Reads wait one second for each storage group whose witness fails. The test is `reads_continue_when_the_leader_cannot_reach_the_first_witness`.

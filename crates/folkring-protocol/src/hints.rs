@@ -25,6 +25,8 @@ pub enum HintMessage {
     Held(Vec<HintRange>),
     /// Sequencer to replica: for each shard, the log index that a majority of its own replicas has on disk.
     Release(BTreeMap<ShardId, u64>),
+    /// Leader to replica, which replies with `Held` unless it is still storing hints.
+    Probe,
 }
 
 /// The hints hold the shard's slices of the entries after `after_index`, up to `last`.

@@ -244,7 +244,9 @@ impl Message {
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
-            Self::Shard(_) | Self::Hint(_) | Self::Inspect { .. } | Self::Inspected { .. } => Channel::Bulk,
+            Self::Shard(_) | Self::Hint(_) => Channel::Bulk,
+            Self::Inspect { request, .. } => request.channel(),
+            Self::Inspected { reply, .. } => reply.channel(),
             _ => Channel::Clearing,
         }
     }

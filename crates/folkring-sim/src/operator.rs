@@ -21,6 +21,14 @@ impl Cluster {
         }
     }
 
+    /// Returns the result of [`Self::accept_surviving_disks`], if it has arrived since the last call.
+    pub fn take_admin_result(&mut self) -> Option<AdminResult> {
+        self.probe_replies.drain(..).rev().find_map(|reply| match reply {
+            Message::AdminReply { result, .. } => Some(result),
+            _ => None,
+        })
+    }
+
     /// Returns a sequencer whose disk a fault has damaged, and whose log a status reports as lost.
     fn find_lost_log(&self) -> Option<NodeId> {
         let sequencers = self.list_nodes(Role::Sequencer);
@@ -62,10 +70,8 @@ impl Simulation {
         self.cluster.accept_surviving_disks();
         let deadline = self.cluster.now + 10 * SECOND;
         while self.run_next_event(deadline) {
-            while let Some(reply) = self.cluster.probe_replies.pop() {
-                if let Message::AdminReply { result, .. } = reply {
-                    return Some(result);
-                }
+            if let Some(result) = self.cluster.take_admin_result() {
+                return Some(result);
             }
         }
         None

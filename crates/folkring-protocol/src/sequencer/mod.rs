@@ -19,6 +19,8 @@ mod reachability;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use folkring_storage::Result;
 
@@ -38,7 +40,7 @@ use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
-use crate::hints::{Hint, HintMessage};
+use crate::hints::{Hint, HintMessage, HintRange};
 use crate::shard::inspection::LogExcerpt;
 use crate::status::RoleStatus;
 use crate::stream::{FetchReply, FetchRequest, ReportExpander, SubscriberMessage};
@@ -68,6 +70,9 @@ pub struct Sequencer {
     spare_certifier: Option<Certifier>,
     /// Messages for the leader that arrived between its election and its first commit.
     deferred_messages: Vec<(NodeId, Message)>,
+    /// The hints that each replica has reported while this sequencer did not lead. Reads would otherwise wait after its
+    /// election until it has read the log of a shard's whole outage.
+    hint_ranges: BTreeMap<NodeId, Vec<HintRange>>,
     handover: Handover,
     publication: Publication,
     report_expander: ReportExpander,
@@ -87,6 +92,7 @@ impl Sequencer {
             leader: None,
             spare_certifier: Some(create_certifier(context)),
             deferred_messages: Vec::new(),
+            hint_ranges: BTreeMap::new(),
             handover: Handover::default(),
             publication: Publication::default(),
             report_expander: ReportExpander::default(),
@@ -128,7 +134,8 @@ impl Sequencer {
         if state.map.version > 0 {
             let certifier =
                 self.spare_certifier.take().expect("a sequencer has a leader or a spare_certifier");
-            self.leader = Some(Leader::new(context, &self.consensus, certifier));
+            let leader = self.leader.insert(Leader::new(context, &self.consensus, certifier));
+            leader.hints.reported_ranges = std::mem::take(&mut self.hint_ranges);
             for (from, message) in std::mem::take(&mut self.deferred_messages) {
                 self.handle_message(context, from, message);
             }
@@ -279,8 +286,9 @@ impl RoleMachine for Sequencer {
                     .list_shards()
                     .map(|shard_id| (shard_id, state.get_resume_indexes(shard_id).majority));
                 context.send_message(from, Message::Hint(HintMessage::Release(indexes.collect())));
-                if let Some(leader) = &mut self.leader {
-                    leader.hints.record_ranges(from, ranges);
+                match &mut self.leader {
+                    Some(leader) => leader.hints.record_ranges(from, ranges),
+                    None => _ = self.hint_ranges.insert(from, ranges),
                 }
             }
             Message::Durable(_) | Message::Synced(_) => {

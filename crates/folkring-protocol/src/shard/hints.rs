@@ -125,6 +125,11 @@ impl HintStore {
                     self.start_job(context, generation, from, |files| files.remove_files(numbers));
                 }
             }
+            HintMessage::Probe => {
+                if let Some(files) = self.files.as_ref().filter(|_| self.waiting_hints.is_none()) {
+                    context.send_message(from, files.build_report());
+                }
+            }
             HintMessage::Held(_) => {}
         }
     }

@@ -28,7 +28,7 @@ use crate::hints::Hint;
 use crate::machine_log::Suffix;
 use crate::map::SlotSet;
 use crate::stream::CommittedTerms;
-use crate::{ClusterMap, Context, DiskLane, Instant, Message, NodeConfig, NodeId};
+use crate::{Channel, ClusterMap, Context, DiskLane, Instant, Message, NodeConfig, NodeId};
 
 const GENERATION_NAME: &str = "log-generation";
 const ORIGINAL_DISK_NAME: &str = "original-disk";
@@ -40,9 +40,13 @@ pub(crate) const MIN_PAGE_BYTES: usize = 4 << 10;
 /// Every request can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InspectionRequest {
-    /// Stops applying the log, and gives `State` once the position is durable. A replica that has stored the pages of
+    /// Stops applying the log, and gives `Paused` once the position is durable. A replica that has stored the pages of
     /// `generation` first applies them.
-    Pause { map_version: u64, generation: LogGeneration },
+    Pause { generation: LogGeneration },
+    /// Gives `State` whenever `Pause` gives `Paused`.
+    ReadState { map_version: u64 },
+    /// Gives `Probed` unless an earlier request is still running.
+    Probe { request_number: u64 },
     /// Gives the `Excerpt` that starts at `cursor`.
     Read { filter: Arc<ExcerptFilter>, cursor: ExcerptCursor },
     /// Durably reserves `generation` for this attempt, and gives `Reserved`.
@@ -55,16 +59,56 @@ pub enum InspectionRequest {
     ResumeIn { generation: LogGeneration, last_index: u64 },
 }
 
+impl InspectionRequest {
+    /// A pause must not expire while a page is being transmitted.
+    pub(crate) fn channel(&self) -> Channel {
+        match self {
+            Self::Pause { .. } | Self::Resume | Self::ResumeIn { .. } => Channel::Clearing,
+            _ => Channel::Bulk,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InspectionReply {
+    Paused(ReplicaSummary),
+    /// Follows the replies to all earlier requests on its channel.
+    Probed {
+        request_number: u64,
+    },
     /// `newer_map` is present if the request's `map_version` is old.
-    State { state: Box<ReplicaState>, newer_map: Option<Arc<ClusterMap>> },
+    State {
+        state: Box<ReplicaState>,
+        newer_map: Option<Arc<ClusterMap>>,
+    },
     /// `next_cursor` is absent in the last page.
-    Excerpt { cursor: ExcerptCursor, page: LogExcerpt, next_cursor: Option<ExcerptCursor> },
+    Excerpt {
+        cursor: ExcerptCursor,
+        page: LogExcerpt,
+        next_cursor: Option<ExcerptCursor>,
+    },
     /// The reservation and its first `page_count` pages are durable.
-    Reserved { page_count: usize },
+    Reserved {
+        page_count: usize,
+    },
     /// The reservation could not be stored.
     DiskFull,
+}
+
+impl InspectionReply {
+    pub(crate) fn channel(&self) -> Channel {
+        if matches!(self, Self::Paused(_)) { Channel::Clearing } else { Channel::Bulk }
+    }
+}
+
+/// The fields of a [`ReplicaState`] that show a change during a pause. The whole state can have many megabytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub position: Position,
+    pub has_data: bool,
+    pub has_lost_data: bool,
+    pub reserved_generation: LogGeneration,
+    pub reserving_attempt_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,6 +140,11 @@ pub struct ReplicaState {
 }
 
 impl ReplicaState {
+    pub fn get_summary(&self) -> ReplicaSummary {
+        let Self { position, has_data, has_lost_data, reserved_generation, reserving_attempt_id, .. } = *self;
+        ReplicaSummary { position, has_data, has_lost_data, reserved_generation, reserving_attempt_id }
+    }
+
     /// The position after the suffix.
     pub fn get_end(&self) -> Position {
         self.suffix.entries.last().map_or(self.position, |last| last.batch.position)
@@ -165,7 +214,7 @@ impl LogExcerpt {
         let Some(slots) = filter.get_slots(batch.position.index) else { return };
         let mut slice = slice_batch(batch, slots);
         slice.control.take_if(|control| *control == Control::CompareHashes);
-        if !slice.transactions.is_empty() || slice.control.is_some() {
+        if !slice.transactions.is_empty() || slice.control.is_some() || slice.starts_generation() {
             self.byte_count += slice.count_bytes() + encode_value(&slice.control).len();
             self.slices.push(slice);
         }
@@ -310,7 +359,7 @@ impl Shard {
         let Inspection { pause, reservation, recovered_slices, is_reading, .. } = &mut self.inspection;
         let expires_at = context.now + context.settings.health_timeout() * PAUSE_TIMEOUT_COUNT;
         if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
-            && let InspectionRequest::Pause { generation, .. } = request
+            && let InspectionRequest::Pause { generation } = request
         {
             let page_cursor = PageCursor::new(generation);
             *pause = Some(Pause {
@@ -325,11 +374,11 @@ impl Shard {
         let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
         pause.expires_at = expires_at;
         match request {
-            InspectionRequest::Pause { .. }
+            InspectionRequest::Pause { .. } | InspectionRequest::ReadState { .. }
                 if recovered_slices.has_next_page(&self.replica, &pause.page_cursor)
                     && self.rebuild.is_none()
                     && !self.integrity.is_quarantined() => {}
-            InspectionRequest::Pause { map_version, .. } => {
+            InspectionRequest::Pause { .. } | InspectionRequest::ReadState { .. } => {
                 let (state, suffix) = (&self.replica.state, pause.suffix.clone());
                 if let Some(machine_log) =
                     context.map().find_machine_log(context.node_id).filter(|_| suffix.is_none())
@@ -340,15 +389,26 @@ impl Shard {
                 } else if let Some(state) =
                     self.describe_durable_state(suffix.unwrap_or_default()).map(Box::new)
                 {
-                    let newer_map = (context.map().version > map_version).then(|| context.map().clone());
-                    let reply = InspectionReply::State { state, newer_map };
+                    let reply = match request {
+                        InspectionRequest::ReadState { map_version } => {
+                            let newer_map =
+                                (context.map().version > map_version).then(|| context.map().clone());
+                            InspectionReply::State { state, newer_map }
+                        }
+                        _ => InspectionReply::Paused(state.get_summary()),
+                    };
                     context.send_message(from, Message::Inspected { attempt_id, reply });
                 }
             }
             InspectionRequest::Read { .. }
             | InspectionRequest::Reserve { .. }
             | InspectionRequest::StorePage { .. }
+            | InspectionRequest::Probe { .. }
                 if *is_reading => {}
+            InspectionRequest::Probe { request_number } => {
+                let reply = InspectionReply::Probed { request_number };
+                context.send_message(from, Message::Inspected { attempt_id, reply });
+            }
             InspectionRequest::Read { filter, cursor } => {
                 let (log, file_system) = (self.replica.log_writer.log.clone(), self.directory.0.clone());
                 let max_bytes = context.settings.fetch_bytes.max(MIN_PAGE_BYTES);

@@ -179,9 +179,10 @@ fn replica_that_removed_its_files_for_a_rebuild_reports_lost_data_to_a_log_recov
     cluster.start_replica(replica);
     cluster.wait_until(|cluster| cluster.processes[&replica].node.get_status().role.revision.0 == 0);
     let node = &mut cluster.processes.get_mut(&replica).unwrap().node;
-    let request = InspectionRequest::Pause { map_version: 1, generation: Default::default() };
+    let request = InspectionRequest::Pause { generation: Default::default() };
     let pause = Message::Inspect { attempt_id: 1, request };
-    for message in [pause.clone(), Message::Suffix { attempt_id: 1, suffix: Default::default() }, pause] {
+    let read = Message::Inspect { attempt_id: 1, request: InspectionRequest::ReadState { map_version: 1 } };
+    for message in [pause, Message::Suffix { attempt_id: 1, suffix: Default::default() }, read] {
         node.handle_message(NodeId(1), message);
     }
     let has_lost_data = node.context.drain_actions().find_map(|action| match action {

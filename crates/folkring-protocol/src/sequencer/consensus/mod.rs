@@ -245,8 +245,8 @@ impl Consensus {
             Body::RequestLeadership => _ = self.begin_handover(context, sender.raft_id),
             Body::Hello => self.report_superseded_id(context, sender),
             Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),
-            Body::ReadSlices { snapshot_index, offset } => {
-                self.send_slices(context, from, snapshot_index, offset)
+            Body::ReadSlices { snapshot_index, offset, is_probe } => {
+                self.send_slices(context, from, snapshot_index, offset, is_probe)
             }
             Body::AcceptDisk | Body::Slices(_) => {}
         }

@@ -1,8 +1,8 @@
 //! Transfers the first snapshot of a log generation, whose slices can exceed the size of a message.
 //!
 //! The leader sends that snapshot without them. The follower holds the message back, reads the slices in pages, and
-//! passes the whole snapshot to Raft, for which this is a late message. A lost page is requested again when the leader
-//! repeats the snapshot.
+//! passes the whole snapshot to Raft, for which this is a late message. When the leader repeats the snapshot, the follower
+//! probes whether its page is lost, because copies of a page in transit would saturate a slow link.
 
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +46,13 @@ impl Consensus {
         let is_same_snapshot = |download: &SnapshotDownload, index| {
             (download.incarnation, download.snapshot.state.index()) == (sender.incarnation, index)
         };
+        let mut is_probe = false;
         let download = match body {
             Body::Raft(mut message) if message.snapshot.as_deref().is_some_and(lacks_slices) => {
                 let empty = message.snapshot.take()?;
                 let previous =
                     self.snapshot_download.take().filter(|old| is_same_snapshot(old, empty.state.index()));
+                is_probe = previous.is_some();
                 let snapshot = previous.map_or(empty, |previous| previous.snapshot);
                 SnapshotDownload { incarnation: sender.incarnation, message, snapshot }
             }
@@ -73,7 +75,8 @@ impl Consensus {
         let (snapshot_index, offset) = (download.snapshot.state.index(), download.snapshot.count_slices());
         self.snapshot_download = Some(download);
         let leader = sender.raft_id.node_id();
-        let request = self.build_message(context, leader, Body::ReadSlices { snapshot_index, offset });
+        let request =
+            self.build_message(context, leader, Body::ReadSlices { snapshot_index, offset, is_probe });
         context.send_message(leader, Message::Sequencer(request));
         None
     }
@@ -84,12 +87,14 @@ impl Consensus {
         follower: NodeId,
         snapshot_index: u64,
         offset: usize,
+        is_probe: bool,
     ) {
         if snapshot_index != self.log().get_base_index() {
             return;
         }
         let mut remaining = self.log().list_retained_slices().skip(offset).peekable();
-        let slices = take_page(&mut remaining, context.settings.fetch_bytes);
+        let slices =
+            if is_probe { Vec::new() } else { take_page(&mut remaining, context.settings.fetch_bytes) };
         let page = SlicePage { snapshot_index, offset, slices, is_last: remaining.peek().is_none() };
         let reply = self.build_message(context, follower, Body::Slices(page));
         context.send_message(follower, Message::Sequencer(reply));

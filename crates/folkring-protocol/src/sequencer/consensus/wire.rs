@@ -104,6 +104,8 @@ pub(super) enum Body {
     ReadSlices {
         snapshot_index: u64,
         offset: usize,
+        /// Requests an empty page, which arrives before the real one only if that is lost.
+        is_probe: bool,
     },
     Slices(SlicePage),
 }

@@ -9,7 +9,7 @@ use crate::hints::{Hint, HintMessage, HintRange};
 use crate::map::REPLICA_COUNT;
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::log::EntryLog;
-use crate::{Context, Instant, Message, NodeId, ShardId};
+use crate::{ClusterMap, Context, Instant, MachineId, Message, NodeId, ShardId};
 
 /// Without new transactions, hints are extended this often per `revision_retention`. They then always reach the part of the
 /// log that the other shards still have.
@@ -23,19 +23,27 @@ struct WitnessReplica {
     ranges: Vec<HintRange>,
     is_reading: bool,
     awaits_reply: bool,
-    /// When the last write started.
+    /// When the last write or probe started.
     written_at: Option<Instant>,
     /// The log index that it was to reach. A write has a limited size, so it can end earlier.
     end_index: u64,
 }
 
-impl WitnessReplica {
-    /// The log index and the revision up to which the shard and the hints on this replica have the shard's slices.
-    fn find_covered_end(&self, log: &EntryLog, shard_id: ShardId) -> (u64, Revision) {
-        let index = log.find_first_missing_slice(shard_id);
-        let range = self.ranges.iter().find(|range| range.contains_index(shard_id, index));
-        range.map_or((index, Revision(0)), |range| (range.last.index, range.last.revision))
-    }
+/// The log index and the revision up to which the shard and the hints with `ranges` have the shard's slices.
+fn find_covered_end(ranges: &[HintRange], log: &EntryLog, shard_id: ShardId) -> (u64, Revision) {
+    let index = log.find_first_missing_slice(shard_id);
+    let range = ranges.iter().find(|range| range.contains_index(shard_id, index));
+    range.map_or((index, Revision(0)), |range| (range.last.index, range.last.revision))
+}
+
+/// The machines of the shard's replicas, which the shards of one storage group have in common.
+fn list_machines(map: &ClusterMap, shard_id: ShardId) -> [MachineId; REPLICA_COUNT] {
+    map.get_replicas(shard_id).map(|replica| map.nodes[&replica].machine_id)
+}
+
+fn find_median<T: Copy + Ord>(mut values: [T; REPLICA_COUNT]) -> T {
+    values.sort_unstable();
+    values[REPLICA_COUNT / 2]
 }
 
 #[derive(Default)]
@@ -46,15 +54,28 @@ pub(in crate::sequencer) struct HintWriter {
     /// While a transaction waits for its hint: the witness, and the log index up to which its majority has hints.
     progress: Option<(ShardId, u64)>,
     progressed_at: Instant,
+    /// The time of the first poll. The witness must not change with the order in which the first health reports arrive.
+    started_at: Option<Instant>,
+    /// A replica has no log before the end of its copy, so until this time hints are extended every `stream_timeout`.
+    copying_until: Instant,
     /// When each shard last timed out as the witness.
     timeout_times: BTreeMap<ShardId, Instant>,
+    /// When a witness with a replica on each machine last timed out. The other shards there probably have the same fault.
+    machine_timeout_times: BTreeMap<MachineId, Instant>,
+    /// Each replica's last report, also from before the election. It may be outdated, so it only selects where a write starts.
+    pub reported_ranges: BTreeMap<NodeId, Vec<HintRange>>,
 }
 
 impl HintWriter {
     pub fn record_ranges(&mut self, from: NodeId, ranges: Vec<HintRange>) {
         if let Some(replica) = self.replicas.get_mut(&from) {
-            (replica.ranges, replica.awaits_reply) = (ranges, false);
+            (replica.ranges, replica.awaits_reply) = (ranges.clone(), false);
         }
+        self.reported_ranges.insert(from, ranges);
+    }
+
+    fn find_reported_index(&self, log: &EntryLog, replica: NodeId, shard_id: ShardId) -> u64 {
+        find_covered_end(self.reported_ranges.get(&replica).map_or(&[], Vec::as_slice), log, shard_id).0
     }
 
     pub fn finish_read(&mut self, context: &mut Context, to: NodeId, hints: Vec<Hint>) {
@@ -94,19 +115,30 @@ impl HintWriter {
         tracker: &mut DurabilityTracker,
     ) {
         let (map, lagging) = (&log.applied().map, self.list_lagging_shards(context, log, tracker));
+        let are_reports_due =
+            context.now >= *self.started_at.get_or_insert(context.now) + context.settings.health_timeout();
         // A shard that has failed after its last sync does not lag.
         let is_silent = |&shard_id: &ShardId| {
             let replicas = map.get_replicas(shard_id).iter();
-            replicas.filter(|&&replica| health.get_report(context, replica).is_some()).count()
-                <= REPLICA_COUNT / 2
+            are_reports_due
+                && replicas.filter(|&&replica| health.get_report(context, replica).is_some()).count()
+                    <= REPLICA_COUNT / 2
         };
         let candidates =
             map.list_shards().filter(|shard_id| !lagging.is_empty() && !lagging.contains(shard_id));
-        let get_rank = |shard_id: &ShardId| (is_silent(shard_id), self.timeout_times.get(shard_id).copied());
+        let get_rank = |shard_id: &ShardId| {
+            let machine_times =
+                list_machines(map, *shard_id).map(|machine_id| self.machine_timeout_times.get(&machine_id));
+            (is_silent(shard_id), find_median(machine_times), self.timeout_times.get(shard_id))
+        };
         let Some(witness) = candidates.min_by_key(get_rank) else {
             self.progress = None;
             return self.replicas.clear();
         };
+        let is_rebuilding = tracker.reports().values().any(|report| report.map_version.is_none());
+        if is_rebuilding || !map.joining_nodes.is_empty() || !map.slot_moves.is_empty() {
+            self.copying_until = context.now + context.settings.health_timeout();
+        }
         let node_ids = *map.get_replicas(witness);
         self.replicas.retain(|node_id, _| map.nodes.contains_key(node_id));
         for node_id in node_ids {
@@ -115,11 +147,9 @@ impl HintWriter {
         let mut incomplete_indexes = Vec::new();
         for shard_id in lagging {
             let find_majority_end = |other_id| {
-                let mut ends = map
-                    .get_replicas(other_id)
-                    .map(|node_id| Some(self.replicas.get(&node_id)?.find_covered_end(log, shard_id)));
-                ends.sort_unstable();
-                ends[REPLICA_COUNT / 2]
+                let find_end =
+                    |node_id| Some(find_covered_end(&self.replicas.get(&node_id)?.ranges, log, shard_id));
+                find_median(map.get_replicas(other_id).map(find_end))
             };
             // An earlier witness may only have been slow, so its late replies count too.
             let ends = map.list_shards().filter_map(find_majority_end);
@@ -134,6 +164,8 @@ impl HintWriter {
             >= self.progressed_at + context.settings.stream_timeout() * WITNESS_TIMEOUT_COUNT
         {
             self.timeout_times.insert(witness, context.now);
+            self.machine_timeout_times
+                .extend(list_machines(map, witness).map(|machine_id| (machine_id, context.now)));
         }
     }
 
@@ -145,20 +177,30 @@ impl HintWriter {
         node_id: NodeId,
         lagging: &[ShardId],
     ) {
+        let mut after_indexes = BTreeMap::from_iter(
+            lagging.iter().map(|&shard_id| (shard_id, self.find_reported_index(log, node_id, shard_id))),
+        );
         let (replica, settings) = (self.replicas.entry(node_id).or_default(), &context.settings);
         let lacks_transactions = |&shard_id: &ShardId| {
-            let (index, revision) = replica.find_covered_end(log, shard_id);
+            let (index, revision) = find_covered_end(&replica.ranges, log, shard_id);
             index < replica.end_index || tracker.has_unsynced_commit(shard_id, revision)
         };
         let interval = if replica.awaits_reply {
             settings.stream_timeout()
         } else if lagging.iter().any(lacks_transactions) {
             settings.stream_heartbeat()
+        } else if context.now < self.copying_until {
+            settings.stream_timeout().min(settings.revision_retention() / REFRESH_COUNT)
         } else {
             settings.revision_retention() / REFRESH_COUNT
         };
         if replica.is_reading || replica.written_at.is_some_and(|time| !context.is_due(time + interval)) {
             return;
+        }
+        // The hints may still be in transit, and copies of them would saturate a slow link.
+        if replica.awaits_reply {
+            replica.written_at = Some(context.now);
+            return context.send_message(node_id, Message::Hint(HintMessage::Probe));
         }
         // A recovery continues from the furthest shard, so no hint may be beyond the replica that stores it.
         let end_index = tracker
@@ -166,9 +208,7 @@ impl HintWriter {
             .get(&node_id)
             .map_or(0, |report| report.durable_index)
             .min(log.applied().index());
-        let after_indexes =
-            lagging.iter().map(|&shard_id| (shard_id, replica.find_covered_end(log, shard_id).0));
-        let after_indexes = after_indexes.filter(|&(_, index)| index < end_index).collect();
+        after_indexes.retain(|_, index| *index < end_index);
         replica.is_reading = log.start_hint_read(context, node_id, after_indexes, end_index);
         if replica.is_reading {
             (replica.written_at, replica.end_index) = (Some(context.now), end_index);

@@ -24,6 +24,7 @@ use bytes::Bytes;
 use folkring_book::Revision;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::outdated_shards::{check_unconfirmed_writes, find_outdated_start, merge_missed_entries};
 use super::survey::{ShardExtent, Survey};
 use crate::batch::{
     CommittedBatch, Control, EntryExcerpt, LogGeneration, Position, Record, TransactionReader,
@@ -36,12 +37,12 @@ use crate::sequencer::membership::Membership;
 use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
 use crate::{ClusterMap, NodeId, ShardId};
 
-const ADVICE: &str = "start the missing nodes with their disks, or restore a backup";
+pub(super) const ADVICE: &str = "start the missing nodes with their disks, or restore a backup";
 
 /// By the node that stores them.
 pub(super) type Excerpts = BTreeMap<NodeId, LogExcerpt>;
 /// What survives of the requested transactions, by log index.
-type Entries = BTreeMap<u64, CommittedBatch>;
+pub(super) type Entries = BTreeMap<u64, CommittedBatch>;
 
 pub(super) fn build_snapshot(
     survey: &Survey,
@@ -55,7 +56,9 @@ pub(super) fn build_snapshot(
     let retained_slices = survey.shards.keys().flat_map(|&shard_id| log.get_retained_slices(shard_id));
     let slices =
         excerpts.values().chain([&suffix]).flat_map(|excerpt| &excerpt.slices).chain(retained_slices);
-    let ends = survey.shards.values().map(|extent| extent.end);
+    let is_outdated = |shard_id: &ShardId| survey.outdated_shards.contains(shard_id);
+    let ends =
+        survey.shards.iter().filter(|(shard_id, _)| !is_outdated(shard_id)).map(|(_, extent)| extent.end);
     let first_index = ends.clone().map(|end| end.index).min().expect("a shard owns slots");
     // This sequencer's log can be the snapshot of an earlier attempt, which no shard has followed.
     let is_same_log = |position: &Position| {
@@ -63,14 +66,26 @@ pub(super) fn build_snapshot(
     };
     let ends = ends.chain([log.applied().position]).filter(is_same_log);
     let last = ends.max_by_key(|end| end.index).expect("a shard owns slots");
-    let hints = excerpts.values().flat_map(|excerpt| &excerpt.hints).flat_map(|(_, slices)| slices);
-    let slices = slices.chain(hints.filter(|slice| slice.position.index <= last.index));
-    let entries = merge_slices(slices.filter(|slice| is_same_log(&slice.position)))?;
+    let hints = excerpts.values().flat_map(|excerpt| &excerpt.hints);
+    let hinted_slices = hints.clone().flat_map(|(_, slices)| slices);
+    let slices = slices.chain(hinted_slices.filter(|slice| slice.position.index <= last.index));
+    let mut slices = Vec::from_iter(slices.filter(|slice| is_same_log(&slice.position)));
+    if !survey.outdated_shards.is_empty() {
+        check_unconfirmed_writes(survey, excerpts)?;
+        let hinted_slices =
+            hints.filter(|(shard_id, _)| is_outdated(shard_id)).flat_map(|(_, slices)| slices);
+        let logged_slices = survey.states.keys().flat_map(|replica| &excerpts[replica].slices);
+        let end_index = LogGeneration::from_index(first_index).first_index();
+        slices.extend(logged_slices.chain(hinted_slices).filter(|slice| slice.position.index < end_index));
+    }
+    let entries = merge_slices(slices.into_iter())?;
+    let missed_entries = merge_missed_entries(survey, &entries, first_index);
+    let base_index = first_index - missed_entries.len() as u64;
 
     let renumber = |position: Position| Position {
-        index: generation.first_index() + (position.index - first_index),
+        index: generation.first_index() + (position.index - base_index),
         revision: position.revision,
-        hash: xxh3_64_with_seed(&position.hash.to_le_bytes(), generation.0),
+        hash: renumber_hash(position.hash, generation),
     };
     let own_end = log.applied().position;
     let last_generation = LogGeneration::from_index(last.index.max(own_end.index));
@@ -82,12 +97,31 @@ pub(super) fn build_snapshot(
     let state = build_state(survey, log.applied(), generation, position, membership);
     let mut retained = BTreeMap::new();
     for (&shard_id, extent) in &survey.shards {
-        let start = find_covered_start(survey, excerpts, &suffix, log, shard_id)?;
-        let slices = build_slices(&entries, &start, extent, &state, renumber);
+        let slices = if is_outdated(&shard_id) {
+            let start = find_outdated_start(survey, excerpts, &entries, shard_id)?;
+            let missed = (missed_entries.iter().zip(base_index + 1..))
+                .filter(|&((&key, _), _)| key > extent.get_end_key())
+                .map(|((_, entry), index)| (index, entry));
+            let later = entries.range(first_index + 1..).map(|(&index, entry)| (index, entry));
+            let mut own_entries = entries.clone();
+            own_entries.retain(|&index, _| index <= extent.end.index);
+            for (index, entry) in missed.chain(later) {
+                let position = renumber(Position { index, ..entry.position });
+                own_entries.insert(position.index, CommittedBatch { position, ..entry.clone() });
+            }
+            build_slices(&own_entries, &start, extent, &state, std::convert::identity)
+        } else {
+            let start = find_covered_start(survey, excerpts, &suffix, log, shard_id)?;
+            build_slices(&entries, &start, extent, &state, renumber)
+        };
         check_dependencies(shard_id, extent, &slices)?;
         retained.insert(shard_id, slices);
     }
     Ok(Snapshot::new(state, retained))
+}
+
+pub(super) fn renumber_hash(hash: u64, generation: LogGeneration) -> u64 {
+    xxh3_64_with_seed(&hash.to_le_bytes(), generation.0)
 }
 
 /// The entries that this sequencer does not know to be committed, as far as a replica has the same hash.
@@ -186,15 +220,20 @@ fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<
         };
         insert_records(&mut entries.entry(index).or_insert((entry, BTreeMap::new())).1, transactions);
     }
-    let entries = entries.into_iter().map(|(index, (first, records))| {
-        let mut writer = TransactionWriter::default();
-        records.values().for_each(|record| writer.append_record(record));
-        (index, CommittedBatch { transactions: writer.into_bytes(), ..first })
-    });
-    Ok(entries.collect())
+    Ok(entries
+        .into_iter()
+        .map(|(index, (first, records))| (index, encode_records(first, &records)))
+        .collect())
 }
 
-fn insert_records<'a>(records: &mut BTreeMap<Revision, Record<'a>>, transactions: &'a [u8]) {
+/// Returns `entry` with `records` as its transactions.
+pub(super) fn encode_records(entry: CommittedBatch, records: &BTreeMap<Revision, Record>) -> CommittedBatch {
+    let mut writer = TransactionWriter::default();
+    records.values().for_each(|record| writer.append_record(record));
+    CommittedBatch { transactions: writer.into_bytes(), ..entry }
+}
+
+pub(super) fn insert_records<'a>(records: &mut BTreeMap<Revision, Record<'a>>, transactions: &'a [u8]) {
     let mut reader = TransactionReader::new(transactions);
     while let Some((record, _)) = reader.take_record() {
         records.insert(record.revision, record);

@@ -10,6 +10,8 @@
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
 mod merge;
+mod outdated_shards;
+mod pending_requests;
 mod reading;
 mod reservation;
 mod suffixes;
@@ -18,13 +20,14 @@ mod survey;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::pending_requests::PendingRequests;
 use self::reading::Reading;
 use self::reservation::Reservation;
 use self::survey::{ReplicaStates, Survey};
 use super::consensus::Consensus;
 use crate::admin::AdminResult;
 use crate::batch::LogGeneration;
-use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt};
+use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt, ReplicaSummary};
 use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
 
 /// The command fails if it transfers no page for this long.
@@ -41,9 +44,12 @@ pub(super) struct LogRecovery {
     request_pacer: Pacer,
     /// The newest generation that a replica is known to have entered.
     followed_generation: LogGeneration,
+    /// The most sequencers that were heard at one time.
+    sequencer_count: usize,
     states: ReplicaStates,
-    /// The `request_duration` at each replica's last reply.
-    reply_times: BTreeMap<NodeId, Duration>,
+    /// Each replica's last summary, and the `request_duration` at its arrival.
+    summaries: BTreeMap<NodeId, (ReplicaSummary, Duration)>,
+    pending_requests: PendingRequests,
     reading: Option<Reading>,
     reservation: Option<Reservation>,
 }
@@ -65,8 +71,10 @@ impl LogRecovery {
             request_duration: Duration::ZERO,
             followed_generation: LogGeneration::default(),
             request_pacer: Pacer::default(),
+            sequencer_count: 0,
             states: ReplicaStates::new(),
-            reply_times: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+            pending_requests: PendingRequests::default(),
             reading: None,
             reservation: None,
         }
@@ -79,20 +87,39 @@ impl LogRecovery {
         attempt_id: u64,
         reply: InspectionReply,
     ) {
+        if attempt_id != self.attempt_id {
+            return;
+        }
+        self.pending_requests.record_reply(from, &reply);
         match reply {
-            _ if attempt_id != self.attempt_id => {}
+            InspectionReply::Probed { .. } => {}
+            InspectionReply::Paused(summary) => {
+                self.summaries.insert(from, (summary, self.request_duration));
+                let is_known = self.states.get(&from).is_some_and(|state| state.get_summary() == summary);
+                if !is_known && self.reading.is_none() && self.pending_requests.try_start_request(from) {
+                    let request = InspectionRequest::ReadState { map_version: context.map().version };
+                    context.send_message(from, Message::Inspect { attempt_id, request });
+                }
+            }
             InspectionReply::State { state, newer_map } => {
                 newer_map.iter().for_each(|map| context.update_map(map));
                 let generation = LogGeneration::from_index(state.position.index);
                 if state.has_data && generation > self.followed_generation && self.reading.is_none() {
                     // The survey starts again, after the other replicas have entered that generation too.
                     let (attempt_id, caller) = (self.attempt_id.wrapping_add(1), self.caller);
-                    *self =
-                        Self { attempt_id, caller, followed_generation: generation, ..Self::new(context) };
+                    *self = Self {
+                        attempt_id,
+                        caller,
+                        followed_generation: generation,
+                        sequencer_count: self.sequencer_count,
+                        ..Self::new(context)
+                    };
                     return;
                 }
-                self.states.insert(from, *state);
-                self.reply_times.insert(from, self.request_duration);
+                self.summaries.insert(from, (state.get_summary(), self.request_duration));
+                if self.states.insert(from, *state).is_none() {
+                    self.progressed_at = context.now;
+                }
             }
             InspectionReply::Excerpt { cursor, page, next_cursor } => {
                 if let Some(reading) = &mut self.reading {
@@ -143,17 +170,30 @@ impl LogRecovery {
         if context.now >= self.progressed_at + LOG_RECOVERY_TIMEOUT {
             return Err(format!("no page of a log was transferred for {LOG_RECOVERY_TIMEOUT:?}"));
         }
-        if !consensus.has_surviving_majority() {
+        // A page on a slow link delays the other sequencers' messages, so their absence counts only after it has arrived.
+        let sequencer_count = consensus.list_live_sequencers().len();
+        self.sequencer_count = self.sequencer_count.max(sequencer_count);
+        if sequencer_count < self.sequencer_count
+            && context.now < self.progressed_at + context.settings.health_timeout()
+        {
+            return Ok(None);
+        }
+        if self.summaries.is_empty() && !consensus.has_surviving_majority() {
             consensus.plan_new_membership(context)?;
         }
         if self.reading.is_some() {
             return self.finish_reading(context, consensus);
         }
         let is_complete = list_replicas(context).iter().all(|(replica, _)| self.states.contains_key(replica));
-        if !is_complete && self.request_duration <= context.settings.health_timeout() {
+        // The state of a replica that still confirms its pause is in transit.
+        let reply_times = (self.summaries.iter())
+            .filter(|(replica, _)| !self.states.contains_key(replica))
+            .map(|(_, &(_, reply_time))| reply_time);
+        let deadline = reply_times.max().unwrap_or_default() + context.settings.health_timeout();
+        if !is_complete && self.request_duration <= deadline {
             return Ok(None);
         }
-        let survey = Survey::new(context.map(), &self.states, consensus.log())?;
+        let mut survey = Survey::new(context.map(), &self.states, consensus.log())?;
         // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
         let is_any_node_absent = !is_complete || !consensus.are_all_voters_running();
         if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
@@ -161,6 +201,7 @@ impl LogRecovery {
             consensus.accept_surviving_disks(context);
             return Ok(Some(context.map().version.max(consensus.applied().map.version)));
         }
+        survey.add_outdated_shards(&self.states);
         let last_generation = survey.find_last_generation().max(consensus.find_last_generation());
         let reading = Reading::new(survey, LogGeneration(last_generation.0 + 1))?;
         consensus.log().start_excerpt(context, self.attempt_id, reading.filter.clone());
@@ -176,12 +217,11 @@ impl LogRecovery {
         let Reading { survey, generation, filter, excerpts, .. } =
             self.reading.as_ref().expect("the caller has checked reading");
         for (replica, state) in &survey.states {
-            let newest = &self.states[replica];
+            let (newest, reply_time) = self.summaries[replica];
             if newest.reserved_generation >= *generation && newest.reserving_attempt_id != self.attempt_id {
                 return Err("another sequencer has also executed the command; repeat it".to_owned());
             }
-            let is_silent =
-                self.request_duration > self.reply_times[replica] + context.settings.health_timeout() * 2;
+            let is_silent = self.request_duration > reply_time + context.settings.health_timeout() * 2;
             let is_awaited = match &self.reservation {
                 Some(reservation) => reservation.is_awaiting(*replica),
                 None => !excerpts.contains_key(replica),
@@ -215,19 +255,19 @@ impl LogRecovery {
         let mut requests = Vec::new();
         if self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
             self.request_duration += context.settings.shard_tick();
-            let pause = InspectionRequest::Pause {
-                map_version: context.map().version,
-                generation: self.followed_generation,
-            };
+            let pause = InspectionRequest::Pause { generation: self.followed_generation };
             requests.extend(list_replicas(context).into_iter().map(|(replica, _)| (replica, pause.clone())));
+            requests.extend(self.pending_requests.list_probes());
         }
+        let mut due_requests = Vec::new();
         if let Some(reading) = &mut self.reading {
-            requests.extend(reading.take_due_requests(context));
+            due_requests.extend(reading.take_due_requests(context));
         }
         if let Some(reservation) = &mut self.reservation {
-            requests.extend(reservation.take_due_requests(context));
+            due_requests.extend(reservation.take_due_requests(context));
         }
-        for (replica, request) in requests {
+        due_requests.retain(|&(replica, _)| self.pending_requests.try_start_request(replica));
+        for (replica, request) in requests.into_iter().chain(due_requests) {
             context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });
         }
     }

@@ -3,9 +3,10 @@
 //! An acknowledged write is on two replicas of each touched shard. So the furthest of any two intact replicas has
 //! it. If fewer are intact, all three must answer, and the furthest then has all that still exists.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::outdated_shards::EntryKey;
 use super::suffixes::remove_replaced_entries;
 use crate::batch::{LogGeneration, Position};
 use crate::map::{REPLICA_COUNT, SlotSet};
@@ -31,13 +32,23 @@ pub(super) struct ShardExtent {
     pub slots: SlotSet,
 }
 
+impl ShardExtent {
+    pub fn get_end_key(&self) -> EntryKey {
+        (self.end.revision, self.map_version)
+    }
+}
+
 pub(super) struct Survey {
     /// The newest that any replica or this sequencer knows.
     pub map: Arc<ClusterMap>,
-    /// The replicas with data of the newest generation that any replica has.
+    /// The replicas with data of the newest generation that any replica has, and those of `outdated_shards`.
     pub states: ReplicaStates,
     /// The shards that have such a replica.
     pub shards: BTreeMap<ShardId, ShardExtent>,
+    /// The shards with slots of which no replica has reached the first map of that generation.
+    pub outdated_shards: BTreeSet<ShardId>,
+    /// For each of their replicas whose machine log has an unconfirmed write: the positions from the last such write on.
+    pub unconfirmed_positions: BTreeMap<NodeId, Vec<Position>>,
     generation: LogGeneration,
     reserved_generation: LogGeneration,
 }
@@ -62,6 +73,8 @@ impl Survey {
             map: map.clone(),
             states,
             shards: BTreeMap::new(),
+            outdated_shards: BTreeSet::new(),
+            unconfirmed_positions: BTreeMap::new(),
             generation,
             reserved_generation: reserved_generation.unwrap_or_default(),
         };
@@ -74,13 +87,40 @@ impl Survey {
                 .iter()
                 .any(|(&id, extent)| survey.is_replica_of(replica, id) && extent.end.index < index)
             {
-                return Err(format!(
-                    "the machine log of replica node {replica} has a write at log index {index}, and no disk shows \
-                     whether it was committed; start the missing nodes with their disks, or restore a backup"
-                ));
+                return Err(describe_undecided_write(replica, index));
             }
         }
         Ok(survey)
+    }
+
+    /// Omits a shard with an absent or empty replica, which may have followed the newest generation and served reads.
+    pub fn add_outdated_shards(&mut self, states: &ReplicaStates) {
+        let map = self.map.clone();
+        for shard_id in map.list_shards().filter(|shard_id| map.slot_owners.contains(shard_id)) {
+            let replicas = *map.get_replicas(shard_id);
+            let has_data = |replica| states.get(replica).is_some_and(|state| state.has_data);
+            if self.shards.contains_key(&shard_id) || self.shards.is_empty() || !replicas.iter().all(has_data)
+            {
+                continue;
+            }
+            let get_generation = |replica: &NodeId| LogGeneration::from_index(states[replica].position.index);
+            let generation = replicas.iter().map(get_generation).max();
+            for replica in replicas.into_iter().filter(|replica| Some(get_generation(replica)) == generation)
+            {
+                let mut state = states[&replica].clone();
+                let entries = &mut state.suffix.entries;
+                let write_offset = entries.iter().rposition(|entry| !entry.batch.transactions.is_empty());
+                if let Some(offset) = write_offset {
+                    let positions = entries[offset..].iter().map(|entry| entry.batch.position);
+                    self.unconfirmed_positions.insert(replica, positions.collect());
+                }
+                entries.truncate(write_offset.map_or(0, |offset| offset + 1));
+                self.states.insert(replica, state);
+            }
+            self.shards
+                .insert(shard_id, self.find_extent(shard_id).expect("a replica of shard_id was added"));
+            self.outdated_shards.insert(shard_id);
+        }
     }
 
     pub fn is_replica_of(&self, node_id: NodeId, shard_id: ShardId) -> bool {
@@ -136,8 +176,17 @@ impl Survey {
         }
         let mut filter = ExcerptFilter::default();
         self.shards.values().for_each(|extent| filter.add_slots(extent.start.index, &extent.slots));
+        // Where the other shards left the generation of an outdated one is not known yet.
+        self.outdated_shards.iter().for_each(|shard_id| filter.add_slots(0, &self.shards[shard_id].slots));
         Ok(filter)
     }
+}
+
+pub(super) fn describe_undecided_write(replica: NodeId, index: u64) -> String {
+    format!(
+        "the machine log of replica node {replica} has a write at log index {index}, and no disk shows whether it \
+         was committed; start the missing nodes with their disks, or restore a backup"
+    )
 }
 
 /// The replicas that show that their shard has acknowledged nothing, so that its empty state is complete.

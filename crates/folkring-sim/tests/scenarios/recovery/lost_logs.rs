@@ -1,6 +1,8 @@
 //! `accept-surviving-disks` succeeds whenever the storage disks are intact, whatever the shards lack.
 
 mod repeated;
+mod slow_links;
+mod witnesses;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -69,7 +71,11 @@ pub(super) fn build_large_post(member_id: MemberId) -> Operation {
 /// Commits posts with more than 25 MiB of log on the shard of the second offer.
 fn post_large_offers(fixture: &mut Fixture) {
     const MIN_WANT_BYTES: usize = 19;
-    let post_count = (25_usize << 20).div_ceil(MIN_WANT_BYTES * MAX_WANT_COUNT);
+    commit_large_posts(fixture, (25_usize << 20).div_ceil(MIN_WANT_BYTES * MAX_WANT_COUNT));
+}
+
+/// Each post has about 20 KB, and belongs to the member of the second offer.
+fn commit_large_posts(fixture: &mut Fixture, post_count: usize) {
     for group in vec![fixture.offers[1].member_id; post_count].chunks(100) {
         let submit_post = |&member_id| {
             let request = fixture.workload.create_request(build_large_post(member_id));

@@ -5,10 +5,12 @@ use folkring_protocol::{
     Message,
     stream::{FetchReply, PublisherMessage},
 };
-use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_storage::FileSystem;
 
-use super::{block_log, lose_all_logs, recover_from_shards};
+use super::{block_log, list_replicas, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
+use crate::surviving_disks::lose_log;
 
 /// Recovers the lost logs, while the first offer's shard receives only the messages that `is_delivered` selects from the
 /// log, and no shard receives hints.
@@ -21,6 +23,18 @@ fn recover_without_first_shard(fixture: &mut Fixture, is_delivered: impl Fn(&Mes
     });
     fixture.execute_disk_acceptance().unwrap().unwrap();
     fixture.run_for(3 * SECOND);
+}
+
+/// Leaves the disks as after a recovery by release 0.2.0, whose replicas stored no slices.
+fn delete_recovered_slices(fixture: &mut Fixture) {
+    for replica in list_replicas(fixture) {
+        fixture.cycle_power([replica]);
+        let disk = &fixture.cluster.hosts[&replica].disk;
+        for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("recovered-")) {
+            disk.remove_file(name).unwrap();
+        }
+        disk.sync_directory().unwrap();
+    }
 }
 
 /// Commits the loop while the first offer's shard receives no log. Returns its revision.
@@ -37,7 +51,36 @@ fn commit_partial_loop(fixture: &mut Fixture) -> folkring_book::Revision {
 }
 
 #[test]
+fn acknowledged_loop_is_kept_if_its_shard_missed_the_previous_generation() {
+    run_scenario(|fixture| {
+        let (sequencers, lagging) = (fixture.list_sequencers(), fixture.cluster.map.shards[0].replicas);
+        let original = expect_commit(fixture.execute_proposal(None));
+        fixture.run_for(SECOND);
+        lose_log(fixture, &sequencers);
+        fixture.stall_machine_logs();
+        block_log(fixture, lagging.into());
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        fixture.run_for(3 * SECOND);
+        lose_log(fixture, &sequencers);
+        fixture.cluster.clear_faults();
+        fixture.run_for(2 * SECOND);
+        let result = fixture.execute_disk_acceptance().unwrap();
+        assert_eq!(result.err(), None, "the command succeeds because every storage disk is intact");
+        assert_eq!(expect_commit(fixture.execute_proposal(None)), original);
+    });
+}
+
+#[test]
 fn shard_that_missed_the_previous_generations_receives_its_loop() {
+    verify_missed_generations(|_| {});
+}
+
+#[test]
+fn shard_that_missed_the_previous_generations_receives_its_loop_without_stored_slices() {
+    verify_missed_generations(delete_recovered_slices);
+}
+
+fn verify_missed_generations(change_disks: fn(&mut Fixture)) {
     for loss_count in [1, 3] {
         run_scenario(|fixture| {
             let revision = commit_partial_loop(fixture);
@@ -49,6 +92,7 @@ fn shard_that_missed_the_previous_generations_receives_its_loop() {
                 let post = fixture.workload.create_request(Operation::Post(terms));
                 commits.push((expect_commit(fixture.execute_write(&post, None)), post));
                 fixture.cycle_cluster_power();
+                change_disks(fixture);
             }
             lose_all_logs(fixture);
             recover_from_shards(fixture);
@@ -63,6 +107,15 @@ fn shard_that_missed_the_previous_generations_receives_its_loop() {
 
 #[test]
 fn shard_that_received_a_part_of_its_missing_loops_receives_the_rest() {
+    verify_partly_received_loops(|_| {});
+}
+
+#[test]
+fn shard_that_received_a_part_of_its_missing_loops_receives_the_rest_without_stored_slices() {
+    verify_partly_received_loops(delete_recovered_slices);
+}
+
+fn verify_partly_received_loops(change_disks: fn(&mut Fixture)) {
     run_configured_scenario(
         |config| config.settings.fetch_bytes = 1,
         |fixture| {
@@ -83,6 +136,7 @@ fn shard_that_received_a_part_of_its_missing_loops_receives_the_rest() {
             for replica in fixture.get_replicas() {
                 assert_eq!(fixture.cluster.get_status(replica).unwrap().revision, first_revision);
             }
+            change_disks(fixture);
             lose_all_logs(fixture);
             recover_from_shards(fixture);
             assert_eq!(
@@ -100,7 +154,7 @@ fn replicas_delete_the_recovered_slices_once_they_have_followed_the_generation()
     run_scenario(|fixture| {
         let has_files = |fixture: &Fixture| {
             fixture.get_replicas().map(|replica| {
-                let names = folkring_storage::FileSystem::list_files(&fixture.cluster.hosts[&replica].disk);
+                let names = fixture.cluster.hosts[&replica].disk.list_files();
                 names.unwrap().iter().any(|name| name.starts_with("recovered-"))
             })
         };
@@ -111,4 +165,45 @@ fn replicas_delete_the_recovered_slices_once_they_have_followed_the_generation()
         fixture.run_for(SECOND);
         assert_eq!(has_files(fixture), [false; 3]);
     });
+}
+
+/// The logs are lost in the middle of the workload, so the machine logs end with unconfirmed writes.
+#[test]
+fn workload_is_kept_if_a_shard_missed_the_previous_generation_and_has_no_stored_slices() {
+    for lagging_request_count in [0, 50] {
+        run_scenario(|fixture| {
+            fixture.run_workload(150, MILLISECOND);
+            let lagging = fixture.get_replicas();
+            if lagging_request_count > 0 {
+                fixture.stall_machine_logs();
+                block_log(fixture, lagging.into());
+                fixture.run_workload(lagging_request_count, MILLISECOND);
+            }
+            recover_without_first_shard(fixture, |_| false);
+            fixture.run_workload(50, MILLISECOND);
+            delete_recovered_slices(fixture);
+            lose_all_logs(fixture);
+            recover_from_shards(fixture);
+        });
+    }
+}
+
+/// Only one replica has the loop. It is down during the first recovery, which therefore drops the loop.
+#[test]
+fn shard_without_stored_slices_does_not_keep_a_loop_that_the_previous_recovery_dropped() {
+    let fixture = &mut super::create_fixture();
+    let (holder, mut others) = (fixture.get_replicas()[0], list_replicas(fixture));
+    others.retain(|&replica| replica != holder);
+    fixture.stall_machine_logs();
+    block_log(fixture, others);
+    fixture.submit_proposal(None);
+    fixture.run_for(SECOND / 5 + 20 * MILLISECOND);
+    let revision = fixture.cluster.log.get_last_revision();
+    assert_eq!(fixture.cluster.get_status(holder).unwrap().revision, revision);
+    fixture.cluster.crash_node(holder, CrashKind::Kill);
+    recover_without_first_shard(fixture, |_| false);
+    delete_recovered_slices(fixture);
+    lose_all_logs(fixture);
+    let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+    assert!(error.contains(&format!("has dropped its entry at revision {revision}")), "{error}");
 }

@@ -1,0 +1,159 @@
+//! While a shard is down, the reads of the whole cluster wait for the hints that a witness stores for it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use folkring_protocol::{
+    Message, admin::AdminCommand, codec::encode_value, gateway::ReadRequest, hints::HintMessage,
+};
+use folkring_sim::{CrashKind, MessageFate, SECOND, SimulationConfig};
+
+use super::{block_log, commit_large_posts, create_fixture, lose_all_logs, recover_from_shards};
+use crate::fixture::{Fixture, carries_log};
+
+/// Makes the first offer's shard lag as the destination of the second offer's slot, so that its hints grow with that slot.
+fn create_fixture_with_lagging_destination() -> Fixture {
+    let mut fixture = create_fixture();
+    let (lagging, slot) = (fixture.get_replicas(), fixture.offers[1].offer_id.slot());
+    let shard_id = fixture.cluster.map.get_slot_owner(fixture.offers[0].offer_id.slot());
+    fixture.stall_machine_logs();
+    block_log(&mut fixture, lagging.into());
+    let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    fixture
+}
+
+/// Commits a post on the second offer's shard, and reads that offer at the newest revision.
+#[track_caller]
+fn assert_read_succeeds_after_a_write(fixture: &mut Fixture) {
+    commit_large_posts(fixture, 1);
+    let read = ReadRequest::Offers { offer_ids: vec![fixture.offers[1].offer_id], revision: None };
+    assert_eq!(fixture.execute_read(read, None).err(), None);
+}
+
+/// Keeps the log from the first offer's shard, and returns the count of the bytes of later hints.
+fn count_hint_bytes(fixture: &mut Fixture) -> Rc<Cell<usize>> {
+    let (lagging, byte_count) = (fixture.get_replicas(), Rc::new(Cell::new(0)));
+    let recorded_count = byte_count.clone();
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        if matches!(envelope.message, Message::Hint(HintMessage::Store(_))) {
+            recorded_count.set(recorded_count.get() + encode_value(&envelope.message).len());
+        }
+        carries_log(&envelope.message) && lagging.contains(&envelope.to)
+    });
+    byte_count
+}
+
+/// The simulator charges no time for reading the log of the whole outage, so this test counts what that read yields.
+#[test]
+fn new_leader_does_not_read_the_hints_again_that_the_witness_holds() {
+    let fixture = &mut create_fixture_with_lagging_destination();
+    commit_large_posts(fixture, 50);
+    fixture.run_for(20 * SECOND);
+    let byte_count = count_hint_bytes(fixture);
+    fixture.change_leader();
+    fixture.run_for(SECOND);
+    assert_read_succeeds_after_a_write(fixture);
+    assert!(byte_count.get() < 100_000, "the new leader sent {} bytes of hints", byte_count.get());
+}
+
+/// The posts commit before the next extension of the hints, so the new leader must send them.
+#[test]
+fn hints_that_take_a_second_to_arrive_do_not_saturate_the_link() {
+    let fixture = &mut create_fixture_with_lagging_destination();
+    commit_large_posts(fixture, 1);
+    fixture.run_for(SECOND);
+    commit_large_posts(fixture, 50);
+    let byte_count = count_hint_bytes(fixture);
+    fixture.change_leader();
+    let (lagging, replicas) = (fixture.get_replicas(), super::list_replicas(fixture));
+    let witnesses = Vec::from_iter(replicas.into_iter().filter(|replica| !lagging.contains(replica)));
+    while byte_count.get() < 500_000 {
+        fixture.run_events(1);
+        assert!(fixture.cluster.now < 60 * SECOND, "the new leader sends no hints");
+    }
+    witnesses.iter().for_each(|&replica| fixture.cluster.set_paused(replica, true));
+    fixture.run_for(SECOND * 9 / 10);
+    witnesses.iter().for_each(|&replica| fixture.cluster.set_paused(replica, false));
+    assert_read_succeeds_after_a_write(fixture);
+    assert!(byte_count.get() < 3_500_000, "the new leader sent {} bytes of hints", byte_count.get());
+}
+
+/// The first storage group lags with a pending cancel, and the leader's hints reach only one of the two others.
+#[test]
+fn reads_wait_only_once_for_a_storage_group_that_stores_no_hints() {
+    let mut config = SimulationConfig::new(0, 12, 12);
+    config.topology.plan.storage_group_count = Some(3);
+    let fixture = &mut Fixture::new(config);
+    let shards = fixture.cluster.map.shards.clone();
+    let list_group_nodes = |shard_index: usize| {
+        let machine_ids = shards[shard_index].replicas.map(|replica| fixture.get_machine(replica));
+        machine_ids.map(|machine_id| fixture.cluster.list_machine_nodes(machine_id)).concat()
+    };
+    let lagging = list_group_nodes(0);
+    let witness_index = shards.iter().position(|shard| !lagging.contains(&shard.replicas[0])).unwrap();
+    let unreachable = list_group_nodes(witness_index);
+    assert!(shards.iter().filter(|shard| unreachable.contains(&shard.replicas[0])).count() >= 4);
+    let replicas = super::list_replicas(fixture);
+    fixture.run_for(SECOND);
+    fixture.stall_machine_logs();
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
+        Message::Hint(_) => unreachable.contains(&envelope.to) && replicas.contains(&envelope.to),
+        message => carries_log(message) && lagging.contains(&envelope.to) && replicas.contains(&envelope.to),
+    });
+    let (operation, previous_revision) = (fixture.build_cancel(), fixture.cluster.log.get_last_revision());
+    let cancel = fixture.workload.create_request(operation);
+    fixture.submit_write(&cancel, None);
+    fixture.run_for(2 * SECOND);
+    assert_eq!(fixture.cluster.log.get_last_revision(), previous_revision.next());
+    let (offer_id, start_time) = (fixture.offers[witness_index].offer_id, fixture.cluster.now);
+    let read = ReadRequest::Offers { offer_ids: vec![offer_id], revision: None };
+    assert_eq!(fixture.execute_read(read, None).err(), None);
+    assert!(fixture.cluster.now < start_time + SECOND / 10, "the read waited for a second witness timeout");
+    fixture.recover_and_verify();
+}
+
+/// The first shard lags, and the second is its witness. The log is truncated, so each replica of the third copies a peer.
+fn verify_recovery_after_rebuilds(hint_fate: MessageFate) {
+    let mut config = SimulationConfig::new(0, 3, 3);
+    let settings = &mut config.settings;
+    (settings.max_log_bytes, settings.sequencer_segment_bytes, settings.stream_buffer_bytes) =
+        (100_000, 10_000, 10_000);
+    let fixture = &mut Fixture::new(config);
+    for _ in 0..30 {
+        commit_large_posts(fixture, 1);
+    }
+    fixture.run_for(2 * SECOND);
+    fixture.assert_branch_reached("sequencer_log_truncations");
+    fixture.intercept_messages(hint_fate, |envelope| matches!(envelope.message, Message::Hint(_)));
+    let (lagging, rebuilt) = (fixture.get_replicas(), fixture.cluster.map.shards[2].replicas);
+    lagging.iter().for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::Kill));
+    fixture.run_for(2 * SECOND);
+    commit_large_posts(fixture, 1);
+    fixture.run_for(SECOND);
+    for replica in rebuilt {
+        fixture.cycle_power([replica]);
+        fixture.cluster.get_damaged_disk(replica).wipe_disk();
+        fixture.wait_until("the replica is rebuilt", |simulation| {
+            simulation.cluster.get_status(replica).is_some_and(|status| status.is_healthy)
+        });
+        fixture.run_for(SECOND);
+    }
+    lose_all_logs(fixture);
+    fixture.cluster.clear_faults();
+    fixture.run_for(2 * SECOND);
+    recover_from_shards(fixture);
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn logs_are_recovered_after_all_replicas_of_a_shard_were_rebuilt_during_the_outage_of_another() {
+    verify_recovery_after_rebuilds(MessageFate::Deliver);
+}
+
+/// Release 0.2.0 stored no hints.
+#[test]
+#[should_panic(expected = "no log still lists the loops between them")]
+fn known_issue_recovery_is_refused_if_a_shard_is_behind_the_other_logs_and_has_no_hints() {
+    verify_recovery_after_rebuilds(MessageFate::Drop);
+}
