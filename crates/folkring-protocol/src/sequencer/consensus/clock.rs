@@ -19,6 +19,8 @@ use crate::{Context, Instant};
 pub(in crate::sequencer) const CLOCK_TOLERANCE_MS: u64 = 5_000;
 /// A bounded clock approaches a wall clock that is ahead by the elapsed time divided by this.
 const SLEW_DIVISOR: u64 = 10;
+/// Two monotonic clocks diverge by less than the elapsed time divided by this.
+const MAX_DRIFT_DIVISOR: u64 = 1_000;
 
 /// The wall clock, but no later than a limit that advances with the monotonic clock.
 #[derive(Default)]
@@ -55,27 +57,45 @@ impl BoundedClock {
     }
 }
 
-/// Measures for how long this process has seen the committed log time advance without a jump.
+/// Measures for how long this process has seen the committed log time advance without a jump or a standstill.
 #[derive(Default)]
 pub(super) struct JumpDetector {
     log_time: UnixMillis,
     /// The highest lead of the log time over [`Context::boot_clock`] since the last jump.
     max_offset_ms: i64,
     last_jump_at: Instant,
-    /// [`Context::boot_clock`] when `log_time` changed.
-    changed_at: Instant,
+    sample: LogTimeSample,
 }
 
 impl JumpDetector {
     fn observe_log_time(&mut self, context: &Context, log_time: UnixMillis) {
+        if log_time < self.log_time {
+            self.sample = LogTimeSample::default();
+        }
+        self.sample.observe_log_time(context, log_time);
         let offset_ms = log_time as i64 - (context.boot_clock.0 / 1_000) as i64;
-        if log_time < self.log_time || offset_ms > self.max_offset_ms + CLOCK_TOLERANCE_MS as i64 {
+        if log_time < self.log_time || offset_ms.abs_diff(self.max_offset_ms) > CLOCK_TOLERANCE_MS {
             (self.max_offset_ms, self.last_jump_at) = (offset_ms, context.now);
         }
-        if log_time != self.log_time {
-            self.changed_at = context.boot_clock;
-        }
         (self.log_time, self.max_offset_ms) = (log_time, self.max_offset_ms.max(offset_ms));
+    }
+}
+
+/// The last committed log time that this process applied without delay.
+#[derive(Clone, Copy, Default)]
+struct LogTimeSample {
+    log_time: UnixMillis,
+    /// By [`Context::boot_clock`].
+    applied_at: Instant,
+}
+
+impl LogTimeSample {
+    fn observe_log_time(&mut self, context: &Context, log_time: UnixMillis) {
+        let elapsed_ms = context.boot_clock.duration_since(self.applied_at).as_millis() as u64;
+        let delayed_times = self.log_time..=self.log_time + elapsed_ms - elapsed_ms / MAX_DRIFT_DIVISOR;
+        if !delayed_times.contains(&log_time) {
+            *self = Self { log_time, applied_at: context.boot_clock };
+        }
     }
 }
 
@@ -125,10 +145,12 @@ impl Consensus {
         log_time.max(continued_time).max(self.compute_majority_time(context))
     }
 
-    /// [`Context::boot_clock`] when this process last saw the committed log time change.
-    pub fn get_last_time_change(&self, context: &Context) -> Instant {
-        let is_observed = self.jump_detector.log_time == self.applied().log_time;
-        if is_observed { self.jump_detector.changed_at } else { context.boot_clock }
+    /// Estimates [`Context::boot_clock`] when the committed log time was current.
+    pub fn estimate_log_time_instant(&self, context: &Context) -> Instant {
+        let LogTimeSample { log_time, applied_at } = self.jump_detector.sample;
+        let advance_ms = self.applied().log_time.checked_sub(log_time).filter(|_| log_time > 0);
+        let instant = advance_ms.map(|advance_ms| applied_at + Duration::from_millis(advance_ms));
+        instant.map_or(context.boot_clock, |instant| instant.min(context.boot_clock))
     }
 
     /// A recent committed log time, if this process has run for `duration` without seeing the log time jump.

@@ -96,7 +96,7 @@ impl Leader {
             maintenance: Maintenance::default(),
             transactions: TransactionWriter::default(),
             log_time: state.log_time,
-            log_time_read_at: consensus.get_last_time_change(context),
+            log_time_read_at: consensus.estimate_log_time_instant(context),
             clocks_behind_since: None,
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),

@@ -34,6 +34,46 @@ fn one_wrong_clock_and_one_stopped_sequencer_change_no_expiry() {
 }
 
 #[test]
+fn period_without_a_leader_counts_with_one_slow_clock_and_one_stopped_sequencer() {
+    for paused_index in [0, 1] {
+        run_scenario(|fixture| {
+            let Offer { member_id, offer_id, .. } = post_expiring_offer(fixture, 10_000);
+            let sequencers = fixture.list_sequencers();
+            let machine_id = fixture.cluster.map.nodes[&sequencers[1]].machine_id;
+            fixture.cluster.clock_offsets_ms.insert(machine_id, -3_600_000);
+            fixture.cluster.crash_node(sequencers[2], CrashKind::PowerLoss);
+            fixture.run_for(SECOND);
+            fixture.cluster.set_paused(sequencers[paused_index], true);
+            // Its entry commits only in the next term.
+            fixture.submit_proposal(None);
+            fixture.run_for(9_200 * MILLISECOND);
+            fixture.cluster.set_paused(sequencers[paused_index], false);
+            let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
+            assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        });
+    }
+}
+
+#[test]
+fn fill_from_a_standstill_of_the_log_time_does_not_expire_when_that_ends() {
+    run_configured_scenario(
+        |config| config.settings.fill_retention_ms = 12_000,
+        |fixture| {
+            fixture.run_for(13 * SECOND);
+            fixture.cluster.step_all_clocks(-3_600_000);
+            fixture.run_for(15 * SECOND);
+            let (operation, member_id) = (fixture.build_fill(1), fixture.offers[0].member_id);
+            fixture.commit_operation(operation);
+            fixture.cluster.step_all_clocks(0);
+            for expected_count in [1, 0] {
+                fixture.run_for(8 * SECOND);
+                assert_eq!(count_member_fills(fixture, member_id), expected_count);
+            }
+        },
+    );
+}
+
+#[test]
 fn correction_of_slow_clocks_expires_no_new_fill_and_no_new_id() {
     const RETENTION_MS: u64 = 20_000;
     run_configured_scenario(
