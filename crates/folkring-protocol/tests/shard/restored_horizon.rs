@@ -27,8 +27,15 @@ fn expire_history(cluster: &mut Cluster) -> Revision {
 
 /// The caller starts the log. Shard 0 owns every slot.
 fn restore_cluster(source: &mut Cluster, log_time: u64) -> Cluster {
+    restore_with_log(source, log_time, |_| ())
+}
+
+/// The backup's log has what `extend_log` commits after the snapshot.
+fn restore_with_log(source: &mut Cluster, log_time: u64, extend_log: impl FnOnce(&mut Cluster)) -> Cluster {
+    let (snapshot_revision, snapshot_index) = (source.get_revision(), source.log.len());
+    let chunks = export_chunks(source, snapshot_revision).0;
+    extend_log(source);
     let (revision, epoch) = (source.get_revision(), source.map.epoch + 1);
-    let chunks = export_chunks(source, revision).0;
     let mut map = ClusterMap { epoch, ..create_map(2) };
     map.slot_owners.fill(ShardId(0));
     let mut target = Cluster::new(7, map, create_scrub_settings());
@@ -37,6 +44,9 @@ fn restore_cluster(source: &mut Cluster, log_time: u64) -> Cluster {
         let disks = replicas.map(|replica| target.disks[&replica].clone() as Arc<dyn FileSystem>).collect();
         let mut restore = ClusterRestore::new(target.map.clone(), &target.settings, disks).unwrap();
         chunks.iter().for_each(|(slot, chunk)| restore.import_chunk(*slot, chunk).unwrap());
+        for batch in &source.log[snapshot_index..] {
+            restore.apply_batch(batch, snapshot_revision, revision).unwrap();
+        }
         restore.write_checkpoints(revision).unwrap();
     }
     target.generator = source.generator.clone();
@@ -109,6 +119,24 @@ fn horizon_that_is_ahead_of_the_clocks_applies_only_to_the_restored_history() {
         cluster.restart_all();
         assert_lists_fills(&mut cluster, is_retained);
         cluster.assert_scrubs_succeed();
+    }
+}
+
+#[test]
+fn horizon_of_the_backups_log_survives_a_lower_one_and_a_restart() {
+    for clock_offset_ms in [60_000, -60_000] {
+        let mut source = Cluster::with_history(9, create_settings());
+        let (expired_revision, log_time) = (source.get_revision(), source.generator.log_time);
+        let mut target =
+            restore_with_log(&mut source, log_time.saturating_add_signed(clock_offset_ms), |source| {
+                expire_history(source);
+            });
+        target.start_log();
+        target.commit_batch(0, Some(Control::FillHorizon(1_000)));
+        target.wait_until_durable();
+        target.restart_all();
+        assert_lists_fills(&mut target, |revision| revision > expired_revision);
+        target.assert_scrubs_succeed();
     }
 }
 
