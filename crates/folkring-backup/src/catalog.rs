@@ -7,6 +7,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::end::{END_NAME, is_damage};
+use crate::log::LogContents;
 use crate::{Archive, Manifest};
 
 const MANIFEST_PREFIX: &str = "manifests";
@@ -115,6 +116,16 @@ async fn requires_end_record(archive: &Archive, newest_snapshot: Option<&Snapsho
     }
 }
 
+/// Whether a release that writes the end record wrote `range`. It may have continued an archive without adding a snapshot.
+async fn is_end_recorded_with(archive: &Archive, range: Option<&LogRange>) -> Result<bool> {
+    let Some(range) = range else { return Ok(false) };
+    match archive.read_object::<LogContents>(&range.format_name(LOG_PREFIX)).await {
+        Ok(contents) => Ok(contents.time_rewinds.is_some()),
+        Err(error) if is_damage(&error) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
         // The record is read first, because a running backup writes it last.
@@ -122,7 +133,10 @@ impl Catalog {
         let (snapshots, log_names) = (list_snapshots(archive).await?, archive.list_names(LOG_PREFIX).await?);
         let mut log_ranges: Vec<_> = log_names.iter().filter_map(|name| LogRange::parse_name(name)).collect();
         log_ranges.sort_unstable();
-        if recorded_end.is_none() && !requires_end_record(archive, snapshots.last()).await? {
+        if recorded_end.is_none()
+            && !requires_end_record(archive, snapshots.last()).await?
+            && !is_end_recorded_with(archive, log_ranges.last()).await?
+        {
             recorded_end = Some(Revision(0));
         }
         Ok(Self { snapshots, log_ranges, recorded_end })
@@ -263,6 +277,20 @@ mod tests {
         let ranges = &catalog.log_ranges;
         assert_eq!(trace_log(ranges, Revision(10), Revision(24)), (Revision(24), vec![ranges[0], ranges[2]]));
         assert_eq!(catalog.select_revision(None).unwrap(), Revision(65));
+    }
+
+    #[tokio::test]
+    async fn old_archive_needs_its_end_record_once_this_release_has_continued_the_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let name =
+            LogRange { after_revision: Revision(1), last_revision: Revision(2) }.format_name(LOG_PREFIX);
+        for is_continued in [false, true] {
+            let contents =
+                LogContents { time_rewinds: is_continued.then(Vec::new), ..LogContents::default() };
+            archive.write_bytes(&name, crate::archive::encode_object(&contents)).await.unwrap();
+            assert_eq!(Catalog::read(&archive).await.unwrap().check_end_record().is_err(), is_continued);
+        }
     }
 
     #[test]

@@ -166,6 +166,8 @@ async fn copy_log(
     interval: Duration,
     report_event: &impl Fn(FollowEvent),
 ) -> Result<Infallible> {
+    // A log object of this release implies that the record exists.
+    archive.record_end(Revision(0)).await?;
     let mut buffer = LogBuffer::new(after_revision);
     loop {
         let (start_time, next_round) = (Instant::now(), tokio::time::sleep(interval));
