@@ -194,7 +194,7 @@ impl WriteQueue<'_> {
             }
         }
         for mut group in groups {
-            group.count_identical_rows(&request_ids);
+            group.count_identical_rows(&mut request_ids);
             self.posts.push(group.post_rows(self.client, self.comparison_revision).boxed_local());
             self.collect_posts(MAX_PENDING_GROUP_COUNT).await?;
         }

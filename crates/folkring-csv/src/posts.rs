@@ -50,9 +50,11 @@ impl ReferenceGroup {
     }
 
     /// Call it after the last row has been added to this group and to `request_ids`.
-    pub fn count_identical_rows(&mut self, request_ids: &RequestIds) {
+    pub fn count_identical_rows(&mut self, request_ids: &mut RequestIds) {
         for (&hash, IdenticalRows { rows, total_count, .. }) in &mut self.absent_rows {
-            *total_count = rows.len() + request_ids.count_paired_rows((rows[0].terms.member_id, hash));
+            let key = (rows[0].terms.member_id, hash);
+            *total_count = rows.len() + request_ids.count_paired_rows(key);
+            request_ids.add_absent_rows(key, rows.len());
         }
     }
 

@@ -39,6 +39,7 @@ pub(crate) fn format_terms_id(hash: u128, number: usize) -> RequestId {
 struct RowCounts {
     unchanged_count: usize,
     edit_count: usize,
+    absent_count: usize,
     allocated_count: usize,
 }
 
@@ -55,6 +56,10 @@ impl RequestIds {
         self.0.entry(key).or_default().edit_count += 1;
     }
 
+    pub fn add_absent_rows(&mut self, key: TermsKey, row_count: usize) {
+        self.0.entry(key).and_modify(|counts| counts.absent_count += row_count);
+    }
+
     /// The rows with `key` that have an offer.
     pub fn count_paired_rows(&self, key: TermsKey) -> usize {
         self.0.get(&key).map_or(0, |counts| counts.unchanged_count + counts.edit_count)
@@ -65,8 +70,13 @@ impl RequestIds {
     pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> Vec<RequestId> {
         let counts = self.0.entry(key).or_default();
         counts.allocated_count += 1;
-        let RowCounts { unchanged_count, edit_count, allocated_count: number } = *counts;
-        [number, unchanged_count.max(edit_count) + number].map(|number| format_terms_id(hash, number)).into()
+        let RowCounts { unchanged_count, edit_count, absent_count, allocated_count: number } = *counts;
+        let taken_count = match absent_count {
+            0 => unchanged_count.max(edit_count),
+            // The posts precede the edits, and reserve one number for each row.
+            _ => unchanged_count + edit_count + absent_count,
+        };
+        [number, taken_count + number].map(|number| format_terms_id(hash, number)).into()
     }
 }
 

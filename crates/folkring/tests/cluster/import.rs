@@ -479,3 +479,40 @@ async fn concurrent_imports_post_each_offer_of_a_shared_reference_once() {
     quantities.sort_unstable();
     assert_eq!((quantities, errors), (vec![5, 5, 6, 7], vec![]));
 }
+
+/// Like [`import_boxes`] with `--update`, through the library. Returns `added_count`.
+async fn update_boxes(cluster: &LocalCluster, rows: &[(u64, u64)]) -> u64 {
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
+    let rows = rows.iter().map(|(offer_id, quantity)| format!("box,1,1,{quantity},2,1,1,{offer_id}\n"));
+    let (text, access) = (header.to_owned() + &String::from_iter(rows), cluster.get_access().unwrap());
+    let client = Client::connect(ClientOptions::new(access.endpoints, access.token, None)).await.unwrap();
+    let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
+    let import = Import::prepare(file, &client, true).await.unwrap();
+    import.write_offers(&client, drop).await.unwrap().added_count
+}
+
+#[tokio::test]
+async fn edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_box(&api, 10);
+    let rows = [(parse_u64(&offer["offer_id"]), 20), (2, 20)];
+    assert_eq!(update_boxes(&cluster, &rows).await, 1);
+    edit_and_cancel_offer(&api, &offer);
+    assert_eq!(update_boxes(&cluster, &rows).await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the new row was skipped")]
+async fn known_issue_offer_that_was_corrected_back_to_its_first_terms_counts_for_two_rows() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    update_boxes(&cluster, &[(1, 10)]).await;
+    let offer = list_open_offers(&api).remove(0);
+    let offer_id = parse_u64(&offer["offer_id"]);
+    for quantity in [20, 10] {
+        update_boxes(&cluster, &[(offer_id, quantity)]).await;
+    }
+    edit_and_cancel_offer(&api, &offer);
+    assert_eq!(update_boxes(&cluster, &[(offer_id, 10), (2, 10)]).await, 1, "the new row was skipped");
+}
