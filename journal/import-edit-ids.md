@@ -7,8 +7,6 @@ owner had edited and cancelled the first offer, that file posted it again.
 
 **Fix.** The edit's second id follows all that the file's posts reserve. It costs nothing.
 
-**What remains.** An edit still has only two such ids. Earlier imports can have taken both, if the file no longer has their identical rows. The tester also found that an offer counts for
-two rows if an import has corrected it back to the terms of its post, because `ID_CONFLICT` does not name the edited offer. Repeating the edit for the closed offers would identify it, and has not been tried.
+**What remains.** An edit still has only two such ids. Earlier imports can have taken both, if the file no longer has their identical rows.
 
-**Tests:** `edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed`, and
-`known_issue_offer_that_was_corrected_back_to_its_first_terms_counts_for_two_rows`, which is expected to fail.
+**Test:** `edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed`.

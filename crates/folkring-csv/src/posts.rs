@@ -30,6 +30,8 @@ struct IdenticalRows {
     rows: Vec<Row>,
     /// How many of `rows` some import is known to have written.
     written_count: usize,
+    /// The [`format_terms_id`]s that `written_count` includes.
+    written_ids: Vec<RequestId>,
     /// The file's rows with these terms, those that have an offer included.
     total_count: usize,
 }
@@ -38,6 +40,20 @@ pub(crate) struct PostCounts {
     pub offer_count: u64,
     /// The offers that were posted after the comparison began.
     pub added_count: u64,
+}
+
+impl IdenticalRows {
+    /// Whether one of `written_ids` has corrected `offer` back to the terms of its post. The ids are used, so nothing is executed.
+    async fn has_counted_edit(&self, client: &Client, offer: &Offer) -> Result<bool> {
+        for request_id in &self.written_ids {
+            let result =
+                client.write(encode_write(request_id, &build_edit(offer, self.rows[0].terms.clone()))).await;
+            if result.reason() != Reason::IdConflict {
+                return Ok(decode_offer(result)?.offer_id == offer.offer_id);
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl ReferenceGroup {
@@ -61,10 +77,11 @@ impl ReferenceGroup {
     /// The comparison that found the rows absent included every write up to `comparison_revision`.
     pub async fn post_rows(mut self, client: &Client, comparison_revision: Revision) -> Result<PostCounts> {
         if comparison_revision > Revision(0) {
-            let counts =
-                self.absent_rows.iter().map(|(&hash, rows)| self.count_written_offers(client, hash, rows));
-            let counts = try_join_all(counts).await?;
-            self.absent_rows.values_mut().zip(counts).for_each(|(rows, count)| rows.written_count = count);
+            let ids = self.absent_rows.iter().map(|(&hash, rows)| self.list_written_ids(client, hash, rows));
+            let ids = try_join_all(ids).await?;
+            for (identical, ids) in self.absent_rows.values_mut().zip(ids) {
+                (identical.written_count, identical.written_ids) = (ids.len().min(identical.rows.len()), ids);
+            }
         }
         let mut added_count = 0;
         for number in 1.. {
@@ -77,8 +94,10 @@ impl ReferenceGroup {
                 let is_new = offer.version > comparison_revision;
                 match self.absent_rows.get_mut(&hash_terms(&extract_terms(&offer))) {
                     _ if self.paired_offers.contains_key(&offer.offer_id) => {}
-                    Some(IdenticalRows { rows, written_count, .. }) if *written_count < rows.len() => {
-                        *written_count += 1;
+                    Some(identical) if identical.written_count < identical.rows.len() => {
+                        let is_counted =
+                            !is_new && Box::pin(identical.has_counted_edit(client, &offer)).await?;
+                        identical.written_count += usize::from(!is_counted);
                         added_count += u64::from(is_new);
                     }
                     _ if is_new => concurrent_id = Some(offer.offer_id),
@@ -116,14 +135,13 @@ impl ReferenceGroup {
         Ok(())
     }
 
-    /// Counts the unpaired offers, at most one for each row, that got the terms with `hash` under one of the client's
-    /// [`format_terms_id`]s.
-    async fn count_written_offers(
+    /// The client's [`format_terms_id`]s under which an unpaired offer got the terms with `hash`.
+    async fn list_written_ids(
         &self,
         client: &Client,
         hash: u128,
         identical: &IdenticalRows,
-    ) -> Result<usize> {
+    ) -> Result<Vec<RequestId>> {
         let terms = &identical.rows[0].terms;
         // Returns `None` for an unused id. The sequence of posts has the offer for which an id was reserved.
         let has_unpaired_offer = async |number| -> Result<Option<bool>> {
@@ -134,18 +152,18 @@ impl ReferenceGroup {
             let is_reserved = reserve_id(client, &request_id, terms.member_id, NO_OWNER).await?;
             Ok(Some(!is_reserved && !self.is_id_of_paired_offer(client, &request_id, terms).await?))
         };
-        let (mut last_number, mut offer_count, mut unused_count) = (0, 0, 0);
+        let (mut last_number, mut ids, mut unused_count) = (0, Vec::new(), 0);
         // An interrupted import can have left a gap, and so can each row that it found equal to an offer.
-        while let id_count @ 1.. = identical.total_count - offer_count - unused_count {
+        while let id_count @ 1.. = identical.total_count - ids.len() - unused_count {
             for result in
                 try_join_all((last_number + 1..=last_number + id_count).map(&has_unpaired_offer)).await?
             {
-                offer_count += usize::from(result == Some(true));
+                last_number += 1;
+                ids.extend((result == Some(true)).then(|| format_terms_id(hash, last_number)));
                 unused_count += usize::from(result.is_none());
             }
-            last_number += id_count;
         }
-        Ok(offer_count.min(identical.rows.len()))
+        Ok(ids)
     }
 
     /// Repeats the writes of `terms` that may have used `request_id`. Only the original one returns an offer.

@@ -503,8 +503,7 @@ async fn edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_cl
 }
 
 #[tokio::test]
-#[should_panic(expected = "the new row was skipped")]
-async fn known_issue_offer_that_was_corrected_back_to_its_first_terms_counts_for_two_rows() {
+async fn offer_that_was_corrected_back_to_its_first_terms_counts_for_one_row() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     update_boxes(&cluster, &[(1, 10)]).await;
