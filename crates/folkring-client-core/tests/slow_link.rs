@@ -1,6 +1,6 @@
 //! Writes that wait behind each other on a slow link.
 
-use folkring_client_core::retry::RetryPolicy;
+use folkring_client_core::retry::{AttemptFailure, RetryPolicy};
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Route, WriteScheduler};
 
@@ -47,4 +47,17 @@ fn write_is_not_repeated_while_a_large_message_of_results_arrives() {
         assert_eq!(scheduler.poll_timeouts(now_us), []);
         assert!(scheduler.poll_batch(now_us).is_none(), "a write was repeated at {now_us} us");
     }
+}
+
+#[test]
+#[should_panic(expected = "the write was not retried")]
+fn known_issue_write_that_was_queued_for_the_request_timeout_gets_no_retry() {
+    let (mut scheduler, tags) = send_writes(vec![0, 1]);
+    for now_us in (100_000..=35_000_000).step_by(100_000) {
+        scheduler.handle_partial_result(0, now_us);
+        assert_eq!(scheduler.poll_timeouts(now_us), []);
+    }
+    assert_eq!(scheduler.handle_close(0, 35_000_000), tags);
+    let finished = scheduler.handle_failure(tags[0], AttemptFailure::Unknown, 35_000_000);
+    assert!(finished.is_none(), "the write was not retried");
 }
