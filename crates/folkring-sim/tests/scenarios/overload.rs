@@ -5,6 +5,7 @@
 mod changes;
 mod faults;
 mod load_run;
+mod saturation;
 
 use folkring_protocol::{Message, Role};
 use folkring_sim::{CrashKind, MessageFate};

@@ -2,7 +2,7 @@
 
 use folkring_book::{SLOT_COUNT, Slot};
 use folkring_protocol::{Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
-use folkring_sim::{MILLISECOND, SimulationConfig};
+use folkring_sim::{CpuCost, MILLISECOND, SimulationConfig};
 
 use super::load_run::LoadRun;
 use crate::fixture::Fixture;
@@ -39,11 +39,24 @@ fn known_issue_second_leader_with_20_ms_of_extra_delay_is_replaced_late_if_it_is
 
 #[test]
 fn no_write_needs_a_retry_while_half_of_the_slots_move() {
+    verify_slot_move(None);
+}
+
+#[test]
+fn no_write_needs_a_retry_while_a_slot_move_saturates_the_replicas() {
+    let run = verify_slot_move(Some(CpuCost { per_message: 800, per_request: 0 }));
+    assert!(run.get_p99_ms(2_000..run.now_ms, false) > 30, "no replica was saturated");
+}
+
+fn verify_slot_move(replica_cost: Option<CpuCost>) -> LoadRun {
     let mut config = SimulationConfig::new(0, 9, 2);
     config.topology.plan.storage_group_count = Some(2);
     (config.settings.revision_retention_ms, config.settings.window_entries) = (1_000, 1 << 16);
     let mut run = LoadRun::from_fixture(Fixture::new(config));
     run.policy.max_attempt_count = 1;
+    let cluster = &mut run.fixture.cluster;
+    let replicas = cluster.map.shards.iter().flat_map(|shard| shard.replicas);
+    cluster.cpu_costs.extend(replicas.filter_map(|replica| Some((replica, replica_cost?))));
     run.offer_load(1, 2_000);
     let (first_slot, last_slot, shard_id) = (Slot(0), Slot(SLOT_COUNT as u16 - 1), ShardId(1));
     let command = AdminCommand::MoveSlots { first_slot, last_slot, shard_id };
@@ -57,4 +70,5 @@ fn no_write_needs_a_retry_while_half_of_the_slots_move() {
     run.offer_load(0, 1_100);
     let failed_count = run.finished.iter().filter(|write| !write.is_committed).count();
     assert_eq!((run.pending.len(), failed_count), (0, 0));
+    run
 }
