@@ -13,9 +13,10 @@ use folkring_api::v1::{self, Reason};
 use folkring_book::{Offer, OfferChange};
 use folkring_client_core::feed_delay::{FeedDelayMonitor, FrameArrival, REQUIRED_LEAD_US};
 use folkring_client_core::feed_silence::{CHECK_INTERVAL_US, SilenceMonitor};
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::task::JoinHandle;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::connection::MessageProgress;
@@ -133,6 +134,10 @@ pub struct Feed {
     assignment: FeedAssignment,
     subscription: Option<Subscription>,
     competitor: Option<Subscription>,
+    /// Finds a gateway for the competitor of a silent stream.
+    search: Option<BoxFuture<'static, Option<Arc<Gateway>>>>,
+    /// The gateway that the cluster's list assigns, and its first probe. The pool repeats a probe that fails.
+    pending_move: Option<(Arc<Gateway>, JoinHandle<()>)>,
 }
 
 impl Client {
@@ -151,6 +156,8 @@ impl Client {
             assignment: FeedAssignment::default(),
             subscription: None,
             competitor: None,
+            search: None,
+            pending_move: None,
         }
     }
 }
@@ -184,8 +191,9 @@ impl Feed {
     /// a transient error. After `REVISION_EXPIRED` the caller needs a new snapshot.
     pub async fn next_frame(&mut self) -> Result<v1::FeedFrame> {
         let mut retry = RetryState::new(self.pool.get_time_us());
+        let mut replacement = None;
         loop {
-            self.update_subscription();
+            self.update_subscription(replacement.take());
             match self.receive_frame().await {
                 Ok(frame) => {
                     if !std::mem::take(&mut self.is_resuming) || frame.last_revision > frame.after_revision {
@@ -195,21 +203,32 @@ impl Feed {
                 }
                 Err(error) => {
                     let gateway = self.subscription.take().expect("a subscription has failed").gateway;
-                    (self.competitor, self.waited_us) = (None, 0);
+                    (self.competitor, self.search, self.waited_us) = (None, None, 0);
                     self.pool.statistics.feed_move_count.fetch_add(1, Relaxed);
-                    self.pool.wait_for_retry(&mut retry, &gateway, error).await?;
+                    replacement = Some(self.pool.wait_for_retry(&mut retry, &gateway, error).await?);
                 }
             }
         }
     }
 
-    /// Subscribes at the start, after a failure, and when the cluster's list of gateways requires a move.
-    fn update_subscription(&mut self) {
-        let current_index = self.subscription.as_ref().map(|subscription| subscription.gateway.index);
-        let gateway = match self.pool.update_feed_assignment(&mut self.assignment, current_index) {
-            Some(assigned) if assigned.is_healthy() => assigned,
-            _ if current_index.is_some() => return,
-            _ => self.pool.select_gateway(),
+    /// Subscribes at the start, after a failure, and when a gateway that the cluster's list has assigned answers.
+    fn update_subscription(&mut self, replacement: Option<Arc<Gateway>>) {
+        let current = self.subscription.as_ref().map(|subscription| &subscription.gateway);
+        let current_index = current.or(replacement.as_ref()).map(|gateway| gateway.index);
+        let mut assigned = self.pool.update_feed_assignment(&mut self.assignment, current_index);
+        if let Some(gateway) = assigned.take_if(|_| current_index.is_some()) {
+            let pool = self.pool.clone();
+            self.pending_move =
+                Some((gateway.clone(), tokio::spawn(async move { pool.probe_gateway(gateway).await })));
+        }
+        let confirmed = (self.pending_move)
+            .take_if(|(gateway, probe)| probe.is_finished() && gateway.is_healthy())
+            .map(|(gateway, _)| gateway)
+            .filter(|gateway| Some(gateway.index) != current_index);
+        let gateway = match assigned.or(confirmed).filter(|gateway| gateway.is_preferred_for_reads()) {
+            Some(assigned) => assigned,
+            None if self.subscription.is_some() => return,
+            None => replacement.unwrap_or_else(|| self.pool.select_gateway()),
         };
         self.subscription = Some(Subscription::open(&self.pool, gateway, self.build_request()));
         self.is_resuming = self.has_frame;
@@ -230,6 +249,7 @@ impl Feed {
         self.subscription.as_mut().expect("a subscription has delivered the frame").progress.record_message();
         let has_changes = frame.last_revision > frame.after_revision;
         self.silence_monitor.handle_frame(has_changes);
+        self.search.take_if(|_| has_changes);
         self.competitor.take_if(|competitor| now_us >= competitor.opened_us + RACE_DURATION_US);
         let arrival = FrameArrival {
             last_revision: frame.last_revision,
@@ -238,7 +258,7 @@ impl Feed {
             was_buffered,
         };
         if has_changes && self.delay_monitor.handle_frame(arrival, now_us) && self.competitor.is_none() {
-            self.start_race();
+            self.start_race(self.pool.select_replacement(&self.list_used_indexes()));
         }
         Ok(frame)
     }
@@ -259,6 +279,10 @@ impl Feed {
                         return frame;
                     }
                 }
+                Some(gateway) = OptionFuture::from(self.search.as_mut()) => {
+                    self.search = None;
+                    self.start_race(gateway);
+                }
                 () = tokio::time::sleep(Duration::from_micros(CHECK_INTERVAL_US)) => {
                     if subscription.progress.poll_growth() {
                         self.waited_us = 0;
@@ -266,8 +290,8 @@ impl Feed {
                     }
                     self.waited_us += CHECK_INTERVAL_US;
                     let is_behind = Some(self.pool.acknowledged_revision.load(Relaxed)) > position;
-                    if self.silence_monitor.poll_silence(is_behind) {
-                        self.start_race();
+                    if self.silence_monitor.poll_silence(is_behind) && self.search.is_none() {
+                        self.start_search();
                     }
                 }
             }
@@ -276,10 +300,18 @@ impl Feed {
         Err(Error::new(Reason::Timeout, format!("no response within {timeout:.1?}")))
     }
 
-    fn start_race(&mut self) {
-        let used =
-            Vec::from_iter(self.subscription.iter().chain(&self.competitor).map(|used| used.gateway.index));
-        if let Some(gateway) = self.pool.select_replacement(&used) {
+    fn list_used_indexes(&self) -> Vec<usize> {
+        self.subscription.iter().chain(&self.competitor).map(|used| used.gateway.index).collect()
+    }
+
+    fn start_search(&mut self) {
+        let (pool, used) = (self.pool.clone(), self.list_used_indexes());
+        let search = async move { pool.find_live_gateway(&pool.select_replacement(&used)?, &used).await };
+        self.search = Some(search.boxed());
+    }
+
+    fn start_race(&mut self, gateway: Option<Arc<Gateway>>) {
+        if let Some(gateway) = gateway {
             self.competitor = Some(Subscription::open(&self.pool, gateway, self.build_request()));
         }
     }

@@ -3,6 +3,8 @@
 //! A cluster may have hundreds, so each client shuffles the list and reads from only the first few healthy ones.
 //! A gateway that fails moves to the end and gets no read until a probe succeeds.
 
+mod liveness;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use self::liveness::{Ping, SEARCH_DELAY};
 use crate::connection::{await_response, parse_endpoint};
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
 use crate::{ClientOptions, ClientStatistics, Connector, EndpointSource, Error, Result, Stub};
@@ -31,17 +34,22 @@ pub(crate) struct Gateway {
     pub index: usize,
     /// For reads. Created on first use, because each stub has a TLS configuration and a task of its own.
     stub: Mutex<Option<Result<Stub>>>,
-    /// By the connections of `stub`.
+    /// By the connections of `stub` and of temporary stubs.
     pub received_byte_count: Arc<AtomicUsize>,
     is_configured: bool,
     is_healthy: AtomicBool,
     /// Whether the cluster lists it, but not for reads.
     is_reserved_for_writes: AtomicBool,
+    latest_ping: Mutex<Option<Ping>>,
 }
 
 impl Gateway {
     pub fn is_healthy(&self) -> bool {
         self.is_healthy.load(Ordering::Relaxed)
+    }
+
+    pub fn is_preferred_for_reads(&self) -> bool {
+        self.is_healthy() && !self.is_reserved_for_writes.load(Ordering::Relaxed)
     }
 }
 
@@ -130,14 +138,14 @@ impl GatewayPool {
         self.created_at.elapsed().as_micros() as u64
     }
 
+    fn create_counting_stub(&self, gateway: &Gateway) -> Result<Stub> {
+        let channel =
+            self.connector.create_counting_channel(&gateway.endpoint, gateway.received_byte_count.clone())?;
+        Ok(self.connector.wrap_channel(channel))
+    }
+
     pub fn get_stub(&self, gateway: &Gateway) -> Result<Stub> {
-        let create_stub = || {
-            let channel = self
-                .connector
-                .create_counting_channel(&gateway.endpoint, gateway.received_byte_count.clone())?;
-            Ok(self.connector.wrap_channel(channel))
-        };
-        lock_list(&gateway.stub).get_or_insert_with(create_stub).clone()
+        lock_list(&gateway.stub).get_or_insert_with(|| self.create_counting_stub(gateway)).clone()
     }
 
     /// Like [`Self::get_stub`], for a caller that visits all gateways. If those are many, the connection closes with the stub.
@@ -145,7 +153,7 @@ impl GatewayPool {
         if lock_list(&self.gateways).len() <= self.max_gateway_count {
             return self.get_stub(gateway);
         }
-        self.connector.create_stub(&gateway.endpoint)
+        self.create_counting_stub(gateway)
     }
 
     fn add_gateway(&self, endpoint: &str, is_configured: bool) -> Result<()> {
@@ -163,6 +171,7 @@ impl GatewayPool {
                 is_configured,
                 is_healthy: true.into(),
                 is_reserved_for_writes: false.into(),
+                latest_ping: Mutex::default(),
             });
             known_gateways.push(gateway.clone());
             let position = rand::random_range(0..=gateways.len());
@@ -328,27 +337,34 @@ impl GatewayPool {
         Error::new(error.reason, format!("gateway {}: {}", gateway.endpoint, error.message))
     }
 
-    /// Waits until a failed read may be repeated, or returns its error.
+    /// Waits until a failed read may be repeated and returns the gateway for that, or returns its error.
     pub async fn wait_for_retry(
         &self,
         retry: &mut RetryState,
         gateway: &Arc<Gateway>,
         error: Error,
-    ) -> Result<()> {
+    ) -> Result<Arc<Gateway>> {
         let error = self.record_error(gateway, error);
         let now_us = self.get_time_us();
         match retry.handle_failure(&self.policy, AttemptFailure::Refused, now_us, rand::random()) {
             RetryDecision::RetryAt(retry_us) if error.is_transient() => {
                 tokio::time::sleep(Duration::from_micros(retry_us - now_us)).await;
-                Ok(())
             }
-            _ => Err(error),
+            _ => return Err(error),
         }
+        let next_gateway = self.select_gateway();
+        let elapsed = Duration::from_micros(self.get_time_us() - retry.started_us());
+        if elapsed < SEARCH_DELAY || !error.is_gateway_failure() {
+            return Ok(next_gateway);
+        }
+        let timeout = Duration::from_micros(self.policy.request_timeout_us).saturating_sub(elapsed);
+        let search = tokio::time::timeout(timeout, self.find_live_gateway(&next_gateway, &[])).await;
+        Ok(search.map_err(|_| error)?.unwrap_or(next_gateway))
     }
 
     /// A linearizable read also fails on a gateway that responds but is cut off from the cluster. The
     /// probe's connection closes afterwards, which keeps the connection count bounded.
-    async fn probe_gateway(&self, gateway: Arc<Gateway>) {
+    pub async fn probe_gateway(&self, gateway: Arc<Gateway>) {
         let Ok(mut stub) = self.connector.create_stub(&gateway.endpoint) else { return };
         let call = stub.get_offers(v1::GetOffersRequest::default());
         let result = await_response(Duration::from_micros(self.policy.attempt_timeout_us), call).await;

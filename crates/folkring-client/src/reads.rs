@@ -66,15 +66,15 @@ impl Client {
         F: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
     {
         let mut retry = RetryState::new(self.pool.get_time_us());
+        let mut gateway = self.pool.select_gateway();
         loop {
-            let gateway = self.pool.select_gateway();
             let timeout = Duration::from_micros(self.pool.policy.attempt_timeout_us)
                 * (1 + retry.failure_count().min(4));
             let response =
                 await_transfer(&gateway, timeout, call(self.pool.get_stub(&gateway)?, request.clone()));
             match self.pool.connector.await_call(response).await {
                 Ok(response) => return Ok(response.into_inner()),
-                Err(error) => self.pool.wait_for_retry(&mut retry, &gateway, error).await?,
+                Err(error) => gateway = self.pool.wait_for_retry(&mut retry, &gateway, error).await?,
             }
         }
     }

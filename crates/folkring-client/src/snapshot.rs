@@ -20,7 +20,7 @@ use crate::pool::{Gateway, GatewayPool};
 use crate::retry::RetryState;
 use crate::{Client, Error, Result, Stub};
 
-/// A gateway may queue a download behind others. HTTP/2 keepalive detects a hung process sooner.
+/// A gateway may queue a download behind others. Pings detect a hung process sooner.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Client {
@@ -86,10 +86,29 @@ async fn open_stream(
     Ok(await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner())
 }
 
-async fn collect_chunks(stub: Stub, request: v1::StreamSnapshotRequest) -> Result<Vec<v1::SnapshotChunk>> {
-    let (mut stream, mut chunks) = (open_stream(stub, request).await?, Vec::new());
-    while let Some(chunk) =
-        await_response(CHUNK_TIMEOUT, stream.message()).await.map_err(Error::from_open_stream)?
+async fn await_while_live<T>(
+    pool: &GatewayPool,
+    gateway: &Arc<Gateway>,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = call => result,
+        error = pool.wait_for_failure(gateway) => Err(error),
+    }
+}
+
+async fn collect_chunks(
+    pool: &GatewayPool,
+    gateway: &Arc<Gateway>,
+    stub: Stub,
+    request: v1::StreamSnapshotRequest,
+) -> Result<Vec<v1::SnapshotChunk>> {
+    let mut stream = await_while_live(pool, gateway, open_stream(stub, request)).await?;
+    let mut chunks = Vec::new();
+    while let Some(chunk) = await_while_live(pool, gateway, await_response(CHUNK_TIMEOUT, stream.message()))
+        .await
+        .map_err(Error::from_open_stream)?
     {
         chunks.push(chunk);
     }
@@ -102,7 +121,7 @@ async fn wait_for_retry(
     retry: &mut Option<RetryState>,
     gateway: &Arc<Gateway>,
     error: Error,
-) -> Result<()> {
+) -> Result<Arc<Gateway>> {
     pool.wait_for_retry(retry.get_or_insert_with(|| RetryState::new(pool.get_time_us())), gateway, error)
         .await
 }
@@ -111,11 +130,11 @@ async fn download_from_any_gateway(
     pool: &GatewayPool,
     request: v1::StreamSnapshotRequest,
 ) -> Result<Vec<v1::SnapshotChunk>> {
-    let mut retry = None;
+    let (mut retry, mut gateway) = (None, pool.select_gateway());
     loop {
-        let gateway = pool.select_gateway();
-        match pool.connector.await_call(collect_chunks(pool.get_stub(&gateway)?, request.clone())).await {
-            Err(error) => wait_for_retry(pool, &mut retry, &gateway, error).await?,
+        let download = collect_chunks(pool, &gateway, pool.get_stub(&gateway)?, request.clone());
+        match pool.connector.await_call(download).await {
+            Err(error) => gateway = wait_for_retry(pool, &mut retry, &gateway, error).await?,
             chunks => return chunks,
         }
     }
@@ -174,12 +193,14 @@ impl DividedDownload {
             ..self.request.clone()
         };
         let mut candidates = self.gateways.iter().cycle().skip(part_index);
-        let (mut retry, mut move_count) = (None, 0);
+        let (mut retry, mut replacement, mut move_count) = (None, None, 0);
         loop {
             let healthy = candidates.by_ref().take(self.gateways.len()).find(|gateway| gateway.is_healthy());
-            let gateway = healthy.cloned().unwrap_or_else(|| self.pool.select_gateway());
+            let gateway =
+                healthy.cloned().or(replacement.take()).unwrap_or_else(|| self.pool.select_gateway());
             let start_time = Instant::now();
-            let download = collect_chunks(self.pool.get_temporary_stub(&gateway)?, request.clone());
+            let stub = self.pool.get_temporary_stub(&gateway)?;
+            let download = collect_chunks(&self.pool, &gateway, stub, request.clone());
             tokio::select! {
                 biased;
                 result = self.pool.connector.await_call(download) => match result {
@@ -193,7 +214,7 @@ impl DividedDownload {
                     {
                         request.minimum_revision = request.revision.take();
                     }
-                    Err(error) => wait_for_retry(&self.pool, &mut retry, &gateway, error).await?,
+                    Err(error) => replacement = Some(wait_for_retry(&self.pool, &mut retry, &gateway, error).await?),
                 },
                 () = self.wait_for_timeout(start_time, move_count), if self.gateways.len() > 1 => move_count += 1,
             }

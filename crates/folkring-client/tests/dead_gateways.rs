@@ -1,0 +1,206 @@
+//! A cluster that has lost a zone lists many dead gateways for reads, and a live one only for writes.
+//!
+//! A client that tried the dead gateways one at a time would need minutes in each test.
+
+use std::convert::Infallible;
+use std::net::TcpListener;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use folkring_client::{Client, ClientOptions, v1};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::transport::server::{Server, TcpIncoming};
+
+const DEAD_GATEWAY_COUNT: usize = 40;
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A live gateway.
+#[derive(Default)]
+struct MockGateway {
+    endpoint: String,
+    list: Arc<Mutex<v1::GatewayList>>,
+    /// The number of revisions in each frame after the first.
+    frame_revision_count: u64,
+    subscription_count: AtomicUsize,
+}
+
+/// On the wire, a unary response is a stream of one message.
+async fn send_messages<R, S>(
+    request: http::Request<Body>,
+    create_messages: impl Fn(R) -> S,
+) -> http::Response<Body>
+where
+    R: prost::Message + Default + 'static,
+    S: Stream<Item: prost::Message + 'static> + Send + 'static,
+{
+    let service = tower::service_fn(move |request: tonic::Request<R>| {
+        std::future::ready(Ok(tonic::Response::new(create_messages(request.into_inner()).map(Ok))))
+    });
+    tonic::server::Grpc::new(tonic_prost::ProstCodec::default()).server_streaming(service, request).await
+}
+
+impl MockGateway {
+    fn start_server(self, listener: TcpListener) -> Arc<Self> {
+        let gateway = Arc::new(Self { endpoint: format_endpoint(&listener), ..self });
+        listener.set_nonblocking(true).unwrap();
+        let connections = TcpIncoming::from(tokio::net::TcpListener::from_std(listener).unwrap());
+        let handler = gateway.clone();
+        let service = tower::service_fn(move |request| handler.clone().handle_request(request));
+        tokio::spawn(Server::builder().serve_with_incoming(service, connections));
+        gateway
+    }
+
+    async fn handle_request(
+        self: Arc<Self>,
+        request: http::Request<Body>,
+    ) -> Result<http::Response<Body>, Infallible> {
+        Ok(match request.uri().path().rsplit('/').next().unwrap() {
+            "ListGateways" => {
+                send_messages(request, |()| stream::iter([self.list.lock().unwrap().clone()])).await
+            }
+            "StreamFeed" => send_messages(request, |request| self.stream_frames(request)).await,
+            "StreamSnapshot" => {
+                let create_chunks = |request: v1::StreamSnapshotRequest| {
+                    let completed_slot_count = request.end_slot() - request.first_slot;
+                    stream::iter([v1::SnapshotChunk { completed_slot_count, ..Default::default() }])
+                };
+                send_messages(request, create_chunks).await
+            }
+            _ => send_messages(request, |()| stream::iter([()])).await,
+        })
+    }
+
+    fn stream_frames(&self, request: v1::StreamFeedRequest) -> stream::BoxStream<'static, v1::FeedFrame> {
+        self.subscription_count.fetch_add(1, Relaxed);
+        let (start_revision, revision_count) = (request.after_revision(), self.frame_revision_count);
+        let create_frame = move |index: u64| async move {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            v1::FeedFrame {
+                after_revision: start_revision + index.saturating_sub(1) * revision_count,
+                last_revision: start_revision + index * revision_count,
+                ..Default::default()
+            }
+        };
+        stream::iter(0..).then(create_frame).boxed()
+    }
+
+    fn set_read_gateways(&self, listeners: &[TcpListener]) {
+        let write_endpoints = vec![self.endpoint.clone()];
+        let read_endpoints = Vec::from_iter(listeners.iter().map(format_endpoint));
+        let endpoints = [write_endpoints.clone(), read_endpoints.clone()].concat();
+        *self.list.lock().unwrap() =
+            v1::GatewayList { endpoints, write_endpoints, read_endpoints, ..Default::default() };
+    }
+
+    fn build_options(&self) -> ClientOptions {
+        let options = ClientOptions::new(vec![self.endpoint.clone()], "token".into(), None);
+        ClientOptions { client_index: Some(0), ..options }
+    }
+}
+
+fn bind_listener() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+fn format_endpoint(listener: &TcpListener) -> String {
+    format!("http://{}", listener.local_addr().unwrap())
+}
+
+/// Like a stopped process, the returned listeners complete connections and never answer.
+fn start_gateways(frame_revision_count: u64) -> (Arc<MockGateway>, Vec<TcpListener>) {
+    let gateway = MockGateway { frame_revision_count, ..Default::default() }.start_server(bind_listener());
+    let listeners = Vec::from_iter((0..DEAD_GATEWAY_COUNT).map(|_| bind_listener()));
+    gateway.set_read_gateways(&listeners);
+    (gateway, listeners)
+}
+
+async fn await_with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, future).await.expect("the client has not reached the expected gateway")
+}
+
+#[tokio::test]
+async fn read_needs_one_retry() {
+    let (gateway, _listeners) = start_gateways(0);
+    let client = Client::connect(gateway.build_options()).await.unwrap();
+    let attempt_count = AtomicUsize::new(0);
+    let read = client.call_with_retry(v1::GetOffersRequest::default(), |mut stub, request| {
+        attempt_count.fetch_add(1, Relaxed);
+        async move { stub.get_offers(request).await }
+    });
+    await_with_timeout(read).await.unwrap();
+    assert_eq!(attempt_count.into_inner(), 2);
+}
+
+#[tokio::test]
+async fn read_skips_gateways_that_close_their_connections() {
+    let (gateway, listeners) = start_gateways(0);
+    for listener in listeners {
+        std::thread::spawn(move || listener.incoming().for_each(drop));
+    }
+    let mut options = gateway.build_options();
+    (options.retry.initial_backoff_us, options.retry.max_backoff_us) = (2_000_000, 2_000_000);
+    await_with_timeout(Client::connect(options).await.unwrap().get_revision()).await.unwrap();
+}
+
+#[tokio::test]
+async fn download_gets_every_part_from_the_live_gateway() {
+    let (gateway, _listeners) = start_gateways(0);
+    let client = Client::connect(gateway.build_options()).await.unwrap();
+    let chunks: Vec<_> =
+        await_with_timeout(client.download_chunks(Default::default()).try_collect()).await.unwrap();
+    assert_eq!(chunks.last().unwrap().completed_slot_count as usize, folkring_book::SLOT_COUNT);
+}
+
+async fn receive_first_frame(frame_revision_count: u64) -> v1::FeedFrame {
+    let (gateway, _listeners) = start_gateways(frame_revision_count);
+    let mut feed = Client::connect(gateway.build_options()).await.unwrap().follow_feed(Some(7));
+    await_with_timeout(feed.next_frame()).await.unwrap()
+}
+
+#[tokio::test]
+async fn busy_feed_finds_the_live_gateway() {
+    assert_eq!(receive_first_frame(1).await.after_revision, 7);
+}
+
+#[tokio::test]
+async fn idle_feed_finds_the_live_gateway() {
+    assert_eq!(receive_first_frame(0).await.last_revision, 7);
+}
+
+#[tokio::test]
+async fn feed_keeps_its_stream_until_the_assigned_gateway_answers() {
+    let gateway = MockGateway { frame_revision_count: 1, ..Default::default() }.start_server(bind_listener());
+    let client = Client::connect(gateway.build_options()).await.unwrap();
+    let mut feed = client.follow_feed(Some(0));
+    feed.next_frame().await.unwrap();
+
+    let listener = bind_listener();
+    listener.set_nonblocking(true).unwrap();
+    gateway.set_read_gateways(std::slice::from_ref(&listener));
+    await_with_timeout(async {
+        // A connection shows that the client has the new list.
+        let _connection = loop {
+            feed.next_frame().await.unwrap();
+            if let Ok(connection) = listener.accept() {
+                break connection;
+            }
+        };
+        // These frames outlast the probe's timeout.
+        for _ in 0..300 {
+            feed.next_frame().await.unwrap();
+        }
+        assert_eq!(gateway.subscription_count.load(Relaxed), 1);
+
+        let recovered =
+            MockGateway { list: gateway.list.clone(), frame_revision_count: 1, ..Default::default() };
+        let recovered = recovered.start_server(listener);
+        while recovered.subscription_count.load(Relaxed) == 0 {
+            feed.next_frame().await.unwrap();
+        }
+    })
+    .await;
+}
