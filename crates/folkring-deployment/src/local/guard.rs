@@ -12,7 +12,7 @@ use std::process::{Child, Stdio};
 use anyhow::{Context, Result, ensure};
 use folkring_host::files::remove_directory;
 
-use super::lifecycle::{build_detached_command, stop_machines};
+use super::lifecycle::{build_detached_command, start_session, stop_machines};
 use crate::directory::ClusterDirectory;
 
 pub struct CleanupGuard {
@@ -45,6 +45,7 @@ impl Drop for CleanupGuard {
 /// The guard process. It creates the directory itself and prints its name, so it can never remove one
 /// that existed before.
 pub fn run_cleanup_guard() -> Result<()> {
+    start_session();
     let permissions = Permissions::from_mode(0o700);
     let temporary = tempfile::Builder::new().prefix("folkring-").permissions(permissions).tempdir()?;
     let name = temporary.path().file_name().unwrap_or_default();

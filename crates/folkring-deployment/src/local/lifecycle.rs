@@ -1,7 +1,6 @@
 //! Creating, starting and stopping the machines of a local cluster.
 
 use std::collections::BTreeMap;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::{self, JoinHandle};
@@ -14,7 +13,7 @@ use folkring_host::machine::Machine;
 use folkring_protocol::MachineId;
 use folkring_protocol::sequencer::LOST_LOG_CONDITION;
 use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-use rustix::process::{Signal, kill_process, kill_process_group};
+use rustix::process::{Signal, kill_process, kill_process_group, setsid};
 
 use super::ports::allocate_addresses;
 use super::{LocalCluster, LocalClusterOptions};
@@ -114,7 +113,7 @@ impl LocalCluster {
     /// Returns a thread that reaps the supervisor and yields its standard error.
     pub(super) fn spawn_supervisor(&self, machine: &Machine) -> Result<JoinHandle<String>> {
         let mut command = build_detached_command(&self.executable);
-        command.arg("machine").args(machine.to_arguments()).stderr(Stdio::piped());
+        command.args(["machine", "--new-session"]).args(machine.to_arguments()).stderr(Stdio::piped());
         let child = command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))?;
         Ok(thread::spawn(move || match child.wait_with_output() {
             Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
@@ -123,13 +122,18 @@ impl LocalCluster {
     }
 }
 
-/// A command that runs in a new session, without the caller's terminal and standard streams.
+/// A command without the caller's standard streams, whose process must call [`start_session`]. Doing that in `pre_exec` would
+/// replace `posix_spawn` with `fork`, which stalls a caller with much memory, such as the load generator.
 pub fn build_detached_command(executable: &Path) -> Command {
     let mut command = Command::new(executable);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-    // SAFETY: `setsid` is async-signal-safe, and the closure does not allocate.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
     command
+}
+
+/// Detaches this process from its parent's terminal and process group.
+pub fn start_session() {
+    // This fails only for the leader of a process group, such as a supervisor that has restarted with `exec`.
+    let _ = setsid();
 }
 
 /// Stops `machines`, paused ones included, and returns how many were running.

@@ -31,6 +31,7 @@ use tokio::net::TcpSocket;
 
 use self::guard::CleanupGuard;
 pub use self::guard::run_cleanup_guard;
+pub use self::lifecycle::start_session;
 pub use self::ports::allocate_addresses;
 use self::stop_records::{list_stop_records, remove_unneeded_stop_records};
 pub use self::usage::NodeUsage;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::initialize_machine;
+use folkring_deployment::local::start_session;
 use folkring_host::bundle::{Bundle, SavedMap};
 use folkring_host::machine::Machine;
 use folkring_node::supervisor::run_supervisor;
@@ -21,6 +22,9 @@ pub struct Arguments {
     /// replacement disk
     #[arg(long)]
     initialize: bool,
+    /// A local cluster's supervisor leaves the session of the command that starts it
+    #[arg(long, hide = true)]
+    new_session: bool,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +75,9 @@ fn find_machine(bundle: &Bundle, host: &str) -> Result<MachineId> {
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    if arguments.new_session {
+        start_session();
+    }
     let machine = arguments.machine.resolve_machine(globals)?;
     let machine_id = machine.machine_id;
     if !arguments.initialize {

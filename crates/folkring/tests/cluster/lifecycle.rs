@@ -186,3 +186,29 @@ fn removes_a_temporary_cluster_whose_owner_dies_during_the_start() {
     assert!(guard.wait().unwrap().success());
     assert_eq!(parent.path().read_dir().unwrap().count(), 0);
 }
+
+/// `fork` runs the handlers of `pthread_atfork` on the calling thread, and `posix_spawn` does not.
+#[test]
+fn starts_each_supervisor_in_its_own_session_without_forking_the_caller() {
+    unsafe extern "C" {
+        safe fn pthread_atfork(
+            prepare: Option<extern "C" fn()>,
+            parent: Option<extern "C" fn()>,
+            child: Option<extern "C" fn()>,
+        ) -> std::ffi::c_int;
+    }
+    thread_local!(static FORK_COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    extern "C" fn count_fork() {
+        FORK_COUNT.set(FORK_COUNT.get() + 1);
+    }
+    assert_eq!(pthread_atfork(Some(count_fork), None, None), 0);
+
+    let cluster = start_cluster();
+    cluster.inject_fault(&[0], Fault::Kill).unwrap();
+    cluster.recover_machines(&[0]).unwrap();
+    for machine in cluster.directory().list_machines() {
+        let pid = machine.find_supervisor().unwrap();
+        assert_eq!(rustix::process::getsid(Some(pid)), Ok(pid));
+    }
+    assert_eq!(FORK_COUNT.get(), 0);
+}
