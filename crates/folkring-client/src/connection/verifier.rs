@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, Der, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, RootCertStore, SignatureScheme};
 
 use super::credentials::{Credential, CredentialSource};
@@ -15,14 +15,15 @@ use crate::Result;
 
 #[derive(Debug)]
 struct Authorities {
-    certificates: Vec<CertificateDer<'static>>,
+    /// These identify the authorities, because the last step of a key rotation reissues the root certificate.
+    public_keys: Vec<Der<'static>>,
     verifier: Arc<WebPkiServerVerifier>,
 }
 
 #[derive(Debug, Default)]
 struct Removals {
     /// Those that were trusted at the last use.
-    authorities: Vec<CertificateDer<'static>>,
+    authorities: Vec<Der<'static>>,
     machine_ids: FxHashSet<u32>,
 }
 
@@ -40,11 +41,12 @@ fn parse_authorities(pem: &str) -> Result<Arc<Authorities>, String> {
 
 fn build_authorities(certificates: Vec<CertificateDer<'static>>) -> Option<Arc<Authorities>> {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates.iter().cloned());
+    roots.add_parsable_certificates(certificates);
+    let public_keys = roots.roots.iter().map(|root| root.subject_public_key_info.clone()).collect();
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
     let provider = rustls::crypto::ring::default_provider();
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build().ok()?;
-    Some(Arc::new(Authorities { certificates, verifier }))
+    Some(Arc::new(Authorities { public_keys, verifier }))
 }
 
 fn read_machine_id(certificate: &CertificateDer) -> Option<u32> {
@@ -77,12 +79,12 @@ impl GatewayVerifier {
 
     /// Each step of a key rotation keeps an authority. If none remains, the ids name machines of another cluster, such as a
     /// restored one.
-    fn lock_removals(&self, Authorities { certificates, .. }: &Authorities) -> MutexGuard<'_, Removals> {
+    fn lock_removals(&self, Authorities { public_keys, .. }: &Authorities) -> MutexGuard<'_, Removals> {
         let mut removals = self.removals.lock().unwrap_or_else(PoisonError::into_inner);
-        if !certificates.iter().any(|certificate| removals.authorities.contains(certificate)) {
+        if !public_keys.iter().any(|key| removals.authorities.contains(key)) {
             removals.machine_ids.clear();
         }
-        removals.authorities.clone_from(certificates);
+        removals.authorities.clone_from(public_keys);
         removals
     }
 }
@@ -126,5 +128,24 @@ impl ServerCertVerifier for GatewayVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.authorities.read_value().verifier.supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_host::tls::CertificateAuthority;
+
+    use super::*;
+
+    #[test]
+    fn removals_outlast_a_reissued_root_certificate_but_not_its_key() {
+        let [authority, other_authority] = [(); 2].map(|()| CertificateAuthority::generate().unwrap());
+        let verifier = GatewayVerifier::open(&authority.issue_root_certificate().unwrap().into()).unwrap();
+        verifier.add_removed_machines(&[7]);
+        let removal_counts = [authority, other_authority].map(|authority| {
+            let authorities = parse_authorities(&authority.issue_root_certificate().unwrap()).unwrap();
+            verifier.lock_removals(&authorities).machine_ids.len()
+        });
+        assert_eq!(removal_counts, [1, 0]);
     }
 }
