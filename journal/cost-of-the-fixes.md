@@ -11,8 +11,19 @@ machines with two storage groups. The table has the median and the range, in ms.
 | Feed lag, p50 | 8.83 (8.38 to 9.34) | 9.28 (9.22 to 9.73) |
 | Feed lag, p99 | 13.63 (12.93 to 13.95) | 14.34 (14.21 to 14.66) |
 
-`faults.toml` ran twice each at its full length with `--machines 42`, which gives a local cluster two storage groups. **All four runs failed and were invalid.** The generator's
-p99 send delay was 2.0 to 2.8 s and the feed's p99 about 12 s, for a cause that was not found. The cleared p99.9 was 194 and 141 ms before the fixes, and 215 and 301 ms after them,
-against a limit of 150 ms. In that layout the pause, the one-way partition and the destroyed machine hit only gateways.
+`faults.toml` ran twice each at its full length with `--machines 42`, which gives a local cluster two storage groups. **All four runs failed and were invalid**, because of
+two bugs that both commits have. The [fault injector forked the generator](fault-injector-forks.md), which raised the p99 send delay to between 2.0 and 2.8 s. It also
+inflated the cleared p99.9 (194 and 141 ms before the fixes, 215 and 301 ms after them), so those figures do not compare the commits.
+[Feeds moved to dead gateways](dead-read-gateways.md), which raised their p99 to about 12 s. None of these ten runs had a violation or an unverified event.
 
-None of the ten runs had a violation or an unverified event.
+The benchmark tester (a model) separated the two causes with experimental patches, in one run per column. Times are in ms.
+
+| Figure | Limit | `af16e96`, with logging | Without forks | Also with the patch for feeds |
+|---|---|---|---|---|
+| Verdict | | Invalid | Failed | Passed |
+| Send delay, p99 | 2 | 2,327 | 1.67 | 1.18 |
+| Feed lag, p99 | 100 | 9,437 | 11,665 | 18.6 |
+| Cleared loop, p99 | 50 | 23.8 | 14.4 | 9.0 |
+| Cleared loop, p99.9 | 150 | 303 | 25.2 | 20.6 |
+
+Clearing stopped for 357 to 385 ms after the leader's power loss or partition. In that layout the pause, the one-way partition and the destroyed machine hit only gateways.
