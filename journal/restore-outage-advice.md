@@ -7,7 +7,8 @@ would have dropped acknowledged writes.
 
 **Fix.** Unless the object is missing or invalid, the error says to repeat the command. It still names the revision, because a bad sector fails a read in the same way. For that reason
 the restore also still tries an older snapshot. `--time` no longer skips a snapshot that it cannot read, which may be the only record of a rewind.
+The tester of that fix (a model) emptied the directory, as an unmount does. So an object now counts as missing only while `archive.json` is present.
 
 **Cost.** With a snapshot that stays unreadable, `--time` fails until its manifest is removed.
 
-**Test.** `failure_of_the_storage_is_not_reported_as_damage`.
+**Tests.** `failure_of_the_storage_is_not_reported_as_damage` and `missing_object_is_damage_only_while_the_archive_is_present`.

@@ -48,7 +48,15 @@ pub struct Archive {
     /// See [`read_mount_depth`]. It is read before `identity`, so a concurrent mount makes it too low and not too high.
     mount_depth: Option<usize>,
     /// See [`read_file_id`].
-    file_id: Option<(u64, u64)>,
+    file_id: Option<FileId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct FileId {
+    device: u64,
+    inode: u64,
+    /// Without it, the id can also be that of a later file, which reuses the inode.
+    created_at: Option<SystemTime>,
 }
 
 /// Returns a checksum followed by the compressed encoding of `value`.
@@ -103,11 +111,13 @@ async fn read_identity(store: &Store, location: &str) -> Result<Option<Identity>
     Ok(Some(Identity { written_at: Some(written_at), ..identity }))
 }
 
-/// The device and the inode of the file that `identity` was read from. `None` in a bucket, or if the file has changed since.
-async fn read_file_id(location: &str, identity: &Identity) -> Option<(u64, u64)> {
+/// The id of the file that `identity` was read from. `None` in a bucket, or if the file has changed since.
+async fn read_file_id(location: &str, identity: &Identity) -> Option<FileId> {
     let path = std::path::Path::new(location).join(IDENTITY_NAME);
     let metadata = tokio::task::spawn_blocking(move || path.metadata()).await.ok()?.ok()?;
-    (metadata.modified().ok() == identity.written_at).then(|| (metadata.dev(), metadata.ino()))
+    let file_id =
+        FileId { device: metadata.dev(), inode: metadata.ino(), created_at: metadata.created().ok() };
+    (metadata.modified().ok() == identity.written_at).then_some(file_id)
 }
 
 impl Archive {
@@ -117,7 +127,8 @@ impl Archive {
         let identity = read_identity(&store, location)
             .await?
             .with_context(|| format!("{location} contains no backup"))?;
-        Ok(Self { store, location: location.to_owned(), identity, mount_depth, file_id: None })
+        let file_id = read_file_id(location, &identity).await;
+        Ok(Self { store, location: location.to_owned(), identity, mount_depth, file_id })
     }
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
@@ -174,9 +185,26 @@ impl Archive {
 
     /// Fails with [`ArchiveAbsent`] unless the location still has the archive that was opened.
     pub(crate) async fn check_presence(&self) -> Result<()> {
-        let identity = read_identity(&self.store, &self.location).await?;
-        ensure!(identity.as_ref() == Some(&self.identity), ArchiveAbsent { location: self.location.clone() });
+        let is_present = match read_identity(&self.store, &self.location).await? {
+            Some(identity) if identity == self.identity => true,
+            Some(identity) if self.file_id.is_some_and(|file_id| file_id.created_at.is_some()) => {
+                read_file_id(&self.location, &identity).await == self.file_id
+            }
+            _ => false,
+        };
+        ensure!(is_present, ArchiveAbsent { location: self.location.clone() });
         Ok(())
+    }
+
+    async fn run_read<T>(&self, name: &str, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let error = match read.await {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        if crate::end::is_damage(&error) {
+            self.check_presence().await?;
+        }
+        Err(error.context(format!("cannot read {name} in {}", self.location)))
     }
 
     async fn run_write<T>(
@@ -207,12 +235,12 @@ impl Archive {
     /// Has the timeout of small objects, because a follower copies no log while it waits.
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let read = async { decode_json(&self.store.read_object_with_time(name).await?.0) };
-        read.await.with_context(|| format!("cannot read {name} in {}", self.location))
+        self.run_read(name, read).await
     }
 
     pub(crate) async fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let read = async { decode_object(&self.store.read_object(name).await?) };
-        read.await.with_context(|| format!("cannot read {name} in {}", self.location))
+        self.run_read(name, read).await
     }
 
     pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
@@ -314,6 +342,38 @@ mod tests {
                 .unwrap();
             archive.switch_to_mounted_archive().await.unwrap();
             archive.write_bytes("log/object", "contents".into()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn write_succeeds_after_a_touch_of_the_identity_but_not_after_its_replacement() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let path = directory.path().join(IDENTITY_NAME);
+        std::fs::File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let has_creation_time = path.metadata().unwrap().created().is_ok();
+        assert_eq!(archive.write_bytes("log/object", "contents".into()).await.is_ok(), has_creation_time);
+        // The new file can get the same inode. Creation times have a resolution of up to 10 ms.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        let contents = std::fs::read(&path).unwrap();
+        std::fs::remove_file(&path).and_then(|()| std::fs::write(&path, contents)).unwrap();
+        assert!(
+            archive.write_bytes("log/object", "contents".into()).await.unwrap_err().is::<ArchiveAbsent>()
+        );
+    }
+
+    #[tokio::test]
+    async fn missing_object_is_damage_only_while_the_archive_is_present() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        for is_present in [true, false] {
+            if !is_present {
+                std::fs::remove_file(directory.path().join(IDENTITY_NAME)).unwrap();
+            }
+            for result in [archive.read_object::<u8>("log/object").await, archive.read_json("end.json").await]
+            {
+                assert_eq!(crate::end::is_damage(&result.unwrap_err()), is_present);
+            }
         }
     }
 

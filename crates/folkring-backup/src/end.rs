@@ -8,7 +8,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::Archive;
-use crate::archive::encode_json;
+use crate::archive::{ArchiveAbsent, encode_json};
 use crate::store::StoreError;
 
 pub(crate) const END_NAME: &str = "end.json";
@@ -39,5 +39,5 @@ impl Archive {
 
 /// Whether the read of an object failed because it is missing or invalid, so that a retry would fail too.
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_none_or(StoreError::is_not_found)
+    !error.is::<ArchiveAbsent>() && error.downcast_ref().is_none_or(StoreError::is_not_found)
 }

@@ -411,6 +411,17 @@ mod tests {
         }
     }
 
+    /// The log time was set back from 900 after revision 1. The archive equals that of a cluster without a rewind.
+    #[tokio::test]
+    #[should_panic(expected = "time 500 occurred twice")]
+    async fn known_issue_rewind_without_a_trace_in_a_log_of_format_3_is_not_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = write_log(&directory, &[(1, 100), (2, 210), (3, 950)]).await;
+        let catalog = convert_log_to_format_3(&archive, None).await;
+        let result = Timeline { archive: &archive, catalog: &catalog }.find_revision(500).await;
+        assert!(result.is_err(), "time 500 occurred twice, but gave {result:?}");
+    }
+
     #[tokio::test]
     async fn time_after_a_decrease_in_a_log_of_format_3_is_refused() {
         let directory = tempfile::tempdir().unwrap();
