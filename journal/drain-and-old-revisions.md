@@ -4,9 +4,10 @@
 
 **Cause.** A successor that copies a peer has no version from before its copy, and replaced its predecessor as soon as it was healthy.
 
-**Fix.** Each replica reports the revision from which it has every retained version. A healthy predecessor stays for as long as it serves older ones than every other healthy node of its shard.
+**Fix.** Each replica reports the revision from which it has every retained version. A live predecessor stays for as long as it serves older ones than every other healthy node of its shard.
 A wait in every replacement would have been simpler, but would add a minute to each drain, and leave a shard with two replicas for that long after a failure.
+At first the predecessor had to be healthy too, and the tester of the fix (a model) ended the wait with a pause of 2.5 s.
 
 **Cost.** The last of three such drains ends `revision_retention_ms` after the first copy, or when a backup that pins a revision from before that copy's end has finished.
 
-**Test.** `revision_stays_readable_while_all_replicas_are_replaced`.
+**Tests.** `revision_stays_readable_while_all_replicas_are_replaced` and `last_replica_with_old_revisions_stays_although_it_lags`.

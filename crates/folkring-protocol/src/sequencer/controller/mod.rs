@@ -63,7 +63,7 @@ struct Assessment {
     sustained_load: Option<Load>,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
-    /// The [`FIRST_REVISION_GAUGE`] of each healthy node of a shard that has a joining node.
+    /// The [`FIRST_REVISION_GAUGE`] of each live node of a shard that has a joining node.
     first_revisions: BTreeMap<NodeId, u64>,
 }
 
@@ -223,7 +223,7 @@ impl Controller {
                 assessment.full_replicas.extend(report.is_disk_full.then_some(node_id));
                 let is_installed = is_healthy && report.installed_map_version >= state.move_start_version;
                 assessment.installed_replicas.extend(is_installed.then_some(node_id));
-                if is_healthy && joining_roles.contains(&spec.role) {
+                if joining_roles.contains(&spec.role) {
                     let mut counters = node_health.decode_status().counters.into_iter();
                     let gauge = counters.find(|(name, _)| name == FIRST_REVISION_GAUGE);
                     assessment.first_revisions.insert(node_id, gauge.map_or(0, |(_, value)| value));

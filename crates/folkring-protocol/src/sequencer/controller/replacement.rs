@@ -108,7 +108,8 @@ fn needs_own_machine(placement: &Placement, node_id: NodeId) -> bool {
 /// Whether `replica` serves retained revisions that no other healthy node of its shard does. A copy has no old versions, so
 /// this ends one retention period after the first of those nodes was copied.
 fn has_unique_revisions(map: &ClusterMap, assessment: &Assessment, role: Role, replica: NodeId) -> bool {
-    let peers = map.list_nodes(role).filter(|&peer| peer != replica);
+    let peers =
+        map.list_nodes(role).filter(|peer| *peer != replica && assessment.healthy_nodes.contains(peer));
     let mut peer_revisions = peers.filter_map(|peer| assessment.first_revisions.get(&peer));
     assessment.first_revisions.get(&replica).is_some_and(|first| peer_revisions.all(|other| first < other))
 }

@@ -54,6 +54,28 @@ fn revision_stays_readable_while_all_replicas_are_replaced() {
 }
 
 #[test]
+fn last_replica_with_old_revisions_stays_although_it_lags() {
+    let fixture = &mut start_with_truncated_log(1, |config| config.settings.revision_retention_ms = 20_000);
+    let read = fixture.build_read(Some(fixture.cluster.log.get_last_revision()));
+    fixture.post_offers(1);
+    let replicas = fixture.get_replicas();
+    replicas.into_iter().for_each(|replica| drain_machine_of(fixture, replica));
+    fixture.wait_until("two replicas are replaced", |simulation| {
+        replicas.iter().filter(|replica| simulation.cluster.map.nodes.contains_key(replica)).count() == 1
+    });
+    let machine_ids =
+        replicas.map(|replica| fixture.cluster.map.nodes.get(&replica).map(|spec| spec.machine_id));
+    for (node_id, spec) in fixture.cluster.map.nodes.clone() {
+        fixture.cluster.set_paused(node_id, machine_ids.contains(&Some(spec.machine_id)));
+    }
+    fixture.run_workload(100, 10 * MILLISECOND);
+    fixture.cluster.clear_faults();
+    fixture.run_for(SECOND);
+    fixture.execute_read(read, None).unwrap();
+    fixture.recover_and_verify();
+}
+
+#[test]
 fn concurrent_successors_of_a_shard_copy_three_different_replicas() {
     for shard_count in 1..=3 {
         let fixture = &mut start_with_truncated_log(shard_count, |config| {
