@@ -76,6 +76,8 @@ pub(super) struct Calls {
     /// Of the last reply of a sequencer. The reply to each repetition of a call
     /// would delay the next call on a slow link, so an attempt waits twice this long.
     sequencer_latency: Duration,
+    /// Of the last request to a sequencer or reply from one. `sequencer_latency` is outdated once twice its value has passed.
+    sequencer_used_at: Instant,
     /// No call's `retry_at` is earlier.
     next_retry_at: Instant,
 }
@@ -228,6 +230,10 @@ impl Calls {
             let settings = &context.settings;
             let mut timeout = settings.read_attempt_timeout() * (1 + attempts.len() / candidate_count) as u32;
             if reservation.is_none() {
+                let used_at = std::mem::replace(&mut self.sequencer_used_at, context.now);
+                if attempts.is_empty() && context.now > used_at + 2 * self.sequencer_latency {
+                    self.sequencer_latency = Duration::ZERO;
+                }
                 timeout = timeout.max(settings.request_timeout().min(2 * self.sequencer_latency));
             }
             let retry_at = context.now + timeout;
@@ -319,6 +325,7 @@ impl Calls {
             && let Some(attempt) = call.attempts.iter().find(|attempt| attempt.node_id == from)
         {
             self.sequencer_latency = context.now.duration_since(attempt.sent_at);
+            self.sequencer_used_at = context.now;
         }
     }
 

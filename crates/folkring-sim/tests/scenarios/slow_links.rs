@@ -112,12 +112,16 @@ fn late_truncation_reply_does_not_preempt_a_sequencer_with_more_log() {
 
 #[test]
 fn silent_sequencer_is_left_quickly_once_the_link_is_fast_again() {
-    for sequencer_index in 0..3 {
+    for (sequencer_index, has_prompt_reply) in (0..3).flat_map(|index| [(index, true), (index, false)]) {
         let mut link = SlowLink::new(4 * SECOND);
         link.execute_read(LOG_READ).unwrap();
         let fixture = &mut link.fixture;
         let (gateway, sequencer) = (fixture.gateways[0], fixture.list_sequencers()[sequencer_index]);
-        fixture.execute_read(LOG_READ, Some(gateway)).unwrap();
+        if has_prompt_reply {
+            fixture.execute_read(LOG_READ, Some(gateway)).unwrap();
+        } else {
+            fixture.run_for(10 * SECOND);
+        }
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
             envelope.to == sequencer && matches!(envelope.message, Message::FetchLog { .. })
         });
