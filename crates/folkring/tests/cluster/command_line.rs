@@ -87,7 +87,8 @@ fn interrupted_export_keeps_the_old_file_and_leaves_no_other() {
 #[test]
 fn status_shows_a_slot_move_in_progress() {
     let cluster = start_cluster();
-    // The move cannot end within the test, because the cluster retains revisions for an hour.
+    // The move cannot end within the test, because the cluster retains the revision before this post for an hour.
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
     run_command(cluster.directory(), "cluster move-slots 0 4095 --shard-id 1").unwrap();
     let expected = serde_json::json!({ "slot_counts": [2048, 2048], "moving_slot_count": 2048 });
     assert_eq!(run_command(cluster.directory(), "cluster status").unwrap()["slots"], expected);
