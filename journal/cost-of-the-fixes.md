@@ -27,3 +27,6 @@ The benchmark tester (a model) separated the two causes with experimental patche
 | Cleared loop, p99.9 | 150 | 303 | 25.2 | 20.6 |
 
 Clearing stopped for 357 to 385 ms after the leader's power loss or partition. In that layout the pause, the one-way partition and the destroyed machine hit only gateways.
+
+Commit `1d2b9f6` has the final form of both fixes, and ran once. It had no violation, a feed lag of 28.8 ms at p99 and at most 774 ms, and a cleared p99.9 of 37.4 ms.
+**That run was still invalid**, with a send delay of 3.9 ms at p99 and 371 ms at p99.9. Its virtual CPUs waited 247 s in total for their host, which may be the cause. That is unconfirmed.
