@@ -1,12 +1,11 @@
-# Python's feed missed the changes before its first `next`
+# Where Python's feed starts
 
-**Found by** a tester (a model), as a lead. A program called `follow_changes()`, posted an offer and then iterated. The post never arrived.
+**Reported by** a tester (a model), as a lead. A program called `follow_changes()`, posted an offer and then iterated. The post never arrived.
 
-**Cause.** The method was a generator, whose body starts at the first `next`.
+**Cause.** The method is a generator, whose body starts at the first `next`. Its docstring in release 0.2.0 promises exactly that, so this is no bug.
 
-**Fix.** Without `after_revision`, the call reads the revision, and waits through an outage as the feed does. `AsyncClient` cannot wait in that call, so it starts the read as a task, and its writes
-wait for the first attempt. A write of another client within that round trip can still precede the feed.
+**A change that was undone.** The call itself read the revision. A program that followed the docstring then received changes that it did not expect, or `REVISION_EXPIRED` if it
+iterated after the retention, and the call blocked during an outage. `AsyncClient` cannot wait in that call, so it could still miss another client's write within one round trip.
+Users gained nothing that `after_revision` does not give them exactly. The manual now says where the feed starts.
 
-**Cost.** One read. A program that waits longer than the retention before its first `next` now gets `REVISION_EXPIRED`.
-
-**Tests:** `test_change_feed_starts_at_its_call` and `test_asynchronous_change_feed_starts_at_its_call`.
+**Test:** `test_change_feed_starts_at_its_first_next`.

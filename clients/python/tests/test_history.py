@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from itertools import islice
 
+import pytest
 from test_client import build_proposal, build_ring, pause_processes
 
 from folkring import AsyncClient, Cancel, Client, OfferStatus, OwnerFill, Post, Want
@@ -27,23 +28,26 @@ def test_member_listings_select_and_order(client: Client) -> None:
     assert client.list_member_offers(77, status="all").offers == (results[2].offer,)
 
 
-def test_change_feed_starts_at_its_call(client: Client) -> None:
-    events = client.follow_changes()
-    offer = client.write(Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])).get_offer()
-    time.sleep(0.5)  # Every gateway receives the post.
-    event = next(event for event in events if event.revision >= offer.version)
-    assert [change.offer_id for change in event.offers] == [offer.offer_id]
-
-
-def test_asynchronous_change_feed_starts_at_its_call(client: Client) -> None:
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_change_feed_starts_at_its_first_next(client: Client, is_asynchronous: bool) -> None:
     async def check_feed() -> None:
         async_client = await AsyncClient.connect()
-        events = async_client.follow_changes()
-        post = Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])
-        offer = (await async_client.write(post)).get_offer()
-        await asyncio.sleep(0.5)  # Every gateway receives the post.
-        event = await anext(event async for event in events if event.revision >= offer.version)
-        assert [change.offer_id for change in event.offers] == [offer.offer_id]
+        events, async_events = client.follow_changes(), async_client.follow_changes()
+
+        async def post_offer() -> int:
+            post = Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])
+            return (await async_client.write(post)).get_offer().version
+
+        async def read_first_revision() -> int:
+            if is_asynchronous:
+                return (await anext(async_events)).revision
+            return await asyncio.to_thread(lambda: next(events).revision)
+
+        earlier_revision = await post_offer()
+        first_revision = asyncio.create_task(read_first_revision())
+        while not first_revision.done():
+            await post_offer()
+        assert await first_revision > earlier_revision
 
     asyncio.run(check_feed())
 

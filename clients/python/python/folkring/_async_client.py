@@ -1,21 +1,12 @@
 """The asyncio client."""
 
-import asyncio
-from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable, Sequence
 from datetime import datetime
 from typing import Self, Unpack
 
 from ._awaiting import await_call
 from ._book import AsyncBook
-from ._calls import (
-    CallFactory,
-    ConnectOptions,
-    encode_goods,
-    prepare_connection,
-    suppress_outage,
-    wait_for_events,
-)
+from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connection, wait_for_events
 from ._finder import AsyncLoopFinder
 from ._models import (
     ChangeEvent,
@@ -36,8 +27,6 @@ class AsyncClient:
 
     def __init__(self, calls: CallFactory) -> None:
         self._calls = calls
-        # The pending reads of `follow_changes`. A write that overtook one would be missing from its feed.
-        self._revision_reads: set[asyncio.Task[OfferPage]] = set()
 
     @classmethod
     async def connect(
@@ -47,14 +36,11 @@ class AsyncClient:
         return cls(CallFactory(connection))
 
     async def write(self, operation: Operation) -> WriteResult:
-        [result] = await self.write_batch([operation])
+        [result] = await self._calls.write_batch([operation]).run_async()
         return result
 
     async def write_batch(self, operations: Iterable[Operation]) -> list[WriteResult]:
-        call = self._calls.write_batch(operations)
-        if self._revision_reads:
-            await asyncio.wait(self._revision_reads)
-        return await call.run_async()
+        return await self._calls.write_batch(operations).run_async()
 
     async def get_offers(self, offer_ids: Iterable[int], *, revision: int | None = None) -> OfferPage:
         return await self._calls.get_offers(offer_ids, revision).run_async()
@@ -120,32 +106,13 @@ class AsyncClient:
             yield page
             after_revision = page.last_revision
 
-    def follow_changes(
+    async def follow_changes(
         self, after_revision: int | None = None, *, goods: Iterable[int] | None = None
     ) -> AsyncIterator[ChangeEvent]:
-        """By default, the feed starts at a revision that is read at once, before this client's next write."""
-        encoded_goods, read = encode_goods(goods), None
-        if after_revision is None:
-            with suppress(RuntimeError):  # Outside an event loop, the feed starts with the iteration.
-                first_attempt = asyncio.get_running_loop().create_task(self.get_offers([]))
-                self._revision_reads.add(first_attempt)
-                first_attempt.add_done_callback(self._revision_reads.remove)
-                read = asyncio.create_task(self._wait_for_revision(first_attempt))
-
-        async def generate_events() -> AsyncIterator[ChangeEvent]:
-            revision = await read if read else after_revision
-            feed = self._calls.connection.open_feed(revision, encoded_goods)
-            while True:
-                for event in await wait_for_events(feed).run_async():
-                    yield event
-
-        return generate_events()
-
-    async def _wait_for_revision(self, attempt: Awaitable[OfferPage]) -> int:
+        feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
         while True:
-            with suppress_outage():
-                return (await attempt).revision
-            attempt = self.get_offers([])
+            for event in await wait_for_events(feed).run_async():
+                yield event
 
     async def open_book(self, *, goods: Iterable[int] | None = None) -> AsyncBook:
         replica = await await_call(self._calls.connection.open_replica(encode_goods(goods)))

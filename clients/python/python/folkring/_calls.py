@@ -1,8 +1,7 @@
 """Builds the native calls that the synchronous and the asyncio client share."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -11,7 +10,6 @@ from typing import Any, Generic, TypedDict, TypeVar
 import msgspec
 
 from ._awaiting import await_call
-from ._errors import FolkringError
 from ._models import (
     ChangeEvent,
     FillPage,
@@ -176,15 +174,6 @@ def encode_goods(goods: Iterable[int] | None) -> list[int]:
     if not (encoded := list(goods)):
         raise ValueError("goods is empty; pass None to select every offer")
     return encoded
-
-
-@contextmanager
-def suppress_outage() -> Iterator[None]:
-    try:
-        yield
-    except FolkringError as error:
-        if error.reason not in ("UNAVAILABLE", "TIMEOUT", "OVERLOADED"):
-            raise
 
 
 def wait_for_events(feed: ChangeFeed) -> JsonCall[list[ChangeEvent]]:

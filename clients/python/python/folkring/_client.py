@@ -5,14 +5,7 @@ from datetime import datetime
 from typing import Self, Unpack
 
 from ._book import Book
-from ._calls import (
-    CallFactory,
-    ConnectOptions,
-    encode_goods,
-    prepare_connection,
-    suppress_outage,
-    wait_for_events,
-)
+from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connection, wait_for_events
 from ._finder import LoopFinder
 from ._models import (
     ChangeEvent,
@@ -122,21 +115,13 @@ class Client:
     def follow_changes(
         self, after_revision: int | None = None, *, goods: Iterable[int] | None = None
     ) -> Iterator[ChangeEvent]:
-        """Yield each change after `after_revision` once. The default is the revision at this call.
+        """Yield each change after `after_revision` once. The default is the revision at the first `next`.
 
         With `goods`, the posts and edits of offers that give other goods are omitted.
         """
-        encoded_goods = encode_goods(goods)
-        while after_revision is None:
-            with suppress_outage():
-                after_revision = self.get_offers([]).revision
-        feed = self._calls.connection.open_feed(after_revision, encoded_goods)
-
-        def generate_events() -> Iterator[ChangeEvent]:
-            while True:
-                yield from wait_for_events(feed).run_blocking()
-
-        return generate_events()
+        feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
+        while True:
+            yield from wait_for_events(feed).run_blocking()
 
     def open_book(self, *, goods: Iterable[int] | None = None) -> Book:
         """Download the open offers and keep them current for as long as the result is referenced.
