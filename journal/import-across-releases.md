@@ -14,5 +14,6 @@ posted. An edit whose id is reserved takes the next number.
 
 **What remains.** The reservation is not atomic with the post. The old import can repeat a row if the new one was interrupted between the two, and the offer was then edited and closed.
 Closing that gap needs a post with two ids in the log and the history. As in release 0.2.0, these ids count only for the same subject.
+`known_issue_release_0_2_0_posts_a_row_of_an_interrupted_import_again_after_an_edit_and_a_cancel` shows the gap.
 
 **Tests:** `release_0_2_0_does_not_post_an_imported_row_again_after_an_edit_and_a_cancel` and `second_of_two_identical_rows_that_release_0_2_0_imported_is_not_posted_again`.

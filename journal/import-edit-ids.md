@@ -5,8 +5,11 @@ owner had edited and cancelled the first offer, that file posted it again.
 
 **Cause.** The post had reserved both ids that the edit tried, so the edit used an id with its version, which no import checks.
 
-**Fix.** The edit's second id follows all that the file's posts reserve. It costs nothing.
+A second tester (a model) reached the same result with ids that earlier imports had reserved, in 31 of 400 random histories.
 
-**What remains.** An edit still has only two such ids. Earlier imports can have taken both, if the file no longer has their identical rows.
+**Fix.** The edit's second id follows all that the file's posts reserve, and it tries further numbers until one is unused or is its own. Edits to equal terms try disjoint numbers.
+The first fix only moved the second id, which did not cover earlier files.
 
-**Test:** `edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed`.
+**Cost.** One rejected request for each number that is in use.
+
+**Tests:** `edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed` and `edit_to_the_terms_of_omitted_rows_is_not_posted_after_its_offer_has_closed`.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use folkring_api::encode_write;
 use folkring_book::{
-    Edit, MemberId, Offer, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
+    Edit, MemberId, Offer, OfferId, OfferTerms, Operation, RequestId, Revision, SLOT_COUNT, Slot, StateEdit,
 };
 use folkring_client::Client;
 use folkring_client::v1::{self, Outcome, Reason};
@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::matching::{Match, match_offers, resolve_terms};
 use crate::posts::{PostCounts, ReferenceGroup};
 use crate::reader::Row;
-use crate::request_ids::{RequestIds, compute_terms_key};
+use crate::request_ids::{EditIds, RequestIds, compute_terms_key};
 use crate::spool::Spool;
 use crate::{Error, ImportPlan, OfferFile, Result};
 
@@ -51,9 +51,16 @@ pub struct ImportReport {
 /// terms before, that id is taken, and the edit is repeated with the next of `request_ids`.
 struct PendingEdit {
     row_number: u64,
+    offer_id: OfferId,
     old_version: Revision,
     operation: Operation,
-    request_ids: VecDeque<RequestId>,
+    request_ids: EditIds,
+    /// The index in `request_ids`. `None` if the offer has one of them already, so that the id names its version instead.
+    id_index: Option<usize>,
+    /// The write by which release 0.2.0 may have used an id for this offer.
+    post: Operation,
+    /// Whether the request is `post` instead of `operation`. Its id is known to be used, so it is not executed.
+    is_repeating_post: bool,
 }
 
 /// The writes whose results have not been counted.
@@ -218,9 +225,10 @@ impl WriteQueue<'_> {
         Ok(())
     }
 
-    async fn submit_edit(&mut self, mut edit: Box<PendingEdit>) {
-        let request_id = edit.request_ids.pop_front().expect("an edit is repeated only if it has another id");
-        let result = self.client.submit(encode_write(&request_id, &edit.operation)).await;
+    async fn submit_edit(&mut self, edit: Box<PendingEdit>) {
+        let request_id = edit.format_request_id();
+        let operation = if edit.is_repeating_post { &edit.post } else { &edit.operation };
+        let result = self.client.submit(encode_write(&request_id, operation)).await;
         self.results.push_back((result.boxed(), edit));
     }
 
@@ -250,13 +258,23 @@ pub(crate) fn build_edit(offer: &Offer, terms: OfferTerms) -> Operation {
 }
 
 impl PendingEdit {
-    fn new(row_number: u64, mut request_ids: Vec<RequestId>, offer: &Offer, terms: OfferTerms) -> Self {
-        request_ids.push(format!("{}-v{}", request_ids[0], offer.version).as_str().into());
+    fn new(row_number: u64, request_ids: EditIds, offer: &Offer, terms: OfferTerms) -> Self {
         Self {
             row_number,
+            offer_id: offer.offer_id,
             old_version: offer.version,
+            post: Operation::Post(terms.clone()),
             operation: build_edit(offer, terms),
-            request_ids: request_ids.into(),
+            request_ids,
+            id_index: Some(0),
+            is_repeating_post: false,
+        }
+    }
+
+    fn format_request_id(&self) -> RequestId {
+        match self.id_index {
+            Some(index) => self.request_ids.format_id(index),
+            None => format!("{}-v{}", self.request_ids.format_id(0), self.old_version).as_str().into(),
         }
     }
 }
@@ -265,15 +283,20 @@ impl ImportReport {
     /// Returns `false` if an earlier write had taken the edit's id, so that it must be repeated with its next one.
     fn add_edit_result(&mut self, result: v1::WriteResult, edit: &mut PendingEdit) -> Result<bool> {
         let (is_committed, reason) = (result.outcome() == Outcome::Committed, result.reason());
-        if is_committed && result.revision > edit.old_version.0 {
+        if is_committed && !edit.is_repeating_post && result.revision > edit.old_version.0 {
             self.offer_count += 1;
             self.updated_count += 1;
             return Ok(true);
         }
-        if (is_committed || reason == Reason::IdConflict) && !edit.request_ids.is_empty() {
-            if is_committed {
+        if (is_committed || reason == Reason::IdConflict)
+            && let Some(index) = edit.id_index
+        {
+            edit.is_repeating_post = !is_committed && !edit.is_repeating_post;
+            if result.offer.is_some_and(|offer| offer.offer_id == edit.offer_id.0) {
                 // This offer has an id of these terms already, and a second one would count as another offer.
-                edit.request_ids.drain(..edit.request_ids.len() - 1);
+                edit.id_index = None;
+            } else if !edit.is_repeating_post {
+                edit.id_index = Some(index + 1);
             }
             return Ok(false);
         }

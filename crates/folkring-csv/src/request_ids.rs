@@ -43,6 +43,25 @@ struct RowCounts {
     allocated_count: usize,
 }
 
+/// The unbounded sequence of [`format_terms_id`]s that one edit tries.
+pub(crate) struct EditIds {
+    hash: u128,
+    first_number: usize,
+    second_number: usize,
+    /// The distance between the further numbers. Edits to the same terms try disjoint ones.
+    stride: usize,
+}
+
+impl EditIds {
+    pub fn format_id(&self, index: usize) -> RequestId {
+        let number = match index {
+            0 => self.first_number,
+            _ => self.second_number + (index - 1) * self.stride,
+        };
+        format_terms_id(self.hash, number)
+    }
+}
+
 /// Assigns the request ids of one batch's edits.
 #[derive(Default)]
 pub(crate) struct RequestIds(FxHashMap<TermsKey, RowCounts>);
@@ -67,7 +86,7 @@ impl RequestIds {
 
     /// Returns the ids that an edit tries in turn. Other offers may have taken the first numbers, so the second id follows
     /// those of the unchanged offers and the first ids of all edits. That leaves no gap in the numbers.
-    pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> Vec<RequestId> {
+    pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> EditIds {
         let counts = self.0.entry(key).or_default();
         counts.allocated_count += 1;
         let RowCounts { unchanged_count, edit_count, absent_count, allocated_count: number } = *counts;
@@ -76,7 +95,7 @@ impl RequestIds {
             // The posts precede the edits, and reserve one number for each row.
             _ => unchanged_count + edit_count + absent_count,
         };
-        [number, taken_count + number].map(|number| format_terms_id(hash, number)).into()
+        EditIds { hash, first_number: number, second_number: taken_count + number, stride: edit_count }
     }
 }
 

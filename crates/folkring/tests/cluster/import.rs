@@ -515,3 +515,49 @@ async fn offer_that_was_corrected_back_to_its_first_terms_counts_for_one_row() {
     edit_and_cancel_offer(&api, &offer);
     assert_eq!(update_boxes(&cluster, &[(offer_id, 10), (2, 10)]).await, 1, "the new row was skipped");
 }
+
+#[test]
+fn edit_to_the_terms_of_omitted_rows_is_not_posted_after_its_offer_has_closed() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // These posts reserve the first five ids of the terms with quantity 20.
+    import_boxes(&cluster, &[1, 2, 3, 4, 5].map(|offer_id| (offer_id, 20)), "").unwrap();
+    let mut rows =
+        Vec::from_iter(list_open_offers(&api).iter().map(|offer| (parse_u64(&offer["offer_id"]), 30)));
+    let offers = [10, 11].map(|quantity| post_box(&api, quantity));
+    rows.extend(offers.iter().map(|offer| (parse_u64(&offer["offer_id"]), 20)));
+    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["updated_count"], 7);
+    offers.iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
+    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 0);
+    rows.push((1, 20));
+    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 1);
+}
+
+#[test]
+#[should_panic(expected = "the row was posted again")]
+fn known_issue_release_0_2_0_posts_a_row_of_an_interrupted_import_again_after_an_edit_and_a_cancel() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // The current import sends this post, and is interrupted before it reserves the id of the terms.
+    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
+    let body = json!({
+        "request_id": "folkring-shared:a96faf705af16834e6c6-1", "client_reference": "a",
+        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
+    });
+    edit_and_cancel_offer(&api, &api.post("/v1/offers", body).expect_success()["offer"]);
+    post_as_release_0_2_0(&api, "");
+    assert!(list_open_offers(&api).is_empty(), "the row was posted again");
+}
+
+#[test]
+fn offer_of_release_0_2_0_that_was_corrected_back_to_its_first_terms_counts_for_one_row() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_as_release_0_2_0(&api, "").expect_success()["offer"].clone();
+    api.change_offer(&offer, "edit", json!({ "quantity": 9 })).expect_success();
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
+    let text = format!("{header}\n{}", format_released_row(parse_u64(&offer["offer_id"])));
+    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 1);
+    edit_and_cancel_offer(&api, &offer);
+    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 1, "the new row was skipped");
+}
