@@ -8,9 +8,9 @@
 oldest part's revision to the newest part's gives the exact book, which the caller gets only then.
 
 **Cost.** After the expiry, each part takes a second request. The four concurrent parts, an eighth of the book, must still arrive within the retention, and the link must also carry the feed.
-`export` and the comparison of `import` follow no feed, and still fail with `REVISION_EXPIRED`.
+`export` writes one revision, so the documented retention limits its duration. The comparison of `import` reads each member or range of slots at a revision of its own.
 
-**Not confirmed.** In the tester's case, 29 MB at 1 Mbit/s, `solve --until-idle` received 30 MB in 400 s, which fits a single download, but had not ended. It needs a whole sweep between two
-of that case's posts, and ran on a saturated host.
+**The tester's case** has 29 MB at 1 Mbit/s, and a post every 3 s. `solve --until-idle` now downloads the book once. As documented, it ends only after a sweep without a change, which
+takes longer than 3 s here. It ended with `is_complete` 13 s after the posts stopped.
 
 **Test:** `book_is_exact_although_its_download_outlasts_the_retention_of_revisions`.

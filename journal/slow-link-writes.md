@@ -17,7 +17,6 @@ A first attempt only suspended the attempt timeout during commits, and the impor
 
 **Cost.** A write that waits behind others can outlast the request timeout. Bulk writes take about three times as many messages, and more on a slow link or cluster.
 
-**What remains.** Another tester (a model) found that a write which has been queued for the whole request timeout gets no retry if its gateway then fails. No fix has been tried.
-`known_issue_write_that_was_queued_for_the_request_timeout_gets_no_retry` shows it.
+A long queued write then [got no retry](slow-link-retries.md).
 
 **Tests:** `batch_commits_although_its_transfer_outlasts_the_request_timeout`, and `tests/slow_link.rs` of `folkring-client-core`.

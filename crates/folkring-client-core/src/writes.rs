@@ -8,6 +8,7 @@
 //!
 //! On a slow link a write waits behind the earlier ones of its stream, and a copy would only lengthen that queue. So both
 //! timeouts restart whenever the stream delivers results, until it delivers one for a write that was sent later.
+//! The time by which this prolongs an attempt does not count toward the request timeout.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -60,6 +61,19 @@ struct PendingWrite<W> {
     sent_us: u64,
     /// When the attempt times out at the earliest. A retransmission keeps it. `None` between attempts.
     deadline_us: Option<u64>,
+    /// Is added to the request timeout.
+    timeout_extension_us: u64,
+}
+
+impl<W> PendingWrite<W> {
+    /// Call it once when a transmission ends, with the `deliveries` of its stream.
+    fn extend_request_timeout(&mut self, deliveries: &DeliveryTimes) {
+        if let Some((progress_us, deadline_us)) =
+            deliveries.get_progress_us(self.sent_us).zip(self.deadline_us)
+        {
+            self.timeout_extension_us += progress_us.saturating_sub(deadline_us.max(self.sent_us));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -181,6 +195,7 @@ impl<W> WriteScheduler<W> {
             gateway: None,
             sent_us: 0,
             deadline_us: None,
+            timeout_extension_us: 0,
         };
         self.next_sequence += 1;
         self.pending.insert(sequence, write);
@@ -257,8 +272,18 @@ impl<W> WriteScheduler<W> {
     /// Reports the end of a stream. Returns the tags that were in flight on it, for [`Self::handle_failure`].
     pub fn handle_close(&mut self, gateway: usize, now_us: u64) -> Vec<u64> {
         self.selector.handle_failure(gateway, now_us);
-        let streams = self.streams.extract_if(.., |stream| stream.gateway == gateway);
-        streams.flat_map(|stream| stream.tags).filter(|&tag| is_in_flight(&self.pending, tag)).collect()
+        let mut tags = Vec::new();
+        for stream in self.streams.extract_if(.., |stream| stream.gateway == gateway) {
+            for tag in stream.tags {
+                if is_in_flight(&self.pending, tag)
+                    && let Some(write) = self.pending.get_mut(&(tag >> TRANSMISSION_BITS))
+                {
+                    write.extend_request_timeout(&stream.deliveries);
+                    tags.push(tag);
+                }
+            }
+        }
+        tags
     }
 
     /// Reports that more bytes of an incomplete message have arrived from `gateway`.
@@ -309,8 +334,16 @@ impl<W> WriteScheduler<W> {
         let (sequence, is_current) = (tag >> TRANSMISSION_BITS, is_in_flight(&self.pending, tag));
         let write = self.pending.get_mut(&sequence).filter(|_| is_current)?;
         let (gateway, sent_us) = (write.gateway.take()?, write.sent_us);
+        // During an outage the stream delivers only refusals, which must not extend the timeout repeatedly.
+        if (failure != AttemptFailure::Refused || write.retry.failure_count() == 0)
+            && let Some(stream) = self.streams.iter().find(|stream| stream.gateway == gateway)
+        {
+            write.extend_request_timeout(&stream.deliveries);
+        }
         let has_timed_out = write.deadline_us.take() <= Some(now_us);
-        let decision = write.retry.handle_failure(&self.policy, failure, now_us, self.random.random());
+        let request_timeout_us = self.policy.request_timeout_us.saturating_add(write.timeout_extension_us);
+        let policy = RetryPolicy { request_timeout_us, ..self.policy };
+        let decision = write.retry.handle_failure(&policy, failure, now_us, self.random.random());
         if write.retry.failure_count() >= STANDBY_REPLACEMENT_FAILURE_COUNT
             && gateway == self.selector.standby()
         {
@@ -408,6 +441,7 @@ impl<W> WriteScheduler<W> {
             if has_timed_out(write) {
                 timeouts.push((stream.gateway, tag));
             } else if can_retransmit {
+                write.extend_request_timeout(&stream.deliveries);
                 write.retry.record_retransmission();
                 (write.gateway, stream.in_flight_count) = (None, stream.in_flight_count - 1);
                 self.unsent[Route::Usual as usize].push(sequence);

@@ -49,15 +49,60 @@ fn write_is_not_repeated_while_a_large_message_of_results_arrives() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the write was not retried")]
-fn known_issue_write_that_was_queued_for_the_request_timeout_gets_no_retry() {
-    let (mut scheduler, tags) = send_writes(vec![0, 1]);
-    for now_us in (100_000..=35_000_000).step_by(100_000) {
+/// The time at which [`queue_writes`] returns. It exceeds the request timeout.
+const QUEUE_END_US: u64 = 35_000_000;
+
+/// Like [`send_writes`], and gateway 0 then delivers bytes until [`QUEUE_END_US`].
+fn queue_writes(gateways: Vec<usize>) -> (WriteScheduler<()>, Vec<u64>) {
+    let (mut scheduler, tags) = send_writes(gateways);
+    for now_us in (100_000..=QUEUE_END_US).step_by(100_000) {
         scheduler.handle_partial_result(0, now_us);
         assert_eq!(scheduler.poll_timeouts(now_us), []);
     }
-    assert_eq!(scheduler.handle_close(0, 35_000_000), tags);
-    let finished = scheduler.handle_failure(tags[0], AttemptFailure::Unknown, 35_000_000);
-    assert!(finished.is_none(), "the write was not retried");
+    (scheduler, tags)
+}
+
+#[test]
+fn write_that_was_queued_for_the_request_timeout_is_retried_until_another_has_passed() {
+    for fault in ["close", "refusal", "silence"] {
+        for gateways in [vec![0], vec![0, 1]] {
+            let (mut scheduler, tags) = queue_writes(gateways);
+            let (failed_tags, failure) = match fault {
+                "close" => (scheduler.handle_close(0, QUEUE_END_US), AttemptFailure::Unknown),
+                "refusal" => (tags, AttemptFailure::Refused),
+                _ => (Vec::new(), AttemptFailure::Unknown),
+            };
+            for tag in failed_tags {
+                assert!(
+                    scheduler.handle_failure(tag, failure, QUEUE_END_US).is_none(),
+                    "no retry after a {fault}"
+                );
+            }
+            for elapsed_us in (50_000..=32_000_000).step_by(50_000) {
+                let now_us = QUEUE_END_US + elapsed_us;
+                for (_, tag) in scheduler.poll_timeouts(now_us) {
+                    let is_retried = scheduler.handle_failure(tag, AttemptFailure::Unknown, now_us).is_none();
+                    assert!(
+                        is_retried || elapsed_us > 27_000_000,
+                        "no retry {elapsed_us} us after a {fault}"
+                    );
+                }
+                while scheduler.poll_batch(now_us).is_some() {}
+            }
+            assert!(scheduler.is_empty(), "the retries after a {fault} outlast the request timeout");
+        }
+    }
+}
+
+#[test]
+fn slowly_delivered_refusals_extend_the_request_timeout_only_once() {
+    let (mut scheduler, tags) = queue_writes(vec![0]);
+    assert!(scheduler.handle_failure(tags[0], AttemptFailure::Refused, QUEUE_END_US).is_none());
+    let mut retried_tags = Vec::new();
+    for now_us in (QUEUE_END_US..=2 * QUEUE_END_US).step_by(100_000) {
+        scheduler.handle_partial_result(0, now_us);
+        assert_eq!(scheduler.poll_timeouts(now_us), []);
+        retried_tags.extend(scheduler.poll_batch(now_us).into_iter().flat_map(|batch| batch.tags));
+    }
+    assert!(scheduler.handle_failure(retried_tags[0], AttemptFailure::Refused, 2 * QUEUE_END_US).is_some());
 }
