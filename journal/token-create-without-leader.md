@@ -10,6 +10,7 @@ valid unless its subject has been revoked.
 
 **What remains.** A gateway cannot accept the old binary's token. Its claims are those of a token that the same host created before the revocation with a fast clock, and a revocation
 must cover that one. The nodes would have to speak wire version 4 to the old binary, with its layout of the map.
+`known_issue_token_that_release_0_2_0_creates_after_a_revocation_of_its_subject_is_revoked` shows it.
 
 **Cost.** One more round trip to the sequencers.
 
