@@ -34,8 +34,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const WINDOW_BYTES: u32 = 4 << 20;
-/// A gateway makes one system call per HTTP/2 frame, and the default frame has only 16 KiB.
-const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// A ping is sent unless a whole HTTP/2 frame arrives within `KEEPALIVE_INTERVAL`, and on a slow link its acknowledgement
+/// waits behind the data for longer than `KEEPALIVE_TIMEOUT`. This is the protocol's minimum.
+const MAX_FRAME_BYTES: u32 = 16 << 10;
 
 /// The generated gRPC client. Clones share one connection.
 pub type Stub = ClearingHouseClient<InterceptedService<Channel, BearerToken>>;

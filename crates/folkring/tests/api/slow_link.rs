@@ -171,3 +171,14 @@ async fn read_returns_a_response_whose_transfer_outlasts_the_request_timeout() {
     let response = client.get_offers(v1::GetOffersRequest { offer_ids, ..Default::default() }).await;
     assert_eq!(response.unwrap().offers.len(), 500);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keepalive_does_not_close_a_connection_that_receives_a_response() {
+    let cluster = start_cluster(&[]);
+    // The response has about 250 kB, and takes 20 s.
+    let results = post_large_offers(&connect_directly(&cluster).await, 100).await;
+    let offer_ids = results.into_iter().map(|result| result.offer.unwrap().offer_id).collect();
+    let client = connect_over_slow_link(&cluster, 100, 10_000_000).await;
+    let response = client.get_offers(v1::GetOffersRequest { offer_ids, ..Default::default() }).await;
+    assert_eq!(response.unwrap().offers.len(), 100);
+}
