@@ -153,8 +153,8 @@ impl ReferenceGroup {
             Ok(Some(!is_reserved && !self.is_id_of_paired_offer(client, &request_id, terms).await?))
         };
         let (mut last_number, mut ids, mut unused_count) = (0, Vec::new(), 0);
-        // An interrupted import can have left a gap, and so can each row that it found equal to an offer.
-        while let id_count @ 1.. = identical.total_count - ids.len() - unused_count {
+        // An interrupted import can have left a gap, and so can each row whose offer was equal or had an id already.
+        while let id_count @ 1.. = identical.total_count - ids.len().max(unused_count) {
             for result in
                 try_join_all((last_number + 1..=last_number + id_count).map(&has_unpaired_offer)).await?
             {

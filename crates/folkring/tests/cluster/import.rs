@@ -561,3 +561,21 @@ fn offer_of_release_0_2_0_that_was_corrected_back_to_its_first_terms_counts_for_
     edit_and_cancel_offer(&api, &offer);
     assert_eq!(import_released_rows(&cluster, 2)["added_count"], 1, "the new row was skipped");
 }
+
+#[test]
+fn edit_is_not_posted_again_although_the_edit_of_a_sibling_left_a_lower_id_unused() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offers = ["", "-2", "-unrelated"]
+        .map(|suffix| post_as_release_0_2_0(&api, suffix).expect_success()["offer"].clone());
+    for offer in [&offers[0], &offers[2]] {
+        api.change_offer(offer, "edit", json!({ "quantity": 9 })).expect_success();
+    }
+    // The first offer has id 1 already, so id 3 stays unused, and the last offer takes id 4.
+    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
+    let rows = offers.iter().map(|offer| format_released_row(parse_u64(&offer["offer_id"])));
+    let text = format!("{header}\n{}", String::from_iter(rows));
+    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 2);
+    offers.iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
+    assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
+}
