@@ -12,6 +12,7 @@ mod recovered_slices;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use folkring_book::Revision;
 use folkring_book::UnixMillis;
 use folkring_book::store::InvariantError;
 use folkring_storage::{FileSystem, Log, LogPosition, Result, read_atomic_file, write_atomic_file};
@@ -193,6 +194,9 @@ impl Default for ExcerptCursor {
 pub struct LogExcerpt {
     pub after_index: u64,
     pub last_index: u64,
+    /// The revisions at those two indexes.
+    pub after_revision: Revision,
+    pub last_revision: Revision,
     pub slices: Vec<CommittedBatch>,
     /// What a replica stores for other shards. It is independent of the other fields.
     pub hints: Vec<Hint>,
@@ -206,11 +210,12 @@ impl LogExcerpt {
         if batch.previous.index != self.last_index {
             *self = Self {
                 after_index: batch.previous.index,
+                after_revision: batch.previous.revision,
                 hints: std::mem::take(&mut self.hints),
                 ..Self::default()
             };
         }
-        self.last_index = batch.position.index;
+        (self.last_index, self.last_revision) = (batch.position.index, batch.position.revision);
         let Some(slots) = filter.get_slots(batch.position.index) else { return };
         let mut slice = slice_batch(batch, slots);
         slice.control.take_if(|control| *control == Control::CompareHashes);
@@ -223,11 +228,12 @@ impl LogExcerpt {
     /// Has the effect of [`Self::append_batch`] for each batch from which `page` was built.
     pub fn append_page(&mut self, page: Self) {
         if page.after_index == self.last_index {
-            self.last_index = page.last_index;
+            (self.last_index, self.last_revision) = (page.last_index, page.last_revision);
             self.slices.extend(page.slices);
         } else if page.last_index > 0 {
             (self.after_index, self.last_index, self.slices) =
                 (page.after_index, page.last_index, page.slices);
+            (self.after_revision, self.last_revision) = (page.after_revision, page.last_revision);
         }
         self.hints.extend(page.hints);
     }

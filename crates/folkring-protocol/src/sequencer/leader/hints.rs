@@ -9,7 +9,7 @@ use crate::hints::{Hint, HintMessage, HintRange};
 use crate::map::REPLICA_COUNT;
 use crate::sequencer::health::HealthTable;
 use crate::sequencer::log::EntryLog;
-use crate::{ClusterMap, Context, Instant, MachineId, Message, NodeId, ShardId};
+use crate::{ClusterMap, Context, Instant, MachineId, Message, NodeId, Role, ShardId};
 
 /// Without new transactions, hints are extended this often per `revision_retention`. They then always reach the part of the
 /// log that the other shards still have.
@@ -139,9 +139,9 @@ impl HintWriter {
         if is_rebuilding || !map.joining_nodes.is_empty() || !map.slot_moves.is_empty() {
             self.copying_until = context.now + context.settings.health_timeout();
         }
-        let node_ids = *map.get_replicas(witness);
         self.replicas.retain(|node_id, _| map.nodes.contains_key(node_id));
-        for node_id in node_ids {
+        // This includes joining nodes, because a predecessor's hints are deleted with it.
+        for node_id in map.list_nodes(Role::Shard(witness)) {
             self.start_due_write(context, log, tracker, node_id, &lagging);
         }
         let mut incomplete_indexes = Vec::new();

@@ -24,13 +24,13 @@ use bytes::Bytes;
 use folkring_book::Revision;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::coverage::{LogRange, covers_entries, covers_revisions};
 use super::outdated_shards::{check_unconfirmed_writes, find_outdated_start, merge_missed_entries};
 use super::survey::{ShardExtent, Survey};
 use crate::batch::{
     CommittedBatch, Control, EntryExcerpt, LogGeneration, Position, Record, TransactionReader,
     TransactionWriter, slice_batch,
 };
-use crate::hints::HintRange;
 use crate::sequencer::entry::AppliedState;
 use crate::sequencer::log::{EntryLog, Snapshot};
 use crate::sequencer::membership::Membership;
@@ -152,37 +152,31 @@ fn find_covered_start(
 ) -> Result<Position, String> {
     let (&ShardExtent { start, applied_end, end, map_version, .. }, sequencer) =
         (&survey.shards[&shard_id], log.vote().raft_id.node_id());
-    let hinted_ranges = (excerpts.values().flat_map(|excerpt| &excerpt.hints))
-        .filter_map(HintRange::from_hint)
-        .filter(|range| range.shard_id == shard_id)
-        .map(|range| (range.after_index, range.last.index));
-    let retained_ranges = (log.get_retained_slices(shard_id).first())
-        .map(|first| (first.previous.index, log.get_base_index()))
-        .into_iter()
-        .chain(hinted_ranges)
-        .filter(|&(_, last_index)| {
-            LogGeneration::from_index(last_index) == LogGeneration::from_index(end.index)
-        });
-    // Whether the logs list all transactions between the two positions that touch both shards.
-    let is_covered = |other_id: ShardId, after: Position, last: Position| {
+    let retained_ranges = (excerpts.values().flat_map(|excerpt| &excerpt.hints))
+        .filter(|(hinted_id, _)| *hinted_id == shard_id)
+        .filter_map(|(_, slices)| LogRange::from_slices(slices))
+        .chain(LogRange::from_slices(log.get_retained_slices(shard_id)))
+        .filter(|range| range.get_last_generation() == LogGeneration::from_index(end.index));
+    let list_ranges = |is_source: &dyn Fn(NodeId) -> bool| {
         let sources = (excerpts.iter())
-            .filter(|&(&source, _)| source == sequencer || survey.is_replica_of(source, other_id))
+            .filter(|&(&source, _)| source == sequencer || is_source(source))
             .map(|(_, excerpt)| excerpt);
-        let ranges = sources.chain([suffix]).map(|excerpt| (excerpt.after_index, excerpt.last_index));
-        let mut covered_index = after.index;
-        for (after_index, last_index) in BTreeSet::from_iter(ranges.chain(retained_ranges.clone())) {
-            if after_index <= covered_index {
-                covered_index = covered_index.max(last_index);
-            }
-        }
-        covered_index >= last.index
+        BTreeSet::from_iter(
+            sources.chain([suffix]).map(LogRange::from_excerpt).chain(retained_ranges.clone()),
+        )
+    };
+    let list_shard_ranges = |other_id| list_ranges(&|source| survey.is_replica_of(source, other_id));
+    let all_ranges = list_ranges(&|_| true);
+    // Only the other shard's logs list the loops that it shares, but the log of any shard has the maps.
+    let is_covered = |other_id: ShardId, last: Position| {
+        covers_revisions(&list_shard_ranges(other_id), end, last) && covers_entries(&all_ranges, end, last)
     };
     // A shard that was just added has no slots, and can be anywhere in the log.
     let has_slots = |extent: &ShardExtent| extent.slots.iter().next().is_some();
     let later_shards = survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision);
     for (&other_id, other) in later_shards.filter(|_| has_slots(&survey.shards[&shard_id])) {
         let was_empty = other.map_version == map_version && !has_slots(other);
-        if !was_empty && !is_covered(other_id, end, other.end) {
+        if !was_empty && !is_covered(other_id, other.end) {
             return Err(format!(
                 "shard {shard_id} ends at revision {} and shard {other_id} at {}, and no log still lists the \
                  loops between them; {ADVICE}",
@@ -191,7 +185,7 @@ fn find_covered_start(
         }
     }
     // The excerpt of the replica that reaches `end` includes its whole suffix.
-    Ok(if is_covered(shard_id, start, end) { start } else { applied_end })
+    Ok(if covers_entries(&list_shard_ranges(shard_id), start, end) { start } else { applied_end })
 }
 
 fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {

@@ -9,6 +9,7 @@
 //!
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
+mod coverage;
 mod merge;
 mod outdated_shards;
 mod pending_requests;

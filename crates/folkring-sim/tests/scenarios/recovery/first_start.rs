@@ -103,3 +103,21 @@ fn sequencer_may_crash_at_every_disk_operation_of_the_first_start_and_lose_power
         }
     }
 }
+
+/// Two new sequencers cannot tell a new cluster from one in which the third has committed entries with one of them, before
+/// that one was initialized again.
+#[test]
+fn new_cluster_waits_for_its_third_sequencer_and_names_it() {
+    for voter_index in 0..3 {
+        let (mut simulation, absent) = create_simulation(0, 3, voter_index);
+        simulation.cluster.crash_node(absent, CrashKind::PowerLoss);
+        simulation.run_for(10 * SECOND);
+        assert_eq!(simulation.cluster.collect_counters().get("sequencer_elections_won"), None);
+        let running = simulation.cluster.list_nodes(Role::Sequencer)[(voter_index + 1) % 3];
+        let detail = simulation.cluster.get_status(running).unwrap().detail;
+        assert!(detail.contains(&format!("sequencer node {absent} is unreachable")), "{detail}");
+        simulation.cluster.clear_faults();
+        simulation.wait_until_healthy();
+        simulation.post_offers(1);
+    }
+}

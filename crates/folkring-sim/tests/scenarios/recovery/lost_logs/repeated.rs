@@ -188,10 +188,9 @@ fn workload_is_kept_if_a_shard_missed_the_previous_generation_and_has_no_stored_
     }
 }
 
-/// Only one replica has the loop. It is down during the first recovery, which therefore drops the loop.
-#[test]
-fn shard_without_stored_slices_does_not_keep_a_loop_that_the_previous_recovery_dropped() {
-    let fixture = &mut super::create_fixture();
+/// Only one replica has the loop. It is down during the first recovery, which therefore drops the loop. The logs are
+/// then lost again. Returns the loop's revision.
+fn lose_logs_after_dropped_loop(fixture: &mut Fixture) -> folkring_book::Revision {
     let (holder, mut others) = (fixture.get_replicas()[0], list_replicas(fixture));
     others.retain(|&replica| replica != holder);
     fixture.stall_machine_logs();
@@ -204,6 +203,38 @@ fn shard_without_stored_slices_does_not_keep_a_loop_that_the_previous_recovery_d
     recover_without_first_shard(fixture, |_| false);
     delete_recovered_slices(fixture);
     lose_all_logs(fixture);
+    revision
+}
+
+#[test]
+fn shard_without_stored_slices_does_not_keep_a_loop_that_the_previous_recovery_dropped() {
+    let fixture = &mut super::create_fixture();
+    let revision = lose_logs_after_dropped_loop(fixture);
     let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
     assert!(error.contains(&format!("has dropped its entry at revision {revision}")), "{error}");
+}
+
+/// Every storage disk is intact, so the command should continue without the dropped loop.
+#[test]
+#[should_panic(expected = "has dropped its entry at revision")]
+fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_a_dropped_loop() {
+    let fixture = &mut super::create_fixture();
+    lose_logs_after_dropped_loop(fixture);
+    recover_from_shards(fixture);
+    fixture.recover_and_verify();
+}
+
+/// Two intact replicas should suffice, but nothing proves that the third did not follow the previous generation.
+#[test]
+#[should_panic(expected = "no replica of shard 0 has its data")]
+fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_lost_one_disk() {
+    run_scenario(|fixture| {
+        commit_partial_loop(fixture);
+        recover_without_first_shard(fixture, |_| false);
+        delete_recovered_slices(fixture);
+        let replica = fixture.get_replicas()[0];
+        fixture.cluster.get_damaged_disk(replica).wipe_disk();
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+    });
 }

@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use folkring_protocol::{
-    Message, admin::AdminCommand, codec::encode_value, gateway::ReadRequest, hints::HintMessage,
+    ClusterMap, Message, NodeId, admin::AdminCommand, codec::encode_value, gateway::ReadRequest,
+    hints::HintMessage,
 };
-use folkring_sim::{CrashKind, MessageFate, SECOND, SimulationConfig};
+use folkring_sim::{CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig};
 
 use super::{block_log, commit_large_posts, create_fixture, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log};
@@ -156,4 +157,99 @@ fn logs_are_recovered_after_all_replicas_of_a_shard_were_rebuilt_during_the_outa
 #[should_panic(expected = "no log still lists the loops between them")]
 fn known_issue_recovery_is_refused_if_a_shard_is_behind_the_other_logs_and_has_no_hints() {
     verify_recovery_after_rebuilds(MessageFate::Drop);
+}
+
+/// Each of three shards has a storage group of its own. The log is truncated, so a successor copies a peer.
+fn create_fixture_with_spares(configure: impl FnOnce(&mut SimulationConfig)) -> Fixture {
+    let mut config = SimulationConfig::new(0, 18, 3);
+    config.topology.plan.storage_group_count = Some(3);
+    let settings = &mut config.settings;
+    (settings.max_log_bytes, settings.sequencer_segment_bytes, settings.stream_buffer_bytes) =
+        (100_000, 10_000, 10_000);
+    configure(&mut config);
+    let mut fixture = Fixture::new(config);
+    for _ in 0..30 {
+        commit_large_posts(&mut fixture, 1);
+    }
+    fixture.run_for(2 * SECOND);
+    fixture.assert_branch_reached("sequencer_log_truncations");
+    for replica in fixture.get_replicas() {
+        let mut node_ids = fixture.list_machine_logs();
+        node_ids.retain(|&node_id| fixture.get_machine(node_id) == fixture.get_machine(replica));
+        node_ids.push(replica);
+        node_ids.into_iter().for_each(|node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+    }
+    commit_large_posts(&mut fixture, 1);
+    fixture
+}
+
+fn drain_machines(fixture: &mut Fixture, replicas: &[NodeId]) {
+    for machine_id in Vec::from_iter(replicas.iter().map(|&replica| fixture.get_machine(replica))) {
+        fixture.execute_read(ReadRequest::Admin(AdminCommand::DrainMachine { machine_id }), None).unwrap();
+    }
+}
+
+fn are_removed(map: &ClusterMap, replicas: &[NodeId]) -> bool {
+    replicas.iter().all(|replica| !map.nodes.contains_key(replica))
+}
+
+/// The last write is older than `revision_retention_ms`, so no predecessor stays for its old revisions.
+fn verify_recovery_after_idle_drains(shard_index: usize, hint_fate_during_drains: MessageFate) {
+    let fixture = &mut create_fixture_with_spares(|config| config.settings.revision_retention_ms = 4_000);
+    fixture.run_for(8 * SECOND);
+    let is_hint = |envelope: &Envelope| matches!(envelope.message, Message::Hint(_));
+    fixture.intercept_messages(hint_fate_during_drains, is_hint);
+    fixture.run_for(SECOND);
+    let replicas = fixture.cluster.map.shards[shard_index].replicas;
+    drain_machines(fixture, &replicas);
+    fixture.wait_until("a replica is replaced", |simulation| {
+        simulation.cluster.map.shards[shard_index].replicas != replicas
+    });
+    fixture.intercept_messages(MessageFate::Drop, is_hint);
+    fixture.wait_until("all replicas are replaced", |simulation| {
+        are_removed(&simulation.cluster.map, &replicas)
+    });
+    fixture.assert_branch_reached("shard_rebuilds");
+    fixture.run_for(100 * MILLISECOND);
+    recover_with_all_nodes(fixture);
+}
+
+fn recover_with_all_nodes(fixture: &mut Fixture) {
+    lose_all_logs(fixture);
+    fixture.cycle_cluster_power();
+    fixture.cluster.clear_faults();
+    fixture.run_for(2 * SECOND);
+    recover_from_shards(fixture);
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn logs_are_recovered_if_all_replicas_of_a_shard_were_replaced_after_the_last_hint() {
+    verify_recovery_after_idle_drains(2, MessageFate::Drop);
+}
+
+/// The predecessors' hints are deleted, so the successors must have received theirs while they joined.
+#[test]
+fn logs_are_recovered_if_all_replicas_of_the_witness_were_replaced_after_the_last_hint() {
+    verify_recovery_after_idle_drains(1, MessageFate::Deliver);
+}
+
+/// Two replicas are replaced during writes. The third has the only older log, and loses its disk with the sequencers.
+#[test]
+#[should_panic(expected = "no log still lists the loops between them")]
+fn known_issue_recovery_is_refused_if_the_last_old_log_of_a_shard_is_lost_before_the_next_hint() {
+    for delay_ms in [0, 50, 100, 150, 200] {
+        let fixture = &mut create_fixture_with_spares(|config| config.settings.health_interval_ms = 40);
+        fixture.run_for(SECOND + delay_ms * MILLISECOND);
+        let [drained @ .., last] = fixture.cluster.map.shards[2].replicas;
+        drain_machines(fixture, &drained);
+        while !are_removed(&fixture.cluster.map, &drained) {
+            commit_large_posts(fixture, 1);
+            assert!(fixture.cluster.now < 60 * SECOND, "the replicas are not replaced");
+        }
+        fixture.run_for(30 * MILLISECOND);
+        fixture.cycle_power([last]);
+        fixture.cluster.get_damaged_disk(last).wipe_disk();
+        recover_with_all_nodes(fixture);
+    }
 }

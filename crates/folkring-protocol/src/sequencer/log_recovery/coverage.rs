@@ -1,0 +1,67 @@
+//! Decides whether the surviving parts of several logs together have no gap between two positions.
+
+use std::collections::BTreeSet;
+
+use folkring_book::Revision;
+
+use crate::batch::{CommittedBatch, LogGeneration, Position};
+use crate::shard::inspection::LogExcerpt;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Boundary {
+    index: u64,
+    revision: Revision,
+}
+
+impl From<Position> for Boundary {
+    fn from(Position { index, revision, .. }: Position) -> Self {
+        Self { index, revision }
+    }
+}
+
+/// Consecutive entries that one source lists.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LogRange {
+    after: Boundary,
+    last: Boundary,
+}
+
+impl LogRange {
+    pub fn from_slices(slices: &[CommittedBatch]) -> Option<Self> {
+        Some(Self { after: slices.first()?.previous.into(), last: slices.last()?.position.into() })
+    }
+
+    pub fn from_excerpt(excerpt: &LogExcerpt) -> Self {
+        Self {
+            after: Boundary { index: excerpt.after_index, revision: excerpt.after_revision },
+            last: Boundary { index: excerpt.last_index, revision: excerpt.last_revision },
+        }
+    }
+
+    pub fn get_last_generation(&self) -> LogGeneration {
+        LogGeneration::from_index(self.last.index)
+    }
+}
+
+/// Whether `ranges` include every entry between the two positions.
+pub(super) fn covers_entries(ranges: &BTreeSet<LogRange>, after: Position, last: Position) -> bool {
+    is_contiguous(ranges, after, last, |end, start| start.index <= end.index)
+}
+
+/// Whether `ranges` include every transaction between the two positions. A gap that starts and ends at one revision has none.
+pub(super) fn covers_revisions(ranges: &BTreeSet<LogRange>, after: Position, last: Position) -> bool {
+    is_contiguous(ranges, after, last, |end, start| {
+        start.index <= end.index || start.revision == end.revision
+    })
+}
+
+fn is_contiguous(
+    ranges: &BTreeSet<LogRange>,
+    after: Position,
+    last: Position,
+    is_joined: fn(Boundary, Boundary) -> bool,
+) -> bool {
+    let extend_end =
+        |end: Boundary, range: &LogRange| if is_joined(end, range.after) { end.max(range.last) } else { end };
+    is_joined(ranges.iter().fold(after.into(), extend_end), last.into())
+}
