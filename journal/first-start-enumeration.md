@@ -13,3 +13,5 @@ of the first start only after the log's first record is synced, and before its f
 
 The likely explanation is a sequencer that was never started again. A new cluster needs all of three voters, or four of five, and its status then names `accept-surviving-disks`. A plain majority
 would be unsafe: A and B commit, A is initialized again on an empty disk while B is unreachable, and A and C then start a second history. We have no logs that confirm this explanation.
+
+`new_cluster_waits_for_its_third_sequencer_and_names_it` shows the wait, its status and its end.

@@ -202,7 +202,7 @@ impl LogRecovery {
             consensus.accept_surviving_disks(context);
             return Ok(Some(context.map().version.max(consensus.applied().map.version)));
         }
-        survey.add_outdated_shards(&self.states);
+        survey.add_outdated_shards(&self.states)?;
         let last_generation = survey.find_last_generation().max(consensus.find_last_generation());
         let reading = Reading::new(survey, LogGeneration(last_generation.0 + 1))?;
         consensus.log().start_excerpt(context, self.attempt_id, reading.filter.clone());

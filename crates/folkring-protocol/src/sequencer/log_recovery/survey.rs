@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::merge::ADVICE;
 use super::outdated_shards::EntryKey;
 use super::suffixes::remove_replaced_entries;
 use crate::batch::{LogGeneration, Position};
@@ -93,15 +94,21 @@ impl Survey {
         Ok(survey)
     }
 
-    /// Omits a shard with an absent or empty replica, which may have followed the newest generation and served reads.
-    pub fn add_outdated_shards(&mut self, states: &ReplicaStates) {
+    /// Fails for a shard with an absent or empty replica, which may have followed the newest generation and served reads.
+    pub fn add_outdated_shards(&mut self, states: &ReplicaStates) -> Result<(), String> {
         let map = self.map.clone();
         for shard_id in map.list_shards().filter(|shard_id| map.slot_owners.contains(shard_id)) {
             let replicas = *map.get_replicas(shard_id);
-            let has_data = |replica| states.get(replica).is_some_and(|state| state.has_data);
-            if self.shards.contains_key(&shard_id) || self.shards.is_empty() || !replicas.iter().all(has_data)
+            let has_data = |replica: &NodeId| states.get(replica).is_some_and(|state| state.has_data);
+            if self.shards.contains_key(&shard_id) || self.shards.is_empty() || !replicas.iter().any(has_data)
             {
                 continue;
+            }
+            if let Some(replica) = replicas.iter().find(|replica| !has_data(replica)) {
+                return Err(format!(
+                    "shard {shard_id} has missed the previous recovery, so it needs all its replicas, but \
+                     replica node {replica} is absent or empty; {ADVICE}"
+                ));
             }
             let get_generation = |replica: &NodeId| LogGeneration::from_index(states[replica].position.index);
             let generation = replicas.iter().map(get_generation).max();
@@ -121,6 +128,7 @@ impl Survey {
                 .insert(shard_id, self.find_extent(shard_id).expect("a replica of shard_id was added"));
             self.outdated_shards.insert(shard_id);
         }
+        Ok(())
     }
 
     pub fn is_replica_of(&self, node_id: NodeId, shard_id: ShardId) -> bool {

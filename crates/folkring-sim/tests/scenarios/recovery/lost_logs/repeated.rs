@@ -5,7 +5,7 @@ use folkring_protocol::{
     Message,
     stream::{FetchReply, PublisherMessage},
 };
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_storage::FileSystem;
 
 use super::{block_log, list_replicas, lose_all_logs, recover_from_shards};
@@ -226,7 +226,7 @@ fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_a_droppe
 
 /// Two intact replicas should suffice, but nothing proves that the third did not follow the previous generation.
 #[test]
-#[should_panic(expected = "no replica of shard 0 has its data")]
+#[should_panic(expected = "is absent or empty")]
 fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_lost_one_disk() {
     run_scenario(|fixture| {
         commit_partial_loop(fixture);
@@ -234,6 +234,39 @@ fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_lost_one
         delete_recovered_slices(fixture);
         let replica = fixture.get_replicas()[0];
         fixture.cluster.get_damaged_disk(replica).wipe_disk();
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+    });
+}
+
+#[test]
+fn refusal_names_the_stopped_replica_of_a_shard_without_stored_slices() {
+    run_scenario(|fixture| {
+        commit_partial_loop(fixture);
+        recover_without_first_shard(fixture, |_| false);
+        delete_recovered_slices(fixture);
+        let replica = fixture.get_replicas()[0];
+        fixture.cluster.crash_node(replica, CrashKind::Kill);
+        lose_all_logs(fixture);
+        let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+        assert!(error.contains(&format!("replica node {replica} is absent or empty")), "{error}");
+        fixture.cluster.restart_node(replica);
+        fixture.run_for(2 * SECOND);
+        recover_from_shards(fixture);
+    });
+}
+
+#[test]
+#[should_panic(expected = "no log still lists its loops with")]
+fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_is_behind_the_retention() {
+    run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
+        commit_partial_loop(fixture);
+        recover_without_first_shard(fixture, |_| false);
+        for _ in 0..10 {
+            super::commit_large_posts(fixture, 1);
+            fixture.run_for(SECOND);
+        }
+        delete_recovered_slices(fixture);
         lose_all_logs(fixture);
         recover_from_shards(fixture);
     });

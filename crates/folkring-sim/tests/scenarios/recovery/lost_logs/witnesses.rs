@@ -7,7 +7,7 @@ use folkring_protocol::{
     ClusterMap, Message, NodeId, admin::AdminCommand, codec::encode_value, gateway::ReadRequest,
     hints::HintMessage,
 };
-use folkring_sim::{CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_sim::{CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
 
 use super::{block_log, commit_large_posts, create_fixture, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log};
@@ -202,9 +202,13 @@ fn verify_recovery_after_idle_drains(shard_index: usize, hint_fate_during_drains
     fixture.run_for(SECOND);
     let replicas = fixture.cluster.map.shards[shard_index].replicas;
     drain_machines(fixture, &replicas);
-    fixture.wait_until("a replica is replaced", |simulation| {
-        simulation.cluster.map.shards[shard_index].replicas != replicas
+    let role = fixture.cluster.map.nodes[&replicas[0]].role;
+    fixture.wait_until("the successors have copied the replicas", |Simulation { cluster, .. }| {
+        let statuses = cluster.map.list_nodes(role).filter_map(|node_id| cluster.get_status(node_id));
+        statuses.filter(|status| status.is_healthy).count() == 2 * replicas.len()
     });
+    fixture.run_for(200 * MILLISECOND);
+    assert_eq!(fixture.cluster.map.shards[shard_index].replicas, replicas);
     fixture.intercept_messages(MessageFate::Drop, is_hint);
     fixture.wait_until("all replicas are replaced", |simulation| {
         are_removed(&simulation.cluster.map, &replicas)
