@@ -7,7 +7,7 @@ would have dropped acknowledged writes.
 
 **Fix.** Unless the object is missing or invalid, the error says to repeat the command. It still names the revision, because a bad sector fails a read in the same way. For that reason
 the restore also still tries an older snapshot. `--time` no longer skips a snapshot that it cannot read, which may be the only record of a rewind.
-The tester of that fix (a model) emptied the directory, as an unmount does. So an object now counts as missing only while `archive.json` is present.
+The tester of that fix (a model) emptied the directory, as an unmount does. So an object now counts as missing only while `archive.json` is present. The next tester found the same for listings.
 
 **Cost.** With a snapshot that stays unreadable, `--time` fails until its manifest is removed.
 

@@ -9,6 +9,7 @@
 that is mounted again can get another device number. A new archive can reuse the inode, so the follower lists the archive again before it continues.
 
 The tester of that fix (a model) touched the file during a long listing, which stopped the copying and left a gap. So a file that also has the same creation time now causes no interruption at all.
+That version ignored the contents, so the next tester's `cp` of another cluster's archive over this one went unnoticed and mixed two logs. The contents must now be equal too.
 
 **Cost.** One `stat` for each write after a touch. On a file system without creation times, a touch still interrupts a snapshot or a listing.
 

@@ -189,6 +189,7 @@ impl Archive {
             Some(identity) if identity == self.identity => true,
             Some(identity) if self.file_id.is_some_and(|file_id| file_id.created_at.is_some()) => {
                 read_file_id(&self.location, &identity).await == self.file_id
+                    && self.identity == Identity { written_at: self.identity.written_at, ..identity }
             }
             _ => false,
         };
@@ -245,6 +246,8 @@ impl Archive {
 
     pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
         let result = self.store.list_names(prefix).await;
+        // A missing directory has an empty listing.
+        self.check_presence().await?;
         result.with_context(|| format!("cannot list {prefix} in {}", self.location))
     }
 }
@@ -355,7 +358,9 @@ mod tests {
         assert_eq!(archive.write_bytes("log/object", "contents".into()).await.is_ok(), has_creation_time);
         // The new file can get the same inode. Creation times have a resolution of up to 10 ms.
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        let contents = std::fs::read(&path).unwrap();
+        let contents = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, contents.replace("\"cluster\"", "\"other\"")).unwrap();
+        assert!(archive.check_presence().await.is_err(), "another cluster's identity was accepted");
         std::fs::remove_file(&path).and_then(|()| std::fs::write(&path, contents)).unwrap();
         assert!(
             archive.write_bytes("log/object", "contents".into()).await.unwrap_err().is::<ArchiveAbsent>()
@@ -374,6 +379,7 @@ mod tests {
             {
                 assert_eq!(crate::end::is_damage(&result.unwrap_err()), is_present);
             }
+            assert_eq!(archive.list_names("log").await.is_ok(), is_present);
         }
     }
 
