@@ -6,7 +6,7 @@
 
 **Fix.** Each replica reports the revision from which it has every retained version. A live predecessor stays for as long as it serves older ones than every other healthy node of its shard.
 A wait in every replacement would have been simpler, but would add a minute to each drain, and leave a shard with two replicas for that long after a failure.
-At first the predecessor had to be healthy too, and the tester of the fix (a model) ended the wait with a pause of 2.5 s.
+At first the predecessor had to be healthy too, and the tester of the fix (a model) ended the wait with a pause of 2.5 s. Another one did so with 6 s, so a silent predecessor now stays until it counts as dead.
 
 **Cost.** The last of three such drains ends `revision_retention_ms` after the first copy, or when a backup that pins a revision from before that copy's end has finished.
 

@@ -111,7 +111,12 @@ fn has_unique_revisions(map: &ClusterMap, assessment: &Assessment, role: Role, r
     let peers =
         map.list_nodes(role).filter(|peer| *peer != replica && assessment.healthy_nodes.contains(peer));
     let mut peer_revisions = peers.filter_map(|peer| assessment.first_revisions.get(&peer));
-    assessment.first_revisions.get(&replica).is_some_and(|first| peer_revisions.all(|other| first < other))
+    // A silent replica may return with every revision.
+    let first_revision = assessment
+        .first_revisions
+        .get(&replica)
+        .or((!assessment.dead_nodes.contains(&replica)).then_some(&0));
+    first_revision.is_some_and(|first| peer_revisions.all(|other| first < other))
 }
 
 /// Completes each join whose node has caught up, and abandons each one whose node has died, must leave or

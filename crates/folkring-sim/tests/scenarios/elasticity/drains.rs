@@ -69,6 +69,9 @@ fn last_replica_with_old_revisions_stays_although_it_lags() {
         fixture.cluster.set_paused(node_id, machine_ids.contains(&Some(spec.machine_id)));
     }
     fixture.run_workload(100, 10 * MILLISECOND);
+    // Its health report expires too.
+    let health_timeout = fixture.cluster.config.settings.health_timeout_ms * MILLISECOND;
+    fixture.run_for(health_timeout);
     fixture.cluster.clear_faults();
     fixture.run_for(SECOND);
     fixture.execute_read(read, None).unwrap();
