@@ -29,8 +29,17 @@ lag in ms, with no time excluded. The versions before and after the fix alternat
 The cause of the maxima above a second was not traced. With 30, 39 and 45 machines, the tester found 1 or 2 live gateways among 8 to 12 listed ones, and a p99 of 6.3 to 9.4 s before the fix.
 
 **Cost.** A feed opens one more connection before it moves or races against a silent stream. A client that meets two dead gateways opens one to every gateway, at most once
-in 2 s. So does a client whose gateway fails and whose pings need over 250 ms. A feed that has failed over to a write gateway stays there until the list changes.
+in 2 s. So does a client whose gateway fails and whose pings need over 250 ms.
 
 **What remains.** A gateway that is cut off from its cluster but not from the client answers pings, so the client still tries such gateways one at a time.
 
 **Tests:** the six in [`dead_gateways.rs`](../crates/folkring-client/tests/dead_gateways.rs).
+
+## Two regressions
+
+The tester of this fix (a model) found both.
+
+- A pause of the feed gateways for 1 s moved every feed to a write gateway for good. A feed on a write gateway now returns to its assigned one after 5 s, once that answers a probe. The test is
+  `feed_returns_from_a_write_gateway_when_the_assigned_one_recovers`.
+- A read returned to the cut-off gateway that had just failed, because that answered a ping before the distant healthy ones. Unhealthy gateways are now pinged only after all healthy ones have failed,
+  which can add 2 s. The test is `read_prefers_a_distant_gateway_to_the_one_that_has_failed`.

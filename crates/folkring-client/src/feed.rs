@@ -21,7 +21,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::connection::MessageProgress;
 use crate::cursor::{FeedCursor, SILENCE_TIMEOUT_US};
-use crate::pool::{FeedAssignment, Gateway, GatewayPool};
+use crate::pool::{DISCOVERY_INTERVAL, FeedAssignment, Gateway, GatewayPool};
 use crate::retry::RetryState;
 use crate::{Client, Error, Result};
 
@@ -217,9 +217,11 @@ impl Feed {
         let current_index = current.or(replacement.as_ref()).map(|gateway| gateway.index);
         let mut assigned = self.pool.update_feed_assignment(&mut self.assignment, current_index);
         if let Some(gateway) = assigned.take_if(|_| current_index.is_some()) {
-            let pool = self.pool.clone();
-            self.pending_move =
-                Some((gateway.clone(), tokio::spawn(async move { pool.probe_gateway(gateway).await })));
+            self.schedule_move(gateway, Duration::ZERO);
+        } else if self.pending_move.is_none()
+            && current.is_some_and(|gateway| gateway.is_reserved_for_writes())
+        {
+            self.schedule_move(self.pool.get_feed_gateway(), DISCOVERY_INTERVAL);
         }
         let confirmed = (self.pending_move)
             .take_if(|(gateway, probe)| probe.is_finished() && gateway.is_healthy())
@@ -232,6 +234,15 @@ impl Feed {
         };
         self.subscription = Some(Subscription::open(&self.pool, gateway, self.build_request()));
         self.is_resuming = self.has_frame;
+    }
+
+    fn schedule_move(&mut self, gateway: Arc<Gateway>, delay: Duration) {
+        let (pool, target) = (self.pool.clone(), gateway.clone());
+        let probe = tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            pool.probe_gateway(target).await
+        });
+        self.pending_move = Some((gateway, probe));
     }
 
     async fn receive_frame(&mut self) -> Result<v1::FeedFrame> {

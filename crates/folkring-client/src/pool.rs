@@ -21,7 +21,7 @@ use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
 use crate::{ClientOptions, ClientStatistics, Connector, EndpointSource, Error, Result, Stub};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Discovery asks twice as many gateways after each such delay, so it rarely opens a second connection.
 const DISCOVERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -49,7 +49,11 @@ impl Gateway {
     }
 
     pub fn is_preferred_for_reads(&self) -> bool {
-        self.is_healthy() && !self.is_reserved_for_writes.load(Ordering::Relaxed)
+        self.is_healthy() && !self.is_reserved_for_writes()
+    }
+
+    pub fn is_reserved_for_writes(&self) -> bool {
+        self.is_reserved_for_writes.load(Ordering::Relaxed)
     }
 }
 
@@ -266,6 +270,12 @@ impl GatewayPool {
 
     pub fn get_gateway(&self, index: usize) -> Arc<Gateway> {
         lock_list(&self.known_gateways)[index].clone()
+    }
+
+    /// The gateway that the cluster's list assigns to this client's feeds.
+    pub fn get_feed_gateway(&self) -> Arc<Gateway> {
+        let index = lock_list(&self.preferences).feed_gateway;
+        self.get_gateway(index)
     }
 
     /// Returns the indexes of the gateways that are preferred for writes, and of the others.

@@ -26,6 +26,8 @@ struct MockGateway {
     /// The number of revisions in each frame after the first.
     frame_revision_count: u64,
     subscription_count: AtomicUsize,
+    ping_delay: Duration,
+    read_delay: Duration,
 }
 
 /// On the wire, a unary response is a stream of one message.
@@ -70,7 +72,11 @@ impl MockGateway {
                 };
                 send_messages(request, create_chunks).await
             }
-            _ => send_messages(request, |()| stream::iter([()])).await,
+            method => {
+                tokio::time::sleep(if method == "GetIdentity" { self.ping_delay } else { self.read_delay })
+                    .await;
+                send_messages(request, |()| stream::iter([()])).await
+            }
         })
     }
 
@@ -144,6 +150,47 @@ async fn read_skips_gateways_that_close_their_connections() {
     let mut options = gateway.build_options();
     (options.retry.initial_backoff_us, options.retry.max_backoff_us) = (2_000_000, 2_000_000);
     await_with_timeout(Client::connect(options).await.unwrap().get_revision()).await.unwrap();
+}
+
+#[tokio::test]
+async fn read_prefers_a_distant_gateway_to_the_one_that_has_failed() {
+    let listeners = [bind_listener(), bind_listener()];
+    let endpoints = Vec::from_iter(listeners.iter().map(format_endpoint));
+    let list = Arc::new(Mutex::new(v1::GatewayList { endpoints, ..Default::default() }));
+    let [first, second] = listeners;
+    let cut_off =
+        MockGateway { list: list.clone(), read_delay: TIMEOUT, ..Default::default() }.start_server(first);
+    MockGateway { list, ping_delay: Duration::from_millis(700), ..Default::default() }.start_server(second);
+    let client = Client::connect(cut_off.build_options()).await.unwrap();
+    let attempt_count = AtomicUsize::new(0);
+    // Reads alternate between the gateways.
+    for _ in 0..2 {
+        let read = client.call_with_retry(v1::GetOffersRequest::default(), |mut stub, request| {
+            assert!(
+                attempt_count.fetch_add(1, Relaxed) < 3,
+                "a read returned to the gateway that had failed"
+            );
+            async move { stub.get_offers(request).await }
+        });
+        await_with_timeout(read).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn feed_returns_from_a_write_gateway_when_the_assigned_one_recovers() {
+    let gateway = MockGateway { frame_revision_count: 2, ..Default::default() }.start_server(bind_listener());
+    let listener = bind_listener();
+    gateway.set_read_gateways(std::slice::from_ref(&listener));
+    let mut feed = Client::connect(gateway.build_options()).await.unwrap().follow_feed(Some(0));
+    await_with_timeout(async {
+        feed.next_frame().await.unwrap();
+        // Its stream is slower, so it wins no race.
+        let recovered =
+            MockGateway { list: gateway.list.clone(), frame_revision_count: 1, ..Default::default() };
+        recovered.start_server(listener);
+        while feed.next_frame().await.map(|frame| frame.last_revision - frame.after_revision).unwrap() != 1 {}
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ use crate::connection::await_response;
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a client tries gateways one at a time.
 pub(super) const SEARCH_DELAY: Duration = Duration::from_millis(250);
-/// A search pings gateways for writes this much later than those for reads, and unhealthy ones later again.
+/// A search pings gateways for writes this much later than those for reads.
 const PRIORITY_DELAY: Duration = Duration::from_millis(100);
 
 /// The start time of a ping, and whether the gateway answers it.
@@ -62,14 +62,21 @@ impl GatewayPool {
         gateways
             .retain(|gateway| gateway.index != preferred.index && !excluded_indexes.contains(&gateway.index));
         gateways.shuffle(&mut rand::rng());
-        let pings = std::iter::once(preferred.clone()).chain(gateways).map(|gateway| {
-            Box::pin(async move {
-                let rank = u32::from(!gateway.is_preferred_for_reads()) + u32::from(!gateway.is_healthy());
-                sleep(PRIORITY_DELAY * rank).await;
-                self.ping_gateway(&gateway).await.then_some(gateway).ok_or(())
-            })
-        });
-        Some(select_ok(pings).await.ok()?.0)
+        // An unhealthy gateway can answer a ping although it is cut off from the cluster.
+        let (healthy, unhealthy): (Vec<_>, Vec<_>) =
+            std::iter::once(preferred.clone()).chain(gateways).partition(|gateway| gateway.is_healthy());
+        for gateways in [healthy, unhealthy].into_iter().filter(|gateways| !gateways.is_empty()) {
+            let pings = gateways.into_iter().map(|gateway| {
+                Box::pin(async move {
+                    sleep(PRIORITY_DELAY * u32::from(gateway.is_reserved_for_writes())).await;
+                    self.ping_gateway(&gateway).await.then_some(gateway).ok_or(())
+                })
+            });
+            if let Ok((gateway, _)) = select_ok(pings).await {
+                return Some(gateway);
+            }
+        }
+        None
     }
 
     /// For a call without a short timeout. Returns once `gateway` sends nothing and answers no ping, although another one
