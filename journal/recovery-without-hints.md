@@ -10,4 +10,4 @@ Continuing would keep part of a loop. A scan of all history could prove in some 
 
 The command succeeds if the new release has run for 15 s before the logs are lost, because its leader then writes the hints.
 
-**Test**, expected to fail: `known_issue_recovery_is_refused_if_a_shard_is_behind_the_other_logs_and_has_no_hints`.
+**Test**, expected to fail: `known_issue_recovery_refuses_a_shard_that_fell_behind_the_retention_without_hints`.

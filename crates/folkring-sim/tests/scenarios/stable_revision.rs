@@ -357,6 +357,23 @@ fn shard_that_is_behind_the_retention_receives_its_loop_after_the_loss_of_all_lo
     }
 }
 
+/// Release 0.2.0 wrote no hints, so no disk shows whether the truncated log had a loop of the lagging shard.
+#[test]
+#[should_panic(expected = "no log still lists the loops between them")]
+fn known_issue_recovery_refuses_a_shard_that_fell_behind_the_retention_without_hints() {
+    run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
+        fixture.run_for(SECOND);
+        let replicas = fixture.get_replicas();
+        fixture.stall_machine_logs();
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::Hint(_))
+                || carries_log(&envelope.message) && replicas.contains(&envelope.to)
+        });
+        post_to_other_shards(fixture, 10 * SECOND);
+        lose_all_logs_and_recover(fixture);
+    });
+}
+
 #[test]
 fn hints_survive_the_loss_of_one_witness_disk_and_are_deleted_when_the_shard_has_caught_up() {
     run_scenario(|fixture| {
