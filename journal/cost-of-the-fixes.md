@@ -30,3 +30,17 @@ Clearing stopped for 357 to 385 ms after the leader's power loss or partition. I
 
 Commit `1d2b9f6` has the final form of both fixes, and ran once. It had no violation, a feed lag of 28.8 ms at p99 and at most 774 ms, and a cleared p99.9 of 37.4 ms.
 **That run was still invalid**, with a send delay of 3.9 ms at p99 and 371 ms at p99.9. Its virtual CPUs waited 247 s in total for their host, which may be the cause. That is unconfirmed.
+
+A run at `2084ad6` was invalid in the same way, with a send delay of 6.2 ms at p99 while its virtual CPUs waited 545 s. It had no violation and met every other limit, but its maximum feed lag was 10.7 s.
+
+## Later fixes
+
+The first comparison was repeated between `4081e11` and `2084ad6`, on a noisier host, and with the import of `benchmarks/commands.py`. No run had a violation or an unverified event.
+
+| Figure | `4081e11` | `2084ad6` |
+|---|---|---|
+| Cleared loop, p99, in ms | 12.7 (7.9 to 25.2) | 8.9 (7.3 to 12.1) |
+| Feed lag, p99, in ms | 17.7 (14.0 to 28.2) | 15.4 (13.7 to 18.0) |
+| Import of 6 million offers, in s | 22.6 (22.3 to 26.2) | 57.4 (56.8 to 59.7) |
+
+The import's cost probably comes from its [second id for each row](import-across-releases.md).

@@ -1,5 +1,7 @@
 //! Imports of files whose rows correct open offers.
 
+mod equal_offers;
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use folkring_book::MemberId;
