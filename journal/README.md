@@ -173,6 +173,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [expiry-with-one-fast-clock](expiry-with-one-fast-clock.md) | One fast clock slowed a mass expiry |
 | [failed-proposal-lookup](failed-proposal-lookup.md) | A failed lookup of a proposal looked like a write's result |
 | [failing-disk-erased-a-log](failing-disk-erased-a-log.md) | A disk that failed all reads made a sequencer erase its log |
+| [false-reason-of-a-refusal](false-reason-of-a-refusal.md) | A refused recovery gave a false reason |
 | [fault-injector-forks](fault-injector-forks.md) | The fault injector stalled the load generator |
 | [fetch-on-a-slow-link](fetch-on-a-slow-link.md) | A fetch over a slow link never completed |
 | [fill-horizon-after-a-rewind](fill-horizon-after-a-rewind.md) | With fill retention, the log time stayed ahead of corrected clocks |
@@ -205,8 +206,10 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [import-corrected-sibling](import-corrected-sibling.md) | A new row with the earlier terms of a sibling |
 | [import-edit-ids](import-edit-ids.md) | The ids of an import's edits |
 | [import-empty-offer-id](import-empty-offer-id.md) | An alternative without its `offer_id` |
+| [import-equal-offers](import-equal-offers.md) | Imports miscount equal offers after corrections |
 | [import-line-endings](import-line-endings.md) | CR CR LF line endings |
 | [import-offer-counted-twice](import-offer-counted-twice.md) | One offer counted for two rows |
+| [import-old-post-counted-twice](import-old-post-counted-twice.md) | An offer of release 0.2.0 counted for two rows |
 | [import-rows-above-header](import-rows-above-header.md) | Offers above the header |
 | [import-shared-references](import-shared-references.md) | Imports of offers that share a reference |
 | [import-updated-remainder](import-updated-remainder.md) | A corrected remainder was posted again |
@@ -220,6 +223,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [leases-at-the-start-of-a-load](leases-at-the-start-of-a-load.md) | Leases followed the idle time before a load |
 | [listing-with-fill-retention](listing-with-fill-retention.md) | An export of fills that never ended |
 | [log-before-a-plain-backup](log-before-a-plain-backup.md) | A follower skipped the log before a plain backup |
+| [log-gaps-without-transactions](log-gaps-without-transactions.md) | A recovery was refused for a gap that had no transaction |
 | [log-recovery-on-slow-links](log-recovery-on-slow-links.md) | A recovery of the log saturated a slow link |
 | [lost-final-objects](lost-final-objects.md) | A restore did not notice the loss of the last objects |
 | [lost-relay-tier](lost-relay-tier.md) | The loss of all relays of one tier |
@@ -288,7 +292,9 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [slow-clock-and-silent-sequencer](slow-clock-and-silent-sequencer.md) | One slow clock and one stopped sequencer stopped the cluster's time |
 | [slow-link-book](slow-link-book.md) | A book that was too large for its link |
 | [slow-link-frames](slow-link-frames.md) | A feed frame that never arrived over a slow link |
+| [slow-link-keepalive](slow-link-keepalive.md) | The keepalive closed a busy connection |
 | [slow-link-pages](slow-link-pages.md) | Pages that never arrived over a slow link |
+| [slow-link-retries](slow-link-retries.md) | A long queued write got no retry |
 | [slow-link-writes](slow-link-writes.md) | Bulk writes that collapsed on a slow link |
 | [slow-release-of-moved-history](slow-release-of-moved-history.md) | A slot move freed space slowly on a low disk |
 | [stable-revision](stable-revision.md) | Showing and spending only what survives the loss of the log |
