@@ -9,7 +9,8 @@
 | The file lists the wants in another order. | A new row is skipped. | The repeated edit gives `ID_CONFLICT`, which looks like another offer's edit. |
 | Many equal offers were corrected away and back. | 40 of them take 7.6 s. | Each offer's edit is repeated under each id. |
 
-The first two are regressions of [the fixes for edit ids](import-edit-ids.md) and [imports across releases](import-across-releases.md). Those stay, because their bugs needed only one or two offers.
+The first two are regressions of [the fixes for edit ids](import-edit-ids.md) and [imports across releases](import-across-releases.md). Those stay, because their bugs posted cancelled offers again far more often. The tester's random histories had no such post,
+but skipped a new row for 10 of 150 members, some with only two offers.
 
 **The common cause.** An import can learn which offer used an id only by guessing the request's exact body. Three rounds of changes to the numbering each moved the error to another case. If `ID_CONFLICT`
 named the offer of the stored result, an import could count offers, and number its edits without gaps. That changes the API, and was not tried.

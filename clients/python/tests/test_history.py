@@ -9,7 +9,7 @@ from itertools import islice
 import pytest
 from test_client import build_proposal, build_ring, pause_processes
 
-from folkring import AsyncClient, Cancel, Client, OfferStatus, OwnerFill, Post, Want
+from folkring import AsyncClient, Cancel, ChangeEvent, Client, Offer, OfferStatus, OwnerFill, Post, Want
 
 
 def test_member_listings_select_and_order(client: Client) -> None:
@@ -34,20 +34,22 @@ def test_change_feed_starts_at_its_first_next(client: Client, is_asynchronous: b
         async_client = await AsyncClient.connect()
         events, async_events = client.follow_changes(), async_client.follow_changes()
 
-        async def post_offer() -> int:
+        async def post_offer() -> Offer:
             post = Post(member_id=1, give_good=1, quantity=6, wants=[Want(2, 1, 1)])
-            return (await async_client.write(post)).get_offer().version
+            return (await async_client.write(post)).get_offer()
 
-        async def read_first_revision() -> int:
-            if is_asynchronous:
-                return (await anext(async_events)).revision
-            return await asyncio.to_thread(lambda: next(events).revision)
+        async def read_event() -> ChangeEvent:
+            return await (anext(async_events) if is_asynchronous else asyncio.to_thread(lambda: next(events)))
 
-        earlier_revision = await post_offer()
-        first_revision = asyncio.create_task(read_first_revision())
-        while not first_revision.done():
+        earlier_offer = await post_offer()
+        first_event = asyncio.create_task(read_event())
+        while not first_event.done():
             await post_offer()
-        assert await first_revision > earlier_revision
+        assert (event := await first_event).revision > earlier_offer.version
+        offer = await post_offer()
+        while event.revision < offer.version:
+            event = await read_event()
+        assert [change.offer_id for change in event.offers] == [offer.offer_id]
 
     asyncio.run(check_feed())
 
