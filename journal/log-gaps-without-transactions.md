@@ -14,7 +14,8 @@ That alone failed the test of a replaced witness, so the leader now also writes 
 itself is drained, because its hints are deleted with it.
 
 **Limit.** The command still refuses if the gap has a write, which needs the loss of the shard's last older log before the next hint. While no witness stores hints,
-a drain or the retention period can remove that log too.
+a drain or the retention period can remove that log too. The tester of this fix (a model) showed that even an idle drain then causes a refusal, because no log has its maps.
+Its test is `known_issue_recovery_is_refused_if_the_witness_was_stalled_during_an_idle_drain`.
 
 **Cost.** Each page of an excerpt carries two more revisions, and a witness's successors get their hints earlier. No stored format changes.
 

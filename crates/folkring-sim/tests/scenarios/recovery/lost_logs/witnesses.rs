@@ -257,3 +257,22 @@ fn known_issue_recovery_is_refused_if_the_last_old_log_of_a_shard_is_lost_before
         recover_with_all_nodes(fixture);
     }
 }
+
+/// No transaction is missing, but only the deleted predecessors had the maps that began the drain.
+#[test]
+#[should_panic(expected = "no log still lists the loops between them")]
+fn known_issue_recovery_is_refused_if_the_witness_was_stalled_during_an_idle_drain() {
+    let fixture = &mut create_fixture_with_spares(|config| config.settings.revision_retention_ms = 4_000);
+    fixture.run_for(8 * SECOND);
+    let [witnesses, replicas] = [1, 2].map(|index| fixture.cluster.map.shards[index].replicas);
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        matches!(envelope.message, Message::Hint(_))
+            || carries_log(&envelope.message) && witnesses.contains(&envelope.to)
+    });
+    drain_machines(fixture, &replicas);
+    fixture.wait_until("all replicas are replaced", |simulation| {
+        are_removed(&simulation.cluster.map, &replicas)
+    });
+    fixture.run_for(100 * MILLISECOND);
+    recover_with_all_nodes(fixture);
+}
