@@ -108,7 +108,7 @@ define_settings! {
     max_log_bytes: u64 = 8 << 30;
     /// With less free disk space than this, a sequencer's log stops growing.
     sequencer_reserved_bytes: u64 = 256 << 20;
-    /// How long a UUIDv7 request id is remembered.
+    /// How long a UUIDv7 request id is remembered. That of a cleared loop lasts as long as its fills.
     id_retention_ms: u64 = 24 * 60 * 60 * 1_000;
     hash_comparison_interval_ms: u64 = 10_000 => hash_comparison_interval(from_millis);
 
