@@ -93,6 +93,30 @@ fn step_of_all_clocks_is_reported_and_expires_no_offer_and_no_id() {
     }
 }
 
+fn assert_short_step_expires_no_offer(fixture: &mut Fixture) {
+    let offer = post_expiring_offer(fixture, 60_000);
+    fixture.cluster.step_all_clocks(YEAR_MS);
+    fixture.run_for(3 * SECOND);
+    fixture.cluster.step_all_clocks(0);
+    assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the step expired the offer");
+}
+
+#[test]
+fn step_expires_no_offer_after_sequencers_started_with_fast_clocks_one_at_a_time() {
+    run_scenario(|fixture| {
+        for sequencer in fixture.list_sequencers() {
+            let machine_id = fixture.cluster.map.nodes[&sequencer].machine_id;
+            fixture.cluster.clock_offsets_ms.insert(machine_id, 2 * YEAR_MS);
+            fixture.cycle_power([sequencer]);
+            fixture.wait_until_healthy();
+            fixture.run_for(SECOND);
+            fixture.cluster.clock_offsets_ms.insert(machine_id, 0);
+            fixture.run_for(2 * SECOND);
+        }
+        assert_short_step_expires_no_offer(fixture);
+    });
+}
+
 #[test]
 fn log_time_approaches_clocks_that_stay_ahead() {
     run_scenario(|fixture| {
@@ -300,6 +324,19 @@ fn known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer() {
         fixture.cluster.step_all_clocks(0);
         fixture.run_for(SECOND);
         assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the offer expired 30 days early");
+    });
+}
+
+/// The sequencers read the same clocks as after a backward step that lasted for a minute and was then corrected.
+#[test]
+#[should_panic(expected = "the step expired the offer")]
+fn known_issue_sequencers_that_started_with_fast_clocks_accept_a_later_step_to_that_time() {
+    run_scenario(|fixture| {
+        restart_with_clock_offset(fixture, YEAR_MS);
+        fixture.cluster.step_all_clocks(0);
+        fixture.run_for(63 * SECOND);
+        assert_eq!(count_clock_problems(fixture), 0);
+        assert_short_step_expires_no_offer(fixture);
     });
 }
 

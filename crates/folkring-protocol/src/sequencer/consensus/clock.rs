@@ -27,7 +27,7 @@ const MAX_DRIFT_DIVISOR: u64 = 1_000;
 pub(super) struct BoundedClock {
     /// The limit in microseconds, and [`Context::boot_clock`] when it was computed.
     limit: Option<(u64, Instant)>,
-    /// The latest wall clock that was within the limit, continued to the time of `limit`.
+    /// The latest time that both the log and a wall clock within the limit had reached, continued to the time of `limit`.
     accepted_us: u64,
 }
 
@@ -45,13 +45,13 @@ impl BoundedClock {
     }
 
     /// The limit never falls below `accepted_us`, so a wall clock that was behind counts again as soon as it is
-    /// corrected. What the limit gained toward a wall clock that is then corrected does not carry over to a later step.
+    /// corrected. Neither a fast clock that was outvoted nor what the limit gained toward one carries over to a later step.
     fn advance_limit(&mut self, context: &Context, log_time: UnixMillis) {
         let reading_us = self.read_us(context);
         self.accepted_us +=
             self.limit.map_or(0, |(_, updated_at)| context.boot_clock.0.saturating_sub(updated_at.0));
         if reading_us == context.wall_clock * 1_000 {
-            self.accepted_us = self.accepted_us.max(reading_us);
+            self.accepted_us = self.accepted_us.max(reading_us.min(log_time * 1_000));
         }
         self.limit = Some((self.accepted_us.max(reading_us).max(log_time * 1_000), context.boot_clock));
     }
@@ -195,7 +195,7 @@ mod tests {
             [0, 50_000, 0, 50_000],
             [1_000, 51_050, 0, 51_050],
             [2_000, 900_000, 0, 52_150],
-            [3_000, 53_050, 0, 53_050],
+            [3_000, 53_050, 53_050, 53_050],
             [4_000, 7, 0, 7],
             [5_000, 55_050, 0, 55_050],
             // The second step starts from the corrected time.
