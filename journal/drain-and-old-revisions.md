@@ -9,5 +9,6 @@ A wait in every replacement would have been simpler, but would add a minute to e
 At first the predecessor had to be healthy too, and the tester of the fix (a model) ended the wait with a pause of 2.5 s. Another one did so with 6 s, so a silent predecessor now stays until it counts as dead.
 
 **Cost.** The last of three such drains ends `revision_retention_ms` after the first copy, or when a backup that pins a revision from before that copy's end has finished.
+The drain of a machine that is down waits only if all healthy peers were copied within that period, and at most until the replica counts as dead, which takes 29 s by default.
 
 **Tests.** `revision_stays_readable_while_all_replicas_are_replaced` and `last_replica_with_old_revisions_stays_although_it_lags`.

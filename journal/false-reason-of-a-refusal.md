@@ -7,5 +7,7 @@
 
 **Fix.** The survey refuses with the id of the missing replica. The refusal itself remains, because that replica may have followed the earlier recovery and served reads.
 
+**Cost.** None. Only the message changed.
+
 **Tests.** `refusal_names_the_stopped_replica_of_a_shard_without_stored_slices` shows the fix. The three scenarios
 `known_issue_recovery_is_refused_if_a_shard_without_stored_slices_*` show the remaining refusals.

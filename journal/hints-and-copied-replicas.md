@@ -12,7 +12,7 @@ interval at which the controller can remove a predecessor.
 **Rejected.** The map that removes a replica could wait for the hints. That would block every repair while no shard can be a witness, and would not cover a rebuild.
 
 **Limit.** The command still refuses if the logs are lost within 250 ms of the copy that leaves a shard without its older log, or if no witness stores hints then.
-A [later fix](log-gaps-without-transactions.md) closed that window for drains.
+A [later fix](replacement-before-hints.md) closed that window for drains.
 
 **Cost.** During a copy in an outage, each replica of the witness syncs up to four small files per second.
 

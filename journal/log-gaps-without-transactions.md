@@ -13,11 +13,8 @@ That alone failed the test of a replaced witness, so the leader now also writes 
 **Rejected.** A predecessor could stay until the hints reach its successor's log. That needs a timeout or an exception for each state without a witness, and does not help if the witness
 itself is drained, because its hints are deleted with it.
 
-**Limit.** The command still refuses if the gap has a write, which needs the loss of the shard's last older log before the next hint. While no witness stores hints,
-a drain or the retention period can remove that log too. The tester of this fix (a model) showed that even an idle drain then causes a refusal, because no log has its maps.
-Its test is `known_issue_recovery_is_refused_if_the_witness_was_stalled_during_an_idle_drain`.
+**Limit.** The command still refused if the gap had a write or a map. A [later fix](replacement-before-hints.md) made the predecessor stay after all, and let a shard skip maps.
 
 **Cost.** Each page of an excerpt carries two more revisions, and a witness's successors get their hints earlier. No stored format changes.
 
 **Tests.** The two scenarios `logs_are_recovered_if_all_replicas_of_*_were_replaced_after_the_last_hint` show the fix.
-`known_issue_recovery_is_refused_if_the_last_old_log_of_a_shard_is_lost_before_the_next_hint` shows the limit.

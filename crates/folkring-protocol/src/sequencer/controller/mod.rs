@@ -36,6 +36,8 @@ pub(super) struct Observations<'a> {
     pub state: &'a AppliedState,
     pub health: &'a HealthTable,
     pub reports: &'a BTreeMap<NodeId, DurableReport>,
+    /// Joining replicas whose predecessors have a log or hints that a recovery of the sequencers' log could still need.
+    pub waiting_successors: BTreeSet<NodeId>,
     /// By slot: transactions since the controller last reset the counts.
     pub slot_loads: &'a mut [u32],
 }
@@ -65,6 +67,8 @@ struct Assessment {
     installed_replicas: BTreeSet<NodeId>,
     /// The [`FIRST_REVISION_GAUGE`] of each live node of a shard that has a joining node.
     first_revisions: BTreeMap<NodeId, u64>,
+    /// See [`Observations::waiting_successors`].
+    waiting_successors: BTreeSet<NodeId>,
 }
 
 impl Assessment {
@@ -201,6 +205,7 @@ impl Controller {
             voters,
             leader: Some(context.node_id),
             leader_load_percent: context.load_percent,
+            waiting_successors: observations.waiting_successors.clone(),
             ..Assessment::default()
         };
         let joining_roles = Vec::from_iter(state.map.joining_nodes.keys().map(|id| state.map.nodes[id].role));

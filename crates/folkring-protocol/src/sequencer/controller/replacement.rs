@@ -129,7 +129,9 @@ pub(super) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
             // The cluster has shrunk again, so the node will not become a voter. It is then removed as surplus.
             (Role::Sequencer, None) if compute_voter_count(map) == MIN_VOTER_COUNT => true,
             (Role::Shard(_), Some(predecessor))
-                if has_unique_revisions(map, assessment, role, predecessor) =>
+                if has_unique_revisions(map, assessment, role, predecessor)
+                    || assessment.waiting_successors.contains(&node_id)
+                        && !assessment.dead_nodes.contains(&predecessor) =>
             {
                 false
             }

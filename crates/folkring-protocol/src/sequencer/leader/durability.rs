@@ -65,6 +65,10 @@ impl DurabilityTracker {
         &self.reports
     }
 
+    pub fn next_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.next_map.as_ref().map(|next| &next.map)
+    }
+
     /// Recounts all reports if the map has changed, because a replaced replica no longer counts.
     pub fn update_map(&mut self, context: &Context, state: &AppliedState) {
         if self.durability.map_version == state.map.version {

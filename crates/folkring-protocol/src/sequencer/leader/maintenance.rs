@@ -160,6 +160,7 @@ impl Leader {
             state: consensus.applied(),
             health: &self.health,
             reports: self.durability.reports(),
+            waiting_successors: self.hints.list_waiting_successors(consensus.log(), &self.durability),
             slot_loads: self.certifier.slot_loads_mut(),
         };
         let (run, term, index) = (
@@ -187,10 +188,20 @@ impl Leader {
     }
 
     fn propose_planned_map(&mut self, context: &mut Context, consensus: &mut Consensus) {
-        let is_due = |&mut (index, _): &mut (u64, _)| {
-            index >= self.maintenance.change_index
+        // Another transaction can have become stable through hints since the run. Only a dead predecessor leaves regardless.
+        let lacks_hints = |next: &ClusterMap| {
+            let successors = self.hints.list_waiting_successors(consensus.log(), &self.durability);
+            let mut predecessors =
+                successors.iter().filter_map(|successor| consensus.applied().map.joining_nodes[successor]);
+            predecessors.any(|node_id| {
+                !next.nodes.contains_key(&node_id) && self.health.get_report(context, node_id).is_some()
+            })
+        };
+        let is_due = |(index, map): &mut (u64, Arc<ClusterMap>)| {
+            *index >= self.maintenance.change_index
                 && consensus.can_propose()
                 && self.durability.is_next_map_durable(consensus.applied())
+                && !lacks_hints(map)
         };
         if let Some((_, map)) = self.maintenance.planned_map.take_if(is_due) {
             context.count_event("controller_map_changes");

@@ -38,6 +38,11 @@ impl LogRange {
         }
     }
 
+    /// Whether `ranges` include every entry between `after` and the start of this range.
+    pub fn is_reachable(&self, ranges: &BTreeSet<Self>, after: Position) -> bool {
+        covers_entries(ranges, after, Position { index: self.after.index, ..after })
+    }
+
     pub fn get_last_generation(&self) -> LogGeneration {
         LogGeneration::from_index(self.last.index)
     }

@@ -37,8 +37,6 @@ use crate::sequencer::membership::Membership;
 use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
 use crate::{ClusterMap, NodeId, ShardId};
 
-pub(super) const ADVICE: &str = "start the missing nodes with their disks, or restore a backup";
-
 /// By the node that stores them.
 pub(super) type Excerpts = BTreeMap<NodeId, LogExcerpt>;
 /// What survives of the requested transactions, by log index.
@@ -91,7 +89,10 @@ pub(super) fn build_snapshot(
     let last_generation = LogGeneration::from_index(last.index.max(own_end.index));
     let revision = generation.compute_start_revision(last_generation, last.revision.max(own_end.revision));
     if revision.epoch() != last.revision.epoch() {
-        return Err(format!("too few revisions remain in the epoch of revision {}; {ADVICE}", last.revision));
+        return Err(format!(
+            "too few revisions remain in the epoch of revision {}; restore a backup",
+            last.revision
+        ));
     }
     let position = renumber(Position { index: last.index + 1, revision, ..last });
     let state = build_state(survey, log.applied(), generation, position, membership);
@@ -114,7 +115,7 @@ pub(super) fn build_snapshot(
             let start = find_covered_start(survey, excerpts, &suffix, log, shard_id)?;
             build_slices(&entries, &start, extent, &state, renumber)
         };
-        check_dependencies(shard_id, extent, &slices)?;
+        check_dependencies(shard_id, extent, &slices, survey.advice)?;
         retained.insert(shard_id, slices);
     }
     Ok(Snapshot::new(state, retained))
@@ -157,30 +158,41 @@ fn find_covered_start(
         .filter_map(|(_, slices)| LogRange::from_slices(slices))
         .chain(LogRange::from_slices(log.get_retained_slices(shard_id)))
         .filter(|range| range.get_last_generation() == LogGeneration::from_index(end.index));
-    let list_ranges = |is_source: &dyn Fn(NodeId) -> bool| {
+    let list_log_ranges = |is_source: &dyn Fn(NodeId) -> bool| {
         let sources = (excerpts.iter())
             .filter(|&(&source, _)| source == sequencer || is_source(source))
             .map(|(_, excerpt)| excerpt);
-        BTreeSet::from_iter(
-            sources.chain([suffix]).map(LogRange::from_excerpt).chain(retained_ranges.clone()),
-        )
+        BTreeSet::from_iter(sources.chain([suffix]).map(LogRange::from_excerpt))
     };
-    let list_shard_ranges = |other_id| list_ranges(&|source| survey.is_replica_of(source, other_id));
-    let all_ranges = list_ranges(&|_| true);
+    let mut retained_ranges = BTreeSet::from_iter(retained_ranges);
+    let all_ranges = &list_log_ranges(&|_| true) | &retained_ranges;
+    // Hints after a lost map omit the slots that this map took from the shard. The excerpts of the logs include them.
+    retained_ranges.retain(|range| range.is_reachable(&all_ranges, end));
+    let list_shard_ranges =
+        |other_id| &list_log_ranges(&|source| survey.is_replica_of(source, other_id)) | &retained_ranges;
+    // The shard ends with the newest map, and no map that it has missed can have made it the owner of a slot that it does
+    // not hold. So only the first map and one with a time floor must precede the transactions after them.
+    let can_skip_maps = |last: Position| {
+        let mut floors = survey.map.extension.time_floors.iter();
+        map_version > 0 && !floors.any(|(revision, _)| (end.revision..last.revision).contains(&revision))
+    };
     // Only the other shard's logs list the loops that it shares, but the log of any shard has the maps.
-    let is_covered = |other_id: ShardId, last: Position| {
-        covers_revisions(&list_shard_ranges(other_id), end, last) && covers_entries(&all_ranges, end, last)
+    let find_missing_kind = |other_id: ShardId, last: Position| {
+        if !covers_revisions(&list_shard_ranges(other_id), end, last) {
+            return Some("loops");
+        }
+        (!can_skip_maps(last) && !covers_entries(&all_ranges, end, last)).then_some("cluster maps")
     };
     // A shard that was just added has no slots, and can be anywhere in the log.
     let has_slots = |extent: &ShardExtent| extent.slots.iter().next().is_some();
     let later_shards = survey.shards.iter().filter(|(_, other)| other.end.revision > end.revision);
     for (&other_id, other) in later_shards.filter(|_| has_slots(&survey.shards[&shard_id])) {
         let was_empty = other.map_version == map_version && !has_slots(other);
-        if !was_empty && !is_covered(other_id, other.end) {
+        if !was_empty && let Some(missing_kind) = find_missing_kind(other_id, other.end) {
             return Err(format!(
                 "shard {shard_id} ends at revision {} and shard {other_id} at {}, and no log still lists the \
-                 loops between them; {ADVICE}",
-                end.revision, other.end.revision
+                 {missing_kind} between them; {}",
+                end.revision, other.end.revision, survey.advice
             ));
         }
     }
@@ -294,6 +306,7 @@ fn check_dependencies(
     shard_id: ShardId,
     extent: &ShardExtent,
     slices: &[CommittedBatch],
+    advice: &str,
 ) -> Result<(), String> {
     let mut revisions = BTreeSet::new();
     for transaction in slices.iter().flat_map(CommittedBatch::decode_transactions) {
@@ -304,7 +317,7 @@ fn check_dependencies(
             if version > extent.end.revision && !revisions.contains(&version) {
                 return Err(format!(
                     "shard {shard_id} cannot complete the transaction at revision {}, because no disk has \
-                     version {version} of offer {}; {ADVICE}",
+                     version {version} of offer {}; {advice}",
                     transaction.revision, change.offer_id
                 ));
             }

@@ -194,9 +194,9 @@ impl LogRecovery {
         if !is_complete && self.request_duration <= deadline {
             return Ok(None);
         }
-        let mut survey = Survey::new(context.map(), &self.states, consensus.log())?;
         // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
         let is_any_node_absent = !is_complete || !consensus.are_all_voters_running();
+        let mut survey = Survey::new(context.map(), &self.states, consensus.log(), is_any_node_absent)?;
         if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
         {
             consensus.accept_surviving_disks(context);

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::Revision;
 
-use super::merge::{ADVICE, Entries, Excerpts, encode_records, insert_records, renumber_hash};
+use super::merge::{Entries, Excerpts, encode_records, insert_records, renumber_hash};
 use super::survey::Survey;
 use crate::ShardId;
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
@@ -102,7 +102,8 @@ pub(super) fn find_outdated_start(
         let other_log = ShardLog::new(survey, excerpts, other_id);
         let format_error = |problem: &str| {
             format!(
-                "shard {shard_id} has missed the previous recovery, and {problem} shard {other_id}; {ADVICE}"
+                "shard {shard_id} has missed the previous recovery, and {problem} shard {other_id}; {}",
+                survey.advice
             )
         };
         let format_gap_error = || format_error("no log still lists its loops with");
@@ -146,7 +147,7 @@ pub(super) fn check_unconfirmed_writes(survey: &Survey, excerpts: &Excerpts) -> 
     };
     match survey.unconfirmed_positions.iter().find(|(_, positions)| !positions.iter().any(is_proven)) {
         Some((&replica, positions)) => {
-            Err(super::survey::describe_undecided_write(replica, positions[0].index))
+            Err(super::survey::describe_undecided_write(replica, positions[0].index, survey.advice))
         }
         None => Ok(()),
     }

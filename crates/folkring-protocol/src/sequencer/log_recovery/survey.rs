@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::merge::ADVICE;
 use super::outdated_shards::EntryKey;
 use super::suffixes::remove_replaced_entries;
 use crate::batch::{LogGeneration, Position};
@@ -50,12 +49,25 @@ pub(super) struct Survey {
     pub outdated_shards: BTreeSet<ShardId>,
     /// For each of their replicas whose machine log has an unconfirmed write: the positions from the last such write on.
     pub unconfirmed_positions: BTreeMap<NodeId, Vec<Position>>,
+    /// The end of a refusal's message.
+    pub advice: &'static str,
     generation: LogGeneration,
     reserved_generation: LogGeneration,
 }
 
 impl Survey {
-    pub fn new(map: &Arc<ClusterMap>, states: &ReplicaStates, log: &EntryLog) -> Result<Self, String> {
+    pub fn new(
+        map: &Arc<ClusterMap>,
+        states: &ReplicaStates,
+        log: &EntryLog,
+        is_any_node_absent: bool,
+    ) -> Result<Self, String> {
+        let advice = match is_any_node_absent {
+            true => "start the missing nodes with their disks, or restore a backup",
+            false => {
+                "every sequencer and replica has answered, so restore a backup unless a lost disk can be attached again"
+            }
+        };
         map.list_shards().try_for_each(|shard_id| check_quorum(map, states, shard_id))?;
         let reserved_generation = states.values().map(|state| state.reserved_generation).max();
         let get_generation = |state: &ReplicaState| LogGeneration::from_index(state.position.index);
@@ -76,6 +88,7 @@ impl Survey {
             shards: BTreeMap::new(),
             outdated_shards: BTreeSet::new(),
             unconfirmed_positions: BTreeMap::new(),
+            advice,
             generation,
             reserved_generation: reserved_generation.unwrap_or_default(),
         };
@@ -88,7 +101,7 @@ impl Survey {
                 .iter()
                 .any(|(&id, extent)| survey.is_replica_of(replica, id) && extent.end.index < index)
             {
-                return Err(describe_undecided_write(replica, index));
+                return Err(describe_undecided_write(replica, index, advice));
             }
         }
         Ok(survey)
@@ -107,7 +120,8 @@ impl Survey {
             if let Some(replica) = replicas.iter().find(|replica| !has_data(replica)) {
                 return Err(format!(
                     "shard {shard_id} has missed the previous recovery, so it needs all its replicas, but \
-                     replica node {replica} is absent or empty; {ADVICE}"
+                     replica node {replica} is absent or empty; {}",
+                    self.advice
                 ));
             }
             let get_generation = |replica: &NodeId| LogGeneration::from_index(states[replica].position.index);
@@ -177,10 +191,7 @@ impl Survey {
     /// Selects what any replica lacks. Fails if a shard has slots and no data.
     pub fn build_filter(&self) -> Result<ExcerptFilter, String> {
         if let Some(shard_id) = self.map.slot_owners.iter().find(|owner| !self.shards.contains_key(owner)) {
-            return Err(format!(
-                "no replica of shard {shard_id} has its data; start the missing sequencers with their disks, or \
-                 restore a backup"
-            ));
+            return Err(format!("no replica of shard {shard_id} has its data; {}", self.advice));
         }
         let mut filter = ExcerptFilter::default();
         self.shards.values().for_each(|extent| filter.add_slots(extent.start.index, &extent.slots));
@@ -190,10 +201,10 @@ impl Survey {
     }
 }
 
-pub(super) fn describe_undecided_write(replica: NodeId, index: u64) -> String {
+pub(super) fn describe_undecided_write(replica: NodeId, index: u64, advice: &str) -> String {
     format!(
         "the machine log of replica node {replica} has a write at log index {index}, and no disk shows whether it \
-         was committed; start the missing nodes with their disks, or restore a backup"
+         was committed; {advice}"
     )
 }
 

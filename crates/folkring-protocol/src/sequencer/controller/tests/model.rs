@@ -142,6 +142,7 @@ impl Model {
                 state: &self.state,
                 health: &self.health,
                 reports: &reports,
+                waiting_successors: Default::default(),
                 slot_loads: &mut self.slot_loads,
             };
             if let Some(map) = self.controller.prepare_run(&self.context, observations).plan_map() {

@@ -212,6 +212,10 @@ fn shard_without_stored_slices_does_not_keep_a_loop_that_the_previous_recovery_d
     let revision = lose_logs_after_dropped_loop(fixture);
     let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
     assert!(error.contains(&format!("has dropped its entry at revision {revision}")), "{error}");
+    assert!(
+        error.contains("every sequencer and replica has answered") && !error.contains("missing"),
+        "{error}"
+    );
 }
 
 /// Every storage disk is intact, so the command should continue without the dropped loop.
@@ -250,6 +254,7 @@ fn refusal_names_the_stopped_replica_of_a_shard_without_stored_slices() {
         lose_all_logs(fixture);
         let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
         assert!(error.contains(&format!("replica node {replica} is absent or empty")), "{error}");
+        assert!(error.contains("start the missing nodes"), "{error}");
         fixture.cluster.restart_node(replica);
         fixture.run_for(2 * SECOND);
         recover_from_shards(fixture);

@@ -4,7 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use folkring_protocol::{
-    ClusterMap, Message, NodeId, admin::AdminCommand, codec::encode_value, gateway::ReadRequest,
+    ClusterMap, Message, NodeId,
+    admin::AdminCommand,
+    codec::encode_value,
+    gateway::{ReadRequest, ReadResponse},
     hints::HintMessage,
 };
 use folkring_sim::{CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
@@ -160,7 +163,7 @@ fn known_issue_recovery_is_refused_if_a_shard_is_behind_the_other_logs_and_has_n
 }
 
 /// Each of three shards has a storage group of its own. The log is truncated, so a successor copies a peer.
-fn create_fixture_with_spares(configure: impl FnOnce(&mut SimulationConfig)) -> Fixture {
+fn create_fixture_with_truncated_log(configure: impl FnOnce(&mut SimulationConfig)) -> Fixture {
     let mut config = SimulationConfig::new(0, 18, 3);
     config.topology.plan.storage_group_count = Some(3);
     let settings = &mut config.settings;
@@ -173,11 +176,25 @@ fn create_fixture_with_spares(configure: impl FnOnce(&mut SimulationConfig)) -> 
     }
     fixture.run_for(2 * SECOND);
     fixture.assert_branch_reached("sequencer_log_truncations");
-    for replica in fixture.get_replicas() {
+    fixture
+}
+
+/// The replicas of the first shard, each after its machine log.
+fn list_first_storage_nodes(fixture: &Fixture) -> Vec<NodeId> {
+    let list_nodes = |replica| {
         let mut node_ids = fixture.list_machine_logs();
         node_ids.retain(|&node_id| fixture.get_machine(node_id) == fixture.get_machine(replica));
         node_ids.push(replica);
-        node_ids.into_iter().for_each(|node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+        node_ids
+    };
+    fixture.get_replicas().map(list_nodes).concat()
+}
+
+/// The first shard is down, and lags by one post to the second.
+fn create_fixture_with_spares(configure: impl FnOnce(&mut SimulationConfig)) -> Fixture {
+    let mut fixture = create_fixture_with_truncated_log(configure);
+    for node_id in list_first_storage_nodes(&fixture) {
+        fixture.cluster.crash_node(node_id, CrashKind::Kill);
     }
     commit_large_posts(&mut fixture, 1);
     fixture
@@ -240,8 +257,7 @@ fn logs_are_recovered_if_all_replicas_of_the_witness_were_replaced_after_the_las
 
 /// Two replicas are replaced during writes. The third has the only older log, and loses its disk with the sequencers.
 #[test]
-#[should_panic(expected = "no log still lists the loops between them")]
-fn known_issue_recovery_is_refused_if_the_last_old_log_of_a_shard_is_lost_before_the_next_hint() {
+fn logs_are_recovered_if_the_last_old_log_of_a_shard_is_lost_before_the_next_hint() {
     for delay_ms in [0, 50, 100, 150, 200] {
         let fixture = &mut create_fixture_with_spares(|config| config.settings.health_interval_ms = 40);
         fixture.run_for(SECOND + delay_ms * MILLISECOND);
@@ -260,19 +276,119 @@ fn known_issue_recovery_is_refused_if_the_last_old_log_of_a_shard_is_lost_before
 
 /// No transaction is missing, but only the deleted predecessors had the maps that began the drain.
 #[test]
-#[should_panic(expected = "no log still lists the loops between them")]
-fn known_issue_recovery_is_refused_if_the_witness_was_stalled_during_an_idle_drain() {
-    let fixture = &mut create_fixture_with_spares(|config| config.settings.revision_retention_ms = 4_000);
-    fixture.run_for(8 * SECOND);
-    let [witnesses, replicas] = [1, 2].map(|index| fixture.cluster.map.shards[index].replicas);
+fn logs_are_recovered_if_the_witness_was_stalled_during_an_idle_drain() {
+    for has_later_write in [false, true] {
+        let fixture = &mut create_fixture_with_spares(|config| config.settings.revision_retention_ms = 4_000);
+        fixture.run_for(8 * SECOND);
+        let [witnesses, replicas] = [1, 2].map(|index| fixture.cluster.map.shards[index].replicas);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::Hint(_))
+                || carries_log(&envelope.message) && witnesses.contains(&envelope.to)
+        });
+        replace_replicas(fixture, &replicas);
+        if has_later_write {
+            post_to_third_shard(fixture);
+        }
+        fixture.run_for(100 * MILLISECOND);
+        recover_with_all_nodes(fixture);
+    }
+}
+
+fn replace_replicas(fixture: &mut Fixture, replicas: &[NodeId]) {
+    drain_machines(fixture, replicas);
+    fixture
+        .wait_until("all replicas are replaced", |simulation| are_removed(&simulation.cluster.map, replicas));
+}
+
+fn post_to_third_shard(fixture: &mut Fixture) {
+    let operation = super::build_large_post(fixture.offers[2].member_id);
+    fixture.commit_operation(operation);
+}
+
+fn block_hints(fixture: &mut Fixture, is_blocked: impl Fn(NodeId) -> bool + 'static) {
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-        matches!(envelope.message, Message::Hint(_))
-            || carries_log(&envelope.message) && witnesses.contains(&envelope.to)
+        matches!(envelope.message, Message::Hint(HintMessage::Store(_))) && is_blocked(envelope.to)
     });
-    drain_machines(fixture, &replicas);
-    fixture.wait_until("all replicas are replaced", |simulation| {
-        are_removed(&simulation.cluster.map, &replicas)
-    });
+}
+
+/// The second shard has timed out, so the third is the witness. Only the predecessors' logs show that the last post is no
+/// loop of the lagging shard.
+#[test]
+fn logs_are_recovered_if_the_witness_stored_no_hint_during_a_drain_after_a_write() {
+    let fixture = &mut create_fixture_with_spares(|_| {});
+    let [replicas, witnesses] = [1, 2].map(|index| fixture.cluster.map.shards[index].replicas);
+    block_hints(fixture, move |node_id| replicas.contains(&node_id));
+    fixture.change_leader();
+    fixture.run_for(3 * SECOND);
+    block_hints(fixture, move |node_id| witnesses.contains(&node_id));
+    commit_large_posts(fixture, 1);
+    let (start_time, [drained @ .., last]) = (fixture.cluster.now, replicas);
+    replace_replicas(fixture, &drained);
+    assert!(fixture.cluster.now < start_time + 10 * SECOND, "the drain waited for another witness");
     fixture.run_for(100 * MILLISECOND);
+    fixture.cycle_power([last]);
+    fixture.cluster.get_damaged_disk(last).wipe_disk();
+    recover_with_all_nodes(fixture);
+}
+
+/// The first shard is down, and a read has shown its last cancel, which only the hints on the second shard have.
+fn create_fixture_with_hinted_cancel() -> Fixture {
+    let mut fixture =
+        create_fixture_with_truncated_log(|config| config.settings.revision_retention_ms = 4_000);
+    let node_ids = list_first_storage_nodes(&fixture);
+    block_log(&mut fixture, node_ids.clone());
+    let (operation, revision) = (fixture.build_cancel(), fixture.cluster.log.get_last_revision().next());
+    let (cancel, gateway) = (fixture.workload.create_request(operation), fixture.gateways[0]);
+    fixture.submit_write(&cancel, Some(gateway));
+    fixture.run_for(50 * MILLISECOND);
+    node_ids.into_iter().for_each(|node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+    fixture.run_for(SECOND);
+    let response = fixture.execute_read(ReadRequest::Revision, None);
+    assert!(matches!(response, Ok(ReadResponse::Revision(shown)) if shown == revision), "{response:?}");
+    fixture
+}
+
+#[test]
+fn witness_is_not_replaced_until_its_successors_have_the_hints() {
+    let fixture = &mut create_fixture_with_hinted_cancel();
+    let witnesses = fixture.cluster.map.shards[1].replicas;
+    block_hints(fixture, move |node_id| !witnesses.contains(&node_id));
+    drain_machines(fixture, &witnesses);
+    fixture.run_for(10 * SECOND);
+    fixture.assert_branch_reached("shard_rebuilds");
+    recover_with_all_nodes(fixture);
+    assert_eq!(fixture.cluster.log.dropped_revisions().len(), 0);
+}
+
+/// The sequencers have the whole log, so the replica needs no rebuild, and no extension of the hints is due.
+#[test]
+fn witness_replica_with_a_new_disk_receives_its_hints_again() {
+    let fixture = &mut create_fixture();
+    fixture.stall_machine_logs();
+    block_log(fixture, fixture.get_replicas().into());
+    commit_large_posts(fixture, 1);
+    let replica = fixture.cluster.map.shards[1].replicas[0];
+    fixture.run_for(2 * SECOND);
+    assert_eq!(fixture.cluster.get_process_counter(replica, "shard_hint_files"), 1);
+    fixture.cycle_power([replica]);
+    fixture.cluster.get_damaged_disk(replica).wipe_disk();
+    fixture.run_for(3 * SECOND);
+    assert_eq!(fixture.cluster.get_process_counter(replica, "shard_hint_files"), 1);
+}
+
+/// No read waits for a hint, but the other shards truncate their logs.
+#[test]
+fn witness_that_stores_no_periodic_extension_times_out() {
+    let fixture = &mut create_fixture_with_spares(|config| {
+        config.shrink_retention();
+        config.settings.revision_retention_ms = 4_000;
+    });
+    fixture.run_for(SECOND);
+    let witnesses = fixture.cluster.map.shards[1].replicas;
+    block_hints(fixture, move |node_id| witnesses.contains(&node_id));
+    for _ in 0..50 {
+        commit_large_posts(fixture, 3);
+        fixture.run_for(200 * MILLISECOND);
+    }
     recover_with_all_nodes(fixture);
 }
