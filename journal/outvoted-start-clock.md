@@ -9,6 +9,6 @@ set that memory, although the other sequencers outvoted it. Every later step up 
 **Fix.** The memory holds only a time that the committed log has reached too. A majority that starts with fast clocks
 [still sets it](sequencers-that-start-with-fast-clocks.md).
 
-**Cost.** If all clocks step back before the started sequencers have committed anything, their correction counts as a forward step.
+**Cost.** If all clocks step back before the started sequencers have committed anything, that counts as a [start with slow clocks](slow-clocks-at-a-start.md).
 
 **Test.** `step_expires_no_offer_after_sequencers_started_with_fast_clocks_one_at_a_time`. One row of the unit test of `BoundedClock` now supplies a log time; its expected values are unchanged.

@@ -22,7 +22,7 @@ a correct forward step, so refusing it would need a new command. A majority that
 A second model checked this argument. It holds only while the cluster has no time source other than its machines' clocks, and only for the restart after a reboot.
 
 After run A and the correction of its clocks, the same processes also accept a later step to the wrong time at once. They read the same clocks as sequencers that started
-correctly, stepped back by a year and were then corrected, and those must not fill expired offers for ten years. Restarting the sequencers after the correction ends that state.
+correctly, stepped back by a year and were then corrected, and those must not fill expired offers for ten years.
 
 **Tests**, expected to fail: `known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer` is run A, and
 `known_issue_sequencers_that_started_with_fast_clocks_accept_a_later_step_to_that_time` continues it.

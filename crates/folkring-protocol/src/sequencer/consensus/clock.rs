@@ -27,7 +27,7 @@ const MAX_DRIFT_DIVISOR: u64 = 1_000;
 pub(super) struct BoundedClock {
     /// The limit in microseconds, and [`Context::boot_clock`] when it was computed.
     limit: Option<(u64, Instant)>,
-    /// The latest time that both the log and a wall clock within the limit had reached, continued to the time of `limit`.
+    /// The latest log time that was not gained toward a fast clock, continued to the time of `limit`.
     accepted_us: u64,
 }
 
@@ -50,7 +50,12 @@ impl BoundedClock {
         let reading_us = self.read_us(context);
         self.accepted_us +=
             self.limit.map_or(0, |(_, updated_at)| context.boot_clock.0.saturating_sub(updated_at.0));
-        if reading_us == context.wall_clock * 1_000 {
+        // A log time beyond the limit is from the stored log or from other sequencers, so this clock may have started behind it.
+        if log_time
+            > self.limit.map_or(0, |(limit_us, _)| limit_us.max(reading_us) / 1_000) + CLOCK_TOLERANCE_MS
+        {
+            self.accepted_us = self.accepted_us.max(log_time * 1_000);
+        } else if reading_us == context.wall_clock * 1_000 {
             self.accepted_us = self.accepted_us.max(reading_us.min(log_time * 1_000));
         }
         self.limit = Some((self.accepted_us.max(reading_us).max(log_time * 1_000), context.boot_clock));

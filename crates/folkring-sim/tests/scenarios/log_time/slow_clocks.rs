@@ -1,9 +1,12 @@
-//! Clocks that step back while the sequencers run.
+//! Clocks that step back.
 
 use folkring_book::{Offer, OfferStatus, Operation, RejectionReason, WriteRequest};
 use folkring_sim::{CrashKind, MILLISECOND, SECOND};
 
-use super::{DAY_MS, count_member_fills, get_offer_status, post_expiring_offer, post_offer_until};
+use super::{
+    DAY_MS, count_member_fills, get_offer_status, post_expiring_offer, post_offer_until,
+    restart_with_clock_offset,
+};
 use crate::fixture::{expect_commit, expect_rejection, run_configured_scenario, run_scenario};
 
 #[test]
@@ -103,4 +106,31 @@ fn correction_of_slow_clocks_expires_no_new_fill_and_no_new_id() {
             assert_eq!(count_member_fills(fixture, member_id), 0);
         },
     );
+}
+
+#[test]
+fn log_time_resumes_when_clocks_that_were_slow_at_the_start_are_corrected() {
+    // The log time stands still, is set back for a post, or is set back after a minute.
+    for (has_post, slow_duration_s) in [(false, 20), (true, 20), (false, 65)] {
+        run_scenario(|fixture| {
+            let offer = post_expiring_offer(fixture, (slow_duration_s + 20) * 1_000);
+            restart_with_clock_offset(fixture, -(DAY_MS as i64));
+            if has_post {
+                post_offer_until(fixture, fixture.cluster.get_true_time() - 60_000);
+            }
+            fixture.run_for(slow_duration_s * SECOND);
+            fixture.cluster.step_all_clocks(0);
+            let lifetime_ms = offer.expires_at.unwrap() - fixture.cluster.get_true_time();
+            for (duration_ms, expected) in
+                [(lifetime_ms - 1_000, OfferStatus::Open), (2_000, OfferStatus::Expired)]
+            {
+                fixture.run_for(duration_ms * MILLISECOND);
+                assert_eq!(
+                    get_offer_status(fixture, &offer),
+                    expected,
+                    "has_post is {has_post}, slow_duration_s is {slow_duration_s}"
+                );
+            }
+        });
+    }
 }
