@@ -1,6 +1,8 @@
 //! Conversions of write results. A rejection's details travel as text, so only commits and reasons convert back.
 
-use folkring_book::{Commit, Effect, Refusal, RejectionReason, Revision, UnknownCause, WriteResult};
+use folkring_book::{
+    Commit, Effect, Refusal, RejectionCause, RejectionReason, Revision, UnknownCause, WriteResult,
+};
 
 use crate::v1::{Outcome, Reason};
 use crate::{ConversionError, v1};
@@ -68,6 +70,10 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
             encoded.leg_index = rejection.leg_index.map(u32::from);
             encoded.current_version = rejection.current.map(|(version, _)| version.0);
             encoded.remaining_quantity = rejection.current.map(|(_, remaining_quantity)| remaining_quantity);
+            if let RejectionCause::IdConflict { revision } = rejection.cause {
+                encoded.conflicting_revision = Some(revision.0);
+                encoded.conflicting_offer_id = rejection.offer_id.map(|offer_id| offer_id.0);
+            }
             let is_superseded = matches!(reason, Reason::StaleVersion | Reason::OfferClosed);
             if !is_superseded || rejection.leg_index.is_none() {
                 encoded.message = rejection.to_string();

@@ -94,6 +94,8 @@ class WriteResult(Struct, frozen=True):
     leg_index: int | None = None
     current_version: int | None = None
     remaining_quantity: int | None = None
+    conflicting_revision: int | None = None
+    conflicting_offer_id: int | None = None
 
     def raise_for_outcome(self) -> Self:
         """Return self if the outcome is COMMITTED or VALID; otherwise raise the outcome's exception."""

@@ -9,8 +9,8 @@
 
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
-    Commit, LegTerms, OfferId, OfferState, Operation, Proposal, Refusal, Rejection, RejectionCause, Revision,
-    UnknownCause, WriteResult, check_ring,
+    Commit, Effect, LegTerms, OfferId, OfferState, Operation, Proposal, Refusal, Rejection, RejectionCause,
+    Revision, UnknownCause, WriteResult, check_ring,
 };
 use smallvec::SmallVec;
 
@@ -124,9 +124,12 @@ impl WriteDecider<'_> {
                 respond_with(restore_result(stored))
             }
             Answer::IdFound(stored) => {
-                respond_with(WriteResult::Rejected(Rejection::new(RejectionCause::IdConflict {
-                    revision: stored.revision,
-                })))
+                let offer_id = match &stored.result {
+                    Ok(Effect::Offer(offer)) => Some(offer.offer_id),
+                    _ => None,
+                };
+                let cause = RejectionCause::IdConflict { revision: stored.revision };
+                respond_with(WriteResult::Rejected(Rejection { offer_id, ..Rejection::new(cause) }))
             }
             Answer::IdExpired => respond_with(WriteResult::Unknown(UnknownCause::IdExpired)),
             _ => return Ok(()),

@@ -28,6 +28,17 @@ fn posts_offer_once_and_returns_every_field() {
 }
 
 #[test]
+fn id_conflict_names_the_revision_and_the_offer_of_the_stored_result() {
+    let (api, post) = (Api::for_admin(), create_post(json!({})));
+    let result = api.post("/v1/offers", &post).expect_success();
+    let conflict = api.post("/v1/offers", merge_fields(post, json!({ "quantity": 1 }))).body;
+    assert_eq!(
+        ["outcome", "offer", "conflicting_revision", "conflicting_offer_id"].map(|name| &conflict[name]),
+        [&json!("REJECTED"), &Value::Null, &result["revision"], &result["offer"]["offer_id"]]
+    );
+}
+
+#[test]
 fn edits_fills_and_cancels_offer() {
     let api = Api::for_admin();
     let offer = api.post_offer(json!({ "expires_at": "2999-01-01T00:00:00Z", "lot_size": 2 }));
