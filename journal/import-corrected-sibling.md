@@ -11,3 +11,5 @@ so for an edit's id the import repeats the edit for each changed sibling. The id
 **Cost.** A row whose terms an edit has written takes one request for each changed offer with its member and reference.
 
 **Test:** `new_row_with_earlier_terms_of_a_corrected_sibling_is_posted_once`.
+
+This fix was replaced when [`ID_CONFLICT` began to name its offer](import-equal-offers.md). Its tests remain.

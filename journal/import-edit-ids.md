@@ -13,3 +13,5 @@ The first fix only moved the second id, which did not cover earlier files.
 **Cost.** One rejected request for each number that is in use.
 
 **Tests:** `edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed` and `edit_to_the_terms_of_omitted_rows_is_not_posted_after_its_offer_has_closed`.
+
+This fix was replaced when [`ID_CONFLICT` began to name its offer](import-equal-offers.md). Its tests remain.

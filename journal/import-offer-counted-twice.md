@@ -9,3 +9,5 @@
 **Cost.** One request for each such pair, and only while identical rows still lack an offer.
 
 **Test:** `offer_that_was_corrected_back_to_its_first_terms_counts_for_one_row`.
+
+This fix was replaced when [`ID_CONFLICT` began to name its offer](import-equal-offers.md). Its tests remain.

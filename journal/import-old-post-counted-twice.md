@@ -11,3 +11,5 @@ Its number then stays unused, which hid a sibling's higher one in 1 of 400 rando
 **Cost.** One more rejected request for each id that an edit finds in use.
 
 **Tests:** `offer_of_release_0_2_0_that_was_corrected_back_to_its_first_terms_counts_for_one_row` and `edit_is_not_posted_again_although_the_edit_of_a_sibling_left_a_lower_id_unused`.
+
+This fix was replaced when [`ID_CONFLICT` began to name its offer](import-equal-offers.md). Its tests remain.

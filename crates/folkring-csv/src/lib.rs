@@ -2,7 +2,9 @@
 //!
 //! File I/O here blocks. Call the asynchronous functions from `block_on`, not from a runtime's worker.
 
+mod assignment;
 mod cell;
+mod edits;
 mod export;
 mod format;
 mod header;
@@ -17,6 +19,7 @@ mod posts;
 mod reader;
 mod request_ids;
 mod spool;
+mod terms_ids;
 mod time;
 
 pub use export::{OfferExport, export_fills, export_offers};

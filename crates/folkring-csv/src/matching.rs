@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use folkring_book::{CompactString, Good, MemberId, Offer, OfferStatus, OfferTerms};
+use folkring_book::{CompactString, Good, MemberId, Offer, OfferId, OfferStatus, OfferTerms, Revision};
 
 use crate::cell::normalize_reference;
 use crate::reader::Row;
@@ -280,10 +280,12 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
         let hash = pairing.offers[offer_index].1;
         hash == pairing.row_hashes[row_index] || Some(hash) == pairing.hash_total_terms(row_index)
     });
-    // An export of another cluster can have some of this cluster's ids by coincidence. Unless all rows of a reference name
-    // an offer, a row with an offer's terms therefore precedes the row with its id.
-    let rows_without_offer = rows.iter().zip(&named_offers).filter(|(_, offer_index)| offer_index.is_none());
-    let foreign_keys: HashSet<_> = rows_without_offer.map(|(row, _)| get_key(row)).collect();
+    // An export of another cluster can have some of this cluster's ids by coincidence. If a reference has an id that may be
+    // another cluster's, a row with an offer's terms therefore precedes the row with its id. No offer has revision 0.
+    let foreign_rows = (rows.iter().zip(&named_offers)).filter(|(row, offer_index)| {
+        offer_index.is_none() && OfferId(row.offer_id).post_revision() > Revision(0)
+    });
+    let foreign_keys: HashSet<_> = foreign_rows.map(|(row, _)| get_key(row)).collect();
     let stated_terms: HashSet<_> = (pairing.list_unpaired_rows().into_iter())
         .map(|index| (rows[index].terms.member_id, pairing.row_hashes[index]))
         .collect();
@@ -344,24 +346,43 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
         }
     }
     pairing.mark_possible_remainders(&mut matches);
+
+    // If one row names a closed offer and another has its final terms, only the request ids show whose offer it is.
+    let named_hashes: HashMap<_, _> = (named_offers.iter().zip(&pairing.row_hashes))
+        .filter_map(|(&offer_index, hash)| Some((pairing.offers[offer_index?].0.offer_id, hash)))
+        .collect();
+    for ((row, hash), row_match) in rows.iter().zip(&pairing.row_hashes).zip(&mut matches) {
+        if let Match::Closed(offer) = *row_match
+            && row.filled_quantity == 0
+            && named_hashes.get(&offer.offer_id).is_some_and(|&named_hash| named_hash != hash)
+            && !foreign_keys.contains(&get_key(row))
+        {
+            *row_match = Match::Absent;
+        }
+    }
     matches
 }
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::OfferId;
+    use folkring_book::Slot;
 
     use super::Match::*;
     use super::*;
 
+    fn build_offer_id(revision: u64) -> OfferId {
+        OfferId::new(Revision(revision), Slot(0))
+    }
+
     #[test]
     fn pairs_offers_of_one_reference_by_terms_and_id_but_never_by_a_guess() {
-        let build_offer = |(id, quantity)| Offer { offer_id: OfferId(id), quantity, ..Offer::default() };
+        let build_offer =
+            |(id, quantity)| Offer { offer_id: build_offer_id(id), quantity, ..Offer::default() };
         let offers = [(1, 10), (2, 10)].map(build_offer);
         let match_rows = |rows: &[(u64, u64)], open_count: usize| {
             let build_row = |&row: &(u64, u64)| Row {
                 number: 0,
-                offer_id: row.0,
+                offer_id: build_offer_id(row.0).0,
                 filled_quantity: 0,
                 terms: extract_terms(&build_offer(row)),
             };
@@ -378,12 +399,13 @@ mod tests {
 
     #[test]
     fn row_corrects_the_offer_that_it_names_although_it_has_the_terms_of_a_sibling() {
-        let build_offer = |(id, quantity)| Offer { offer_id: OfferId(id), quantity, ..Offer::default() };
+        let build_offer =
+            |(id, quantity)| Offer { offer_id: build_offer_id(id), quantity, ..Offer::default() };
         let offers = [(1, 10), (2, 11), (3, 12)].map(build_offer);
         let match_rows = |rows: [(u64, u64); 3]| {
             let build_row = |row: (u64, u64)| Row {
                 number: 0,
-                offer_id: row.0,
+                offer_id: build_offer_id(row.0).0,
                 filled_quantity: 0,
                 terms: extract_terms(&build_offer(row)),
             };

@@ -1,192 +1,220 @@
 //! Posts the rows that no offer matches, unless an earlier or a concurrent import has written them.
+//!
+//! The request ids of those imports name the offers that got each row's terms. An offer stands for one row, however many
+//! writes it had.
 
-use folkring_api::encode_write;
-use folkring_book::{Offer, OfferId, OfferTerms, Operation, RequestId, Revision};
+use folkring_book::{Offer, OfferId, OfferStatus, Revision};
 use folkring_client::Client;
-use folkring_client::v1::Reason;
 use futures::future::try_join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::assignment::Assignment;
 use crate::id_reservation::{NO_OWNER, is_id_used, reserve_id};
-use crate::import::build_edit;
-use crate::matching::extract_terms;
-use crate::post_sequence::{decode_offer, write_entry};
+use crate::matching::{extract_terms, resolve_terms};
+use crate::post_sequence::write_entry;
 use crate::reader::Row;
-use crate::request_ids::{RequestIds, format_terms_id, hash_terms};
+use crate::request_ids::{format_post_id, format_terms_id, hash_terms};
+use crate::terms_ids::list_writes;
 use crate::{Error, Result};
 
-/// The rows of one member and `offer_ref`.
+/// The rows of one member and `offer_ref`, of which at least one is absent.
 #[derive(Default)]
 pub(crate) struct ReferenceGroup {
-    /// By the hash of their terms.
-    absent_rows: FxHashMap<u128, IdenticalRows>,
-    /// The offers of the other rows, each with the hash of its terms. No write to them stands for an absent row.
-    paired_offers: FxHashMap<OfferId, (Offer, u128)>,
+    rows: Vec<UnpairedRow>,
+    /// The offers of the other rows, each with the hash of its row's terms. None of them stands for one of `rows`.
+    paired_offers: FxHashMap<OfferId, u128>,
+    /// The `offer_id` of each row that has one, with the hash of the row's terms.
+    named_offers: Vec<(OfferId, u128)>,
+    candidates: Vec<Candidate>,
 }
 
-/// Absent rows that differ only in the column `offer_id`.
+struct UnpairedRow {
+    row: Row,
+    hash: u128,
+    /// If `false`, a closed offer has the row's terms, but an import may have written that offer for another row.
+    is_absent: bool,
+}
+
+/// An offer that has or had the terms with `hash`.
+struct Candidate {
+    offer_id: OfferId,
+    hash: u128,
+    /// The revision at which an import wrote the terms. `None` for the final terms of a closed offer.
+    revision: Option<Revision>,
+}
+
+/// Which rows the known candidates stand for.
+struct Coverage<'a> {
+    /// In the order of the file.
+    missing_rows: Vec<&'a Row>,
+    assigned_ids: FxHashSet<OfferId>,
+    /// Whether a row names an offer that stands for another row. A further candidate could reverse that.
+    has_contested_offer: bool,
+}
+
+/// A multiset of hashes of terms.
 #[derive(Default)]
-struct IdenticalRows {
-    rows: Vec<Row>,
-    /// How many of `rows` some import is known to have written.
-    written_count: usize,
-    /// The [`format_terms_id`]s that `written_count` includes.
-    written_ids: Vec<RequestId>,
-    /// The file's rows with these terms, those that have an offer included.
-    total_count: usize,
+struct HashCounts(FxHashMap<u128, usize>);
+
+impl HashCounts {
+    /// Returns `false` if no occurrence of `hash` is left.
+    fn take_one(&mut self, hash: u128) -> bool {
+        self.0.get_mut(&hash).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
 }
 
-pub(crate) struct PostCounts {
+impl Extend<u128> for HashCounts {
+    fn extend<T: IntoIterator<Item = u128>>(&mut self, hashes: T) {
+        hashes.into_iter().for_each(|hash| *self.0.entry(hash).or_default() += 1);
+    }
+}
+
+pub(crate) struct WriteCounts {
     pub offer_count: u64,
     /// The offers that were posted after the comparison began.
     pub added_count: u64,
-}
-
-impl IdenticalRows {
-    /// Whether one of `written_ids` has corrected `offer` back to the terms of its post. The ids are used, so nothing is executed.
-    async fn has_counted_edit(&self, client: &Client, offer: &Offer) -> Result<bool> {
-        for request_id in &self.written_ids {
-            let result =
-                client.write(encode_write(request_id, &build_edit(offer, self.rows[0].terms.clone()))).await;
-            if result.reason() != Reason::IdConflict {
-                return Ok(decode_offer(result)?.offer_id == offer.offer_id);
-            }
-        }
-        Ok(false)
-    }
+    pub updated_count: u64,
 }
 
 impl ReferenceGroup {
     pub fn add_absent_row(&mut self, row: Row) {
-        self.absent_rows.entry(hash_terms(&row.terms)).or_default().rows.push(row);
+        let hash = hash_terms(&row.terms);
+        self.add_named_offer(&row, hash);
+        self.rows.push(UnpairedRow { row, hash, is_absent: true });
     }
 
-    pub fn add_paired_offer(&mut self, offer: &Offer) {
-        self.paired_offers.insert(offer.offer_id, (offer.clone(), hash_terms(&extract_terms(offer))));
-    }
-
-    /// Call it after the last row has been added to this group and to `request_ids`.
-    pub fn count_identical_rows(&mut self, request_ids: &mut RequestIds) {
-        for (&hash, IdenticalRows { rows, total_count, .. }) in &mut self.absent_rows {
-            let key = (rows[0].terms.member_id, hash);
-            *total_count = rows.len() + request_ids.count_paired_rows(key);
-            request_ids.add_absent_rows(key, rows.len());
+    pub fn add_paired_row(&mut self, row: Row, offer: &Offer) {
+        let hash = hash_terms(&resolve_terms(&row, offer));
+        self.add_named_offer(&row, hash);
+        if offer.status == OfferStatus::Open || row.offer_id == offer.offer_id.0 || row.filled_quantity > 0 {
+            self.paired_offers.insert(offer.offer_id, hash);
+        } else {
+            self.rows.push(UnpairedRow { row, hash, is_absent: false });
         }
+    }
+
+    fn add_named_offer(&mut self, row: &Row, hash: u128) {
+        self.named_offers.extend((row.offer_id != 0).then_some((OfferId(row.offer_id), hash)));
+    }
+
+    pub fn add_closed_offer(&mut self, offer: &Offer) {
+        self.add_candidate(offer, None);
+    }
+
+    fn add_candidate(&mut self, offer: &Offer, revision: Option<Revision>) {
+        let hash = hash_terms(&extract_terms(offer));
+        self.candidates.push(Candidate { offer_id: offer.offer_id, hash, revision });
     }
 
     /// The comparison that found the rows absent included every write up to `comparison_revision`.
-    pub async fn post_rows(mut self, client: &Client, comparison_revision: Revision) -> Result<PostCounts> {
+    pub async fn post_rows(mut self, client: &Client, comparison_revision: Revision) -> Result<WriteCounts> {
         if comparison_revision > Revision(0) {
-            let ids = self.absent_rows.iter().map(|(&hash, rows)| self.list_written_ids(client, hash, rows));
-            let ids = try_join_all(ids).await?;
-            for (identical, ids) in self.absent_rows.values_mut().zip(ids) {
-                (identical.written_count, identical.written_ids) = (ids.len().min(identical.rows.len()), ids);
-            }
+            self.read_terms_ids(client).await?;
         }
-        let mut added_count = 0;
+        let mut new_ids = Vec::new();
         for number in 1.. {
-            let terms = Vec::from_iter(self.list_missing_rows().into_iter().map(|row| &row.terms));
-            if terms.is_empty() {
+            let Coverage { missing_rows, assigned_ids, has_contested_offer } = self.compute_coverage();
+            let mut terms = Vec::from_iter(missing_rows.iter().map(|row| &row.terms));
+            if let Some(row) = missing_rows.first() {
+                if let Some(&offer_id) = new_ids.iter().find(|offer_id| !assigned_ids.contains(offer_id)) {
+                    return Err(Error::ConcurrentImport { row_number: row.number, offer_id });
+                }
+            } else if has_contested_offer && Box::pin(self.is_entry_used(client, number)).await? {
+                // A used entry posts nothing.
+                terms.push(&self.rows[0].row.terms);
+            } else {
+                new_ids.retain(|offer_id| assigned_ids.contains(offer_id));
                 break;
             }
-            let mut concurrent_id = None;
             for offer in write_entry(client, number, &terms).await? {
-                let is_new = offer.version > comparison_revision;
-                match self.absent_rows.get_mut(&hash_terms(&extract_terms(&offer))) {
-                    _ if self.paired_offers.contains_key(&offer.offer_id) => {}
-                    Some(identical) if identical.written_count < identical.rows.len() => {
-                        let is_counted =
-                            !is_new && Box::pin(identical.has_counted_edit(client, &offer)).await?;
-                        identical.written_count += usize::from(!is_counted);
-                        added_count += u64::from(is_new);
-                    }
-                    _ if is_new => concurrent_id = Some(offer.offer_id),
-                    _ => {}
+                if offer.version > comparison_revision && !self.paired_offers.contains_key(&offer.offer_id) {
+                    new_ids.push(offer.offer_id);
                 }
-            }
-            if let Some(offer_id) = concurrent_id
-                && let Some(row) = self.list_missing_rows().first()
-            {
-                return Err(Error::ConcurrentImport { row_number: row.number, offer_id });
+                self.add_candidate(&offer, Some(offer.version));
             }
         }
         self.reserve_terms_ids(client).await?;
-        let offer_count = self.absent_rows.values().map(|identical| identical.rows.len() as u64).sum();
-        Ok(PostCounts { offer_count, added_count })
+        let offer_count = self.rows.iter().filter(|row| row.is_absent).count() as u64;
+        Ok(WriteCounts { offer_count, added_count: new_ids.len() as u64, updated_count: 0 })
     }
 
-    /// The rows that no import is known to have written, in the order of the file.
-    fn list_missing_rows(&self) -> Vec<&Row> {
-        let rows = self.absent_rows.values().flat_map(|identical| &identical.rows[identical.written_count..]);
-        let mut rows = Vec::from_iter(rows);
-        rows.sort_unstable_by_key(|row| row.number);
-        rows
+    async fn is_entry_used(&self, client: &Client, number: usize) -> Result<bool> {
+        let terms = &self.rows[0].row.terms;
+        Ok(is_id_used(client, &format_post_id(&terms.client_reference, number), terms.member_id).await?)
+    }
+
+    /// A row gets the offer that it names if that had its terms. If the other offers do not suffice, they stand for their final
+    /// terms first, and then for the last terms that an import gave them.
+    fn compute_coverage(&self) -> Coverage<'_> {
+        let candidates = || {
+            self.candidates.iter().filter(|candidate| !self.paired_offers.contains_key(&candidate.offer_id))
+        };
+        let keys = FxHashSet::from_iter(candidates().map(|candidate| (candidate.offer_id, candidate.hash)));
+        let (mut assigned_ids, mut named_hashes): (FxHashSet<_>, HashCounts) =
+            self.named_offers.iter().copied().filter(|key| keys.contains(key)).unzip();
+        // Rows with equal terms are interchangeable, and the comparison may have given the naming row another offer.
+        let mut rows = Vec::from_iter(&self.rows);
+        rows.sort_by_key(|row| !row.is_absent);
+        rows.retain(|row| !named_hashes.take_one(row.hash));
+
+        let (mut assignment, mut last_writes) = (Assignment::default(), FxHashMap::default());
+        for &Candidate { offer_id, hash, revision } in candidates() {
+            if !assigned_ids.contains(&offer_id) {
+                assignment.add_candidate(hash, offer_id);
+                let last_write = last_writes.entry(offer_id).or_insert((revision, hash));
+                *last_write = (revision, hash).max(*last_write);
+            }
+        }
+        let mut last_hashes = HashCounts::default();
+        last_hashes.extend(last_writes.into_values().map(|(_, hash)| hash));
+        rows.sort_by_key(|row| row.is_absent);
+        rows.retain(|row| {
+            !((last_hashes.take_one(row.hash) || !row.is_absent) && assignment.assign_row(row.hash))
+        });
+        rows.retain(|row| !assignment.assign_row(row.hash));
+
+        let mut missing_rows = Vec::from_iter(rows.into_iter().map(|row| &row.row));
+        missing_rows.sort_unstable_by_key(|row| row.number);
+        let named_count = assigned_ids.len();
+        assigned_ids.extend(assignment.list_assigned_offers());
+        let has_contested_offer =
+            self.named_offers.iter().filter(|(offer_id, _)| assigned_ids.contains(offer_id)).count()
+                > named_count;
+        Coverage { missing_rows, assigned_ids, has_contested_offer }
+    }
+
+    /// The number of the file's rows with the terms of each of `rows` that `is_selected` accepts, by their hash.
+    fn count_identical_rows(&self, is_selected: impl Fn(&UnpairedRow) -> bool) -> FxHashMap<u128, usize> {
+        let mut counts =
+            FxHashMap::from_iter(self.rows.iter().filter(|row| is_selected(row)).map(|row| (row.hash, 0)));
+        for hash in self.rows.iter().map(|row| row.hash).chain(self.paired_offers.values().copied()) {
+            counts.entry(hash).and_modify(|count| *count += 1);
+        }
+        counts
+    }
+
+    async fn read_terms_ids(&mut self, client: &Client) -> Result<()> {
+        let member_id = self.rows[0].row.terms.member_id;
+        let row_counts = self.count_identical_rows(|_| true);
+        let reads = row_counts.iter().map(|(&hash, &count)| list_writes(client, (member_id, hash), count));
+        for (&hash, writes) in row_counts.keys().zip(try_join_all(reads).await?) {
+            for (offer_id, revision) in writes {
+                self.candidates.push(Candidate { offer_id, hash, revision: Some(revision) });
+            }
+        }
+        Ok(())
     }
 
     /// An import of release 0.2.0 would post the rows under these ids, and skips a row whose id is used.
     async fn reserve_terms_ids(&self, client: &Client) -> Result<()> {
-        let reservations = self.absent_rows.iter().flat_map(|(&hash, identical)| {
-            let member_id = identical.rows[0].terms.member_id;
-            (1..=identical.total_count).map(move |number| async move {
-                reserve_id(client, &format_terms_id(hash, number), member_id, NO_OWNER).await
-            })
-        });
+        let member_id = self.rows[0].row.terms.member_id;
+        let reservations =
+            self.count_identical_rows(|row| row.is_absent).into_iter().flat_map(|(hash, count)| {
+                (1..=count).map(move |number| async move {
+                    reserve_id(client, &format_terms_id(hash, number), member_id, NO_OWNER).await
+                })
+            });
         try_join_all(Vec::from_iter(reservations)).await?;
         Ok(())
-    }
-
-    /// The client's [`format_terms_id`]s under which an unpaired offer got the terms with `hash`.
-    async fn list_written_ids(
-        &self,
-        client: &Client,
-        hash: u128,
-        identical: &IdenticalRows,
-    ) -> Result<Vec<RequestId>> {
-        let terms = &identical.rows[0].terms;
-        // Returns `None` for an unused id. The sequence of posts has the offer for which an id was reserved.
-        let has_unpaired_offer = async |number| -> Result<Option<bool>> {
-            let request_id = format_terms_id(hash, number);
-            if !is_id_used(client, &request_id, terms.member_id).await? {
-                return Ok(None);
-            }
-            let is_reserved = reserve_id(client, &request_id, terms.member_id, NO_OWNER).await?;
-            Ok(Some(!is_reserved && !self.is_id_of_paired_offer(client, &request_id, terms).await?))
-        };
-        let (mut last_number, mut ids, mut unused_count) = (0, Vec::new(), 0);
-        // An interrupted import can have left a gap, and so can each row whose offer was equal or had an id already.
-        while let id_count @ 1.. = identical.total_count - ids.len().max(unused_count) {
-            for result in
-                try_join_all((last_number + 1..=last_number + id_count).map(&has_unpaired_offer)).await?
-            {
-                last_number += 1;
-                ids.extend((result == Some(true)).then(|| format_terms_id(hash, last_number)));
-                unused_count += usize::from(result.is_none());
-            }
-        }
-        Ok(ids)
-    }
-
-    /// Repeats the writes of `terms` that may have used `request_id`. Only the original one returns an offer.
-    async fn is_id_of_paired_offer(
-        &self,
-        client: &Client,
-        request_id: &RequestId,
-        terms: &OfferTerms,
-    ) -> Result<bool> {
-        let terms_hash = hash_terms(terms);
-        let paired_writes = self.paired_offers.values().flat_map(|(offer, hash)| {
-            // Equal terms can have their wants in another order.
-            let own_terms = (*hash == terms_hash).then(|| extract_terms(offer));
-            let edit = (offer.version > offer.offer_id.post_revision())
-                .then(|| build_edit(offer, own_terms.as_ref().unwrap_or(terms).clone()));
-            own_terms.filter(|own_terms| own_terms != terms).map(Operation::Post).into_iter().chain(edit)
-        });
-        for operation in std::iter::once(Operation::Post(terms.clone())).chain(paired_writes) {
-            let result = client.write(encode_write(request_id, &operation)).await;
-            if result.reason() != Reason::IdConflict {
-                return Ok(self.paired_offers.contains_key(&decode_offer(result)?.offer_id));
-            }
-        }
-        Ok(false)
     }
 }

@@ -2,7 +2,6 @@
 //! import what has been written. A change to their format would make earlier imports repeat.
 
 use folkring_book::{MemberId, OfferTerms, RequestId};
-use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A member and the hash of an offer's terms.
@@ -32,71 +31,6 @@ pub(crate) fn list_round_ids(
 pub(crate) fn format_terms_id(hash: u128, number: usize) -> RequestId {
     let suffix = if number == 1 { String::new() } else { format!("-{number}") };
     format!("csv-{hash:020x}{suffix}").as_str().into()
-}
-
-/// The rows with equal terms, which differ only in the column `offer_id`. Such rows are in one batch.
-#[derive(Default)]
-struct RowCounts {
-    unchanged_count: usize,
-    edit_count: usize,
-    absent_count: usize,
-    allocated_count: usize,
-}
-
-/// The unbounded sequence of [`format_terms_id`]s that one edit tries.
-pub(crate) struct EditIds {
-    hash: u128,
-    first_number: usize,
-    second_number: usize,
-    /// The distance between the further numbers. Edits to the same terms try disjoint ones.
-    stride: usize,
-}
-
-impl EditIds {
-    pub fn format_id(&self, index: usize) -> RequestId {
-        let number = match index {
-            0 => self.first_number,
-            _ => self.second_number + (index - 1) * self.stride,
-        };
-        format_terms_id(self.hash, number)
-    }
-}
-
-/// Assigns the request ids of one batch's edits.
-#[derive(Default)]
-pub(crate) struct RequestIds(FxHashMap<TermsKey, RowCounts>);
-
-impl RequestIds {
-    pub fn add_unchanged_offer(&mut self, key: TermsKey) {
-        self.0.entry(key).or_default().unchanged_count += 1;
-    }
-
-    pub fn add_edit(&mut self, key: TermsKey) {
-        self.0.entry(key).or_default().edit_count += 1;
-    }
-
-    pub fn add_absent_rows(&mut self, key: TermsKey, row_count: usize) {
-        self.0.entry(key).and_modify(|counts| counts.absent_count += row_count);
-    }
-
-    /// The rows with `key` that have an offer.
-    pub fn count_paired_rows(&self, key: TermsKey) -> usize {
-        self.0.get(&key).map_or(0, |counts| counts.unchanged_count + counts.edit_count)
-    }
-
-    /// Returns the ids that an edit tries in turn. Other offers may have taken the first numbers, so the second id follows
-    /// those of the unchanged offers and the first ids of all edits. That leaves no gap in the numbers.
-    pub fn allocate_edit_ids(&mut self, key @ (_, hash): TermsKey) -> EditIds {
-        let counts = self.0.entry(key).or_default();
-        counts.allocated_count += 1;
-        let RowCounts { unchanged_count, edit_count, absent_count, allocated_count: number } = *counts;
-        let taken_count = match absent_count {
-            0 => unchanged_count.max(edit_count),
-            // The posts precede the edits, and reserve one number for each row.
-            _ => unchanged_count + edit_count + absent_count,
-        };
-        EditIds { hash, first_number: number, second_number: taken_count + number, stride: edit_count }
-    }
 }
 
 /// Does not depend on the order of the rows. A change to this function would make earlier imports repeat.

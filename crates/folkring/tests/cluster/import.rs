@@ -1,6 +1,7 @@
 //! Imports of files whose rows correct open offers.
 
 mod equal_offers;
+mod random_histories;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -344,7 +345,8 @@ fn row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cance
     assert_eq!(api.get_revision(), revision);
     let report = import_rows(&cluster, "a,1,0,5,1,3,4\na,1,0,5,2,3,4\nb,1,0,9,1,3,4\n", "").unwrap();
     assert_eq!([&report["offer_count"], &report["added_count"]], [2, 1]);
-    assert_eq!(list_open_quantities(&api), [9]);
+    // The new row takes one revision for its post and one for the id of its terms.
+    assert_eq!((list_open_quantities(&api), api.get_revision()), (vec![9], revision + 2));
 }
 
 #[test]
