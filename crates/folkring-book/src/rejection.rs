@@ -36,7 +36,9 @@ pub enum RejectionCause {
     InvalidArgument { message: String },
     #[error("member_id {member_id} does not own the offer")]
     NotOwner { member_id: MemberId },
-    #[error("this request_id or proposal_id was committed with another body at revision {revision}")]
+    #[error(
+        "this request_id or proposal_id was used with another body, which was committed or rejected at revision {revision}"
+    )]
     IdConflict { revision: Revision },
 }
 

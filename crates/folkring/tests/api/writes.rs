@@ -39,6 +39,22 @@ fn id_conflict_names_the_revision_and_the_offer_of_the_stored_result() {
 }
 
 #[test]
+fn id_conflict_with_a_stored_rejection_claims_no_commit() {
+    let api = Api::for_admin();
+    let offer = api.post_offer(json!({}));
+    let fill_offer = |quantity: u64| {
+        api.change_offer(&offer, "fill", json!({ "request_id": "fill", "quantity": quantity }))
+    };
+    fill_offer(101).expect_error(409, "QUANTITY_EXCEEDED", "quantity 101");
+    fill_offer(10).expect_error(409, "ID_CONFLICT", "committed or rejected");
+    let conflict = fill_offer(10).body;
+    assert!(
+        conflict["conflicting_revision"].is_string() && conflict["conflicting_offer_id"].is_null(),
+        "{conflict}"
+    );
+}
+
+#[test]
 fn edits_fills_and_cancels_offer() {
     let api = Api::for_admin();
     let offer = api.post_offer(json!({ "expires_at": "2999-01-01T00:00:00Z", "lot_size": 2 }));
