@@ -16,4 +16,8 @@ posted. An edit whose id is reserved takes the next number.
 Closing that gap needs a post with two ids in the log and the history. As in release 0.2.0, these ids count only for the same subject.
 `known_issue_release_0_2_0_posts_a_row_of_an_interrupted_import_again_after_an_edit_and_a_cancel` shows the gap.
 
+The other order was tried with the released binary, by reserving the id of a row's terms as an import would before its post. The old import then reported the row as imported, and the book had no offer.
+That loss needs only the interruption, so it is worse. A reservation cannot make the old import fail instead: only a stored rejection of its own post would, and no valid post is rejected. Posting under the id of the terms,
+with the shared id as a claim, lets two subjects both complete an interrupted claim, because that id is scoped to the subject.
+
 **Tests:** `release_0_2_0_does_not_post_an_imported_row_again_after_an_edit_and_a_cancel` and `second_of_two_identical_rows_that_release_0_2_0_imported_is_not_posted_again`.

@@ -12,6 +12,9 @@ valid unless its subject has been revoked.
 must cover that one. The nodes would have to speak wire version 4 to the old binary, with its layout of the map.
 `known_issue_token_that_release_0_2_0_creates_after_a_revocation_of_its_subject_is_revoked` shows it.
 
+The released binary confirmed this, in a directory with only the bundle and the secrets. Its tokens from before and after a revocation differed only in their random ids and in times from the host's clock. Accepting a later
+`issued_at_ms` would thus let a fast clock defeat a revocation. A directory that also has a running machine's data is not affected, because the old binary reads that machine's map.
+
 **Cost.** One more round trip to the sequencers.
 
 **Test:** `token_create_warns_unless_the_leader_confirms_the_latest_revocation`.
