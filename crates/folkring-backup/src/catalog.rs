@@ -128,6 +128,10 @@ async fn is_end_recorded_with(archive: &Archive, range: Option<&LogRange>) -> Re
 
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
+        Self::list_objects(archive).await?.add_concurrent_objects(archive).await
+    }
+
+    async fn list_objects(archive: &Archive) -> Result<Self> {
         // The record is read first, because a running backup writes it last.
         let mut recorded_end = archive.read_end().await?;
         let (snapshots, log_names) = (list_snapshots(archive).await?, archive.list_names(LOG_PREFIX).await?);
@@ -140,6 +144,22 @@ impl Catalog {
             recorded_end = Some(Revision(0));
         }
         Ok(Self { snapshots, log_ranges, recorded_end })
+    }
+
+    /// Of two objects that are written during a listing, it can omit the first and have the second. The next listing
+    /// has both, but can likewise omit newer ones, so those are left out.
+    async fn add_concurrent_objects(mut self, archive: &Archive) -> Result<Self> {
+        let is_new_gap = |(coverage, range): &(Coverage, RangeInclusive<Revision>)| {
+            *coverage != Coverage::Restorable && Some(*range.end()) > self.recorded_end
+        };
+        if self.list_coverage().iter().any(is_new_gap) {
+            let newest_revision = self.get_newest_revision();
+            Self { snapshots: self.snapshots, log_ranges: self.log_ranges, .. } =
+                Self::list_objects(archive).await?;
+            self.snapshots.retain(|snapshot| snapshot.revision <= newest_revision);
+            self.log_ranges.retain(|range| range.after_revision < newest_revision);
+        }
+        Ok(self)
     }
 
     /// Adds log objects that were written after the archive was listed.
@@ -290,6 +310,30 @@ mod tests {
                 LogContents { time_rewinds: is_continued.then(Vec::new), ..LogContents::default() };
             archive.write_bytes(&name, crate::archive::encode_object(&contents)).await.unwrap();
             assert_eq!(Catalog::read(&archive).await.unwrap().check_end_record().is_err(), is_continued);
+        }
+    }
+
+    #[tokio::test]
+    async fn objects_that_are_written_during_a_listing_cause_no_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let build_range =
+            |after, last| LogRange { after_revision: Revision(after), last_revision: Revision(last) };
+        let first_listing = Catalog { recorded_end: Some(Revision(30)), ..build_catalog(&[10]) };
+        archive.write_bytes(&first_listing.snapshots[0].format_manifest_name(), "".into()).await.unwrap();
+        // The second listing omits the object before revisions 66 to 70.
+        for range in first_listing.log_ranges.iter().chain([&build_range(65, 70)]) {
+            archive.write_bytes(&range.format_name(LOG_PREFIX), "".into()).await.unwrap();
+        }
+        let select_revision = async || {
+            first_listing.clone().add_concurrent_objects(&archive).await.unwrap().select_revision(None)
+        };
+        let manifest_name = build_catalog(&[35]).snapshots[0].format_manifest_name();
+        for omitted_name in [build_range(30, 35).format_name(LOG_PREFIX), manifest_name] {
+            assert!(select_revision().await.unwrap_err().to_string().contains("revisions 31 to 35"));
+            archive.write_bytes(&omitted_name, "".into()).await.unwrap();
+            assert_eq!(select_revision().await.unwrap(), Revision(60));
+            std::fs::remove_file(directory.path().join(omitted_name)).unwrap();
         }
     }
 
