@@ -45,6 +45,10 @@ impl StageTimes {
             self.0.iter().fold(total_us, |rest, &duration_us| rest.saturating_sub(duration_us));
     }
 
+    pub fn compute_total(&self) -> Duration {
+        Duration::from_micros(self.0.into_iter().map(u64::from).sum())
+    }
+
     /// Yields each stage's name and microseconds.
     pub fn list_stages(&self) -> impl Iterator<Item = (&'static str, u32)> {
         STAGE_NAMES.into_iter().zip(self.0)

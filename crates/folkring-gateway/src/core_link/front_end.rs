@@ -84,16 +84,19 @@ impl FrontEnd {
         context: &mut Context,
     ) {
         self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
+        let mut is_turn_full = false;
         for channel_index in 0..self.channels.len() {
             let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
                 self.submit_to_core(submission, core, context);
                 if self.writes.len() + self.reads.len() >= max_pending_count {
                     task.waker().wake_by_ref();
+                    is_turn_full = true;
                     break;
                 }
             }
         }
+        core.record_turn(context, is_turn_full);
     }
 
     fn submit_to_core(&mut self, submission: Submission, core: &mut Gateway, context: &mut Context) {

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::controller::{MAX_BASE_LATENCY, QUEUE_DELAY};
+use super::controller::{MAX_BASE_LATENCY, QUEUE_DELAY, compute_target_latency};
+use super::turn_delay::TurnDelayMeter;
 use super::{Demand, Grant};
 use crate::{Context, Instant, Settings};
 
@@ -26,6 +27,10 @@ pub(crate) struct CreditAccount {
     /// That latency is still rising, unlike after a stall. The leader may not see one path's queue in the mean, so
     /// leases then stop ending too.
     is_path_congested: bool,
+    turn_delay_meter: TurnDelayMeter,
+    /// Writes that wait for this gateway's event loop are in no queue of the cluster. For them, the credits and the
+    /// lease exceed `grant` by this share, which leaves the rate that the leases guarantee unchanged.
+    extra_share: f64,
     completions: Demand,
 }
 
@@ -41,12 +46,27 @@ impl CreditAccount {
         }
     }
 
+    pub fn record_turn(&mut self, now: Instant, is_full: bool) {
+        self.turn_delay_meter.record_turn(now, is_full);
+        let granted_latency = compute_target_latency(Duration::from_micros(self.grant.base_latency_us));
+        self.extra_share = self.turn_delay_meter.get_delay().div_duration_f64(granted_latency);
+    }
+
+    fn add_extra_share(&self, value: u64) -> u64 {
+        value + (value as f64 * self.extra_share) as u64
+    }
+
+    /// Returns the part of `latency` that the cluster has caused. `proxy_time` is the part that the proxy has measured.
+    pub fn subtract_turn_delay(&self, latency: Duration, proxy_time: Duration) -> Duration {
+        latency.saturating_sub(self.turn_delay_meter.get_delay()).max(proxy_time.min(latency))
+    }
+
     pub fn get_credit_count(&self) -> usize {
-        self.grant.credit_count as usize
+        self.add_extra_share(self.grant.credit_count) as usize
     }
 
     pub fn has_credit(&self) -> bool {
-        self.held_count < self.grant.credit_count
+        self.held_count < self.get_credit_count() as u64
     }
 
     /// A cancel or a large write may take more credits than remain.
@@ -60,7 +80,7 @@ impl CreditAccount {
         self.silent_since.get_or_insert(now);
     }
 
-    pub fn record_result(&mut self, admitted_at: Instant, now: Instant, weight: usize) {
+    pub fn record_result(&mut self, admitted_at: Instant, latency: Duration, weight: usize) {
         let (start, weight) = (admitted_at.0 / LEASE_RESOLUTION_US, weight as u64);
         if let Ok(index) = self.leases.binary_search_by_key(&start, |&(start, _)| start) {
             let count = &mut self.leases[index].1;
@@ -68,17 +88,16 @@ impl CreditAccount {
             *count -= weight;
             self.held_count -= weight;
         }
-        let latency = now.duration_since(admitted_at);
         self.first_excess_latency =
             (latency > MAX_BASE_LATENCY).then(|| self.first_excess_latency.unwrap_or(latency));
         self.is_path_congested = self.first_excess_latency.is_some_and(|first| latency > first + QUEUE_DELAY);
-        self.record_completion(admitted_at, now, weight);
+        self.record_completion(latency, weight);
     }
 
     /// Adds `weight` to the throughput in the next demand, and returns no credit.
-    pub fn record_completion(&mut self, admitted_at: Instant, now: Instant, weight: u64) {
+    pub fn record_completion(&mut self, latency: Duration, weight: u64) {
         self.completions.completed_weight += weight;
-        self.completions.latency_sum_us += weight * (now.0 - admitted_at.0);
+        self.completions.latency_sum_us += weight * latency.as_micros() as u64;
     }
 
     pub fn record_leader_result(&mut self) {
@@ -90,7 +109,7 @@ impl CreditAccount {
         let is_suspended = self.is_path_congested
             || self.silent_since.is_some_and(|since| context.now > since + MAX_SILENCE);
         while let Some(&(start, count)) = self.leases.front() {
-            let end = Instant((start + 1) * LEASE_RESOLUTION_US + self.grant.lease_us);
+            let end = Instant((start + 1) * LEASE_RESOLUTION_US + self.add_extra_share(self.grant.lease_us));
             if count > 0 && (is_suspended || context.now < end) {
                 if is_waiting && !is_suspended {
                     context.request_poll(end);
@@ -105,7 +124,7 @@ impl CreditAccount {
 
     pub fn take_demand(&mut self, queued_weight: usize) -> Demand {
         Demand {
-            weight: self.held_count + queued_weight as u64,
+            weight: (self.held_count as f64 / (1.0 + self.extra_share)).ceil() as u64 + queued_weight as u64,
             has_backlog: queued_weight > 0,
             base_latency_us: self.grant.base_latency_us,
             ..std::mem::take(&mut self.completions)
@@ -120,6 +139,26 @@ mod tests {
     use crate::gateway::tests::build_context;
 
     #[test]
+    fn only_full_turns_add_credits_and_are_subtracted_from_the_latency() {
+        let grant = Grant { credit_count: 100, lease_us: 0, base_latency_us: 10_000 };
+        let (mut account, mut now) = (CreditAccount { grant, ..Default::default() }, Instant(0));
+        // Two turns of 100 ms are five times the target latency of 40 ms.
+        for (is_full, expected_count, expected_ms) in [(false, 100, 250), (true, 600, 50), (false, 100, 250)]
+        {
+            for _ in 0..50 {
+                now.0 += 100_000;
+                account.record_turn(now, is_full);
+            }
+            assert!(account.get_credit_count().abs_diff(expected_count) <= 1);
+            for proxy_ms in [10, 180] {
+                let [latency, proxy_time] = [250, proxy_ms].map(Duration::from_millis);
+                let latency_ms = account.subtract_turn_delay(latency, proxy_time).as_millis() as u64;
+                assert!(latency_ms.abs_diff(proxy_ms.max(expected_ms)) <= 1, "latency_ms is {latency_ms}");
+            }
+        }
+    }
+
+    #[test]
     fn credits_return_by_lease_until_the_leader_has_been_silent_for_a_second() {
         let context = &mut build_context(Role::Gateway, Settings::default());
         let mut account = CreditAccount::new(&context.settings);
@@ -129,7 +168,7 @@ mod tests {
             context.now = Instant(now_ms * 1_000);
             if now_ms == 2_000 {
                 // Its lease has ended, so it returns no credit.
-                account.record_result(Instant(0), Instant(1), 1);
+                account.record_result(Instant(0), Duration::from_micros(1), 1);
                 assert!(!account.has_credit());
                 account.record_leader_result();
             }

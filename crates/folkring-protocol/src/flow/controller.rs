@@ -67,9 +67,13 @@ struct Estimate {
     base_latency: Duration,
 }
 
+pub(super) fn compute_target_latency(base_latency: Duration) -> Duration {
+    base_latency + base_latency.saturating_sub(QUEUE_DELAY).clamp(QUEUE_DELAY, MAX_QUEUE_DELAY)
+}
+
 impl Estimate {
     fn compute_target_latency(&self) -> Duration {
-        self.base_latency + self.base_latency.saturating_sub(QUEUE_DELAY).clamp(QUEUE_DELAY, MAX_QUEUE_DELAY)
+        compute_target_latency(self.base_latency)
     }
 }
 
@@ -408,7 +412,7 @@ mod tests {
             if let Some(admitted_ms) = now_ms.checked_sub(10) {
                 account.record_result(
                     Instant(admitted_ms as u64 * 1_000),
-                    context.now,
+                    Duration::from_millis(10),
                     admitted_counts[admitted_ms],
                 );
                 account.record_leader_result();

@@ -17,6 +17,7 @@
 mod account;
 mod controller;
 mod replica_lag;
+mod turn_delay;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

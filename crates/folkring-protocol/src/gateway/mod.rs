@@ -145,6 +145,12 @@ impl Gateway {
         }
     }
 
+    /// Call it once in each turn of the event loop. `is_full` says that the turn has reached
+    /// [`intake::MAX_SUBMISSIONS_PER_POLL`], so that the next one follows without idle time.
+    pub fn record_turn(&mut self, context: &Context, is_full: bool) {
+        self.proxy_link.credits.record_turn(context.now, is_full);
+    }
+
     pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
         if context.now >= self.revocations_valid_until && !matches!(request, ReadRequest::ClusterStatus) {
             return self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Unavailable) });

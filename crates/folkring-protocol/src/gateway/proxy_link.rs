@@ -234,11 +234,12 @@ impl ProxyLink {
     ) -> Option<Completion> {
         let SentTask { state, sent_at, submission, .. } = self.sent.remove(&task_id)?;
         let latency = context.now.duration_since(state.started_at);
+        let cluster_latency = self.credits.subtract_turn_delay(latency, stage_times.compute_total());
         stage_times.assign_remainder(Stage::ProxyNetwork, context.now.duration_since(sent_at));
         stage_times.assign_remainder(Stage::Tick, latency);
         self.in_flight_weight -= state.weight;
-        self.credits.record_result(state.started_at, context.now, state.weight);
-        self.credits.record_completion(state.started_at, context.now, state.uncredited_weight as u64);
+        self.credits.record_result(state.started_at, cluster_latency, state.weight);
+        self.credits.record_completion(cluster_latency, state.uncredited_weight as u64);
         let is_write = matches!(state.caller, Caller::Write { .. });
         let response = match response {
             // No other task has an effect, and a lookup would take `Unknown` for the stored result.

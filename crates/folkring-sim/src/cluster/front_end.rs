@@ -64,6 +64,9 @@ impl Cluster {
             let delay = *next_turn_time - now;
             return self.schedule_poll(delay, node_id);
         }
+        // Without a `CpuCost`, a turn takes no time.
+        let is_turn_full = channels.iter().any(|channel| channel.len() >= MAX_SUBMISSIONS_PER_POLL);
+        gateway.record_turn(context, is_turn_full && self.cpu_costs.contains_key(&node_id));
         let mut write_count = 0;
         for channel in channels {
             // Each group has one write.

@@ -27,7 +27,7 @@ fn saturated_gateways_reduce_the_backlog_of_a_burst() {
 }
 
 #[test]
-#[should_panic(expected = "the backlog of the burst does not shrink")]
-fn known_issue_slow_saturated_gateways_lose_their_credits() {
+fn slow_saturated_gateways_keep_their_credits() {
     verify_throughput_after_a_burst(256);
+    verify_throughput_after_a_burst(32);
 }
