@@ -15,7 +15,8 @@ use super::proxy_link::ProxyLink;
 use super::reply_size::WANTS_PER_WEIGHT;
 use crate::{Context, Instant, Settings};
 
-/// A class is *shedding* for two of these periods after one in which it refused twice as many writes as it admitted.
+/// A class is *shedding* for two of these periods after two consecutive ones in which it refused twice as many writes
+/// as it admitted. A change of the leader causes one such period, and its backlog needs the full timeout.
 const SHEDDING_PERIOD: Duration = Duration::from_millis(250);
 /// Its queue timeout is then divided by this. Waiting no longer helps, and it keeps each refused request and its retries
 /// alive for seconds after the overload has ended.
@@ -84,6 +85,8 @@ struct FairQueue {
     /// The refusals of the period that ends at `period_end`, less twice its admissions.
     refusal_balance: i64,
     period_end: Instant,
+    /// A period with a positive `refusal_balance` that ends before this time is the second in a row.
+    second_period_deadline: Instant,
     shedding_until: Instant,
 }
 
@@ -127,7 +130,10 @@ impl FairQueue {
     fn remove_timed_out(&mut self, now: Instant, timeout: Duration, timed_out: &mut Vec<QueuedWrite>) {
         if now >= self.period_end {
             if std::mem::take(&mut self.refusal_balance) > 0 {
-                self.shedding_until = self.period_end + 2 * SHEDDING_PERIOD;
+                let deadline = self.period_end + 2 * SHEDDING_PERIOD;
+                if self.period_end < std::mem::replace(&mut self.second_period_deadline, deadline) {
+                    self.shedding_until = deadline;
+                }
             }
             self.period_end = now + SHEDDING_PERIOD;
         }

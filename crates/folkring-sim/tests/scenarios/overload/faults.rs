@@ -60,20 +60,11 @@ fn list_cases() -> impl Iterator<Item = (u64, (f64, RetryPolicy))> {
 #[test]
 fn leader_with_a_saturated_link_is_replaced_before_any_write_fails() {
     for (seed, (share, policy)) in list_cases().chain([(4, (0.1, WORKLOAD_POLICY))]) {
-        // With 100 machines, the case of seed 3 is the known issue below.
-        let run = LoadRun::start_with_machine_count(seed, 1, if seed == 3 { 60 } else { 100 });
+        let run = LoadRun::start_large_cluster(seed, 1);
         let (run, recovery_ms) = limit_bandwidth(run, find_leader, share, policy);
         assert!(recovery_ms <= 1_500 && run.finished.iter().all(|write| write.is_committed));
         assert!(run.get_counter("gateway_overdue_resends") == 0);
     }
-}
-
-#[test]
-#[should_panic(expected = "a write has failed")]
-fn known_issue_leader_of_100_machines_with_a_saturated_link_is_replaced_after_writes_fail() {
-    let run = LoadRun::start_large_cluster(3, 1);
-    let (run, _) = limit_bandwidth(run, find_leader, BANDWIDTH_SHARES[1], AGGRESSIVE_POLICY);
-    assert!(run.finished.iter().all(|write| write.is_committed), "a write has failed");
 }
 
 #[test]

@@ -69,10 +69,7 @@ impl LoadRun {
     /// A cluster with the production write path of `scale`, few feed gateways, and the delays of one-core machines. Its ids have a time, so the proxies'
     /// caches validate them, and the attempts of a write alternate between two write gateways.
     pub fn start_large_cluster(seed: u64, scale: u64) -> Self {
-        Self::start_with_machine_count(seed, scale, if scale == 1 { 100 } else { 150 })
-    }
-
-    pub fn start_with_machine_count(seed: u64, scale: u64, machine_count: usize) -> Self {
+        let machine_count = if scale == 1 { 100 } else { 150 };
         let mut config = SimulationConfig {
             seed,
             maximum_network_latency: 1_500,
