@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::controller::{MAX_BASE_LATENCY, QUEUE_DELAY, compute_target_latency};
+use super::controller::{
+    BASE_LATENCY_TICKS, MAX_BASE_LATENCY, QUEUE_DELAY, SPARE_RATE_FACTOR, compute_target_latency,
+};
 use super::turn_delay::TurnDelayMeter;
 use super::{Demand, Grant};
 use crate::{Context, Instant, Settings};
@@ -48,8 +50,20 @@ impl CreditAccount {
 
     pub fn record_turn(&mut self, now: Instant, is_full: bool) {
         self.turn_delay_meter.record_turn(now, is_full);
-        let granted_latency = compute_target_latency(Duration::from_micros(self.grant.base_latency_us));
-        self.extra_share = self.turn_delay_meter.get_delay().div_duration_f64(granted_latency);
+        self.extra_share = self.turn_delay_meter.get_delay().div_duration_f64(self.get_target_latency());
+    }
+
+    fn get_target_latency(&self) -> Duration {
+        compute_target_latency(Duration::from_micros(self.grant.base_latency_us))
+    }
+
+    /// The weight at which a batch takes no more waiting writes, `interval` after the previous one.
+    ///
+    /// Credits that leave together return together. If one batch held them all, each role would be idle while the others
+    /// handle it. The limit always allows [`SPARE_RATE_FACTOR`] times the throughput from which the grant was computed.
+    pub fn compute_batch_limit(&self, interval: Duration) -> usize {
+        let share = SPARE_RATE_FACTOR * interval.div_duration_f64(self.get_target_latency());
+        (self.get_credit_count() as f64 * share.max(1.0 / f64::from(BASE_LATENCY_TICKS)) + 1.0) as usize
     }
 
     fn add_extra_share(&self, value: u64) -> u64 {
@@ -137,6 +151,15 @@ mod tests {
     use super::*;
     use crate::Role;
     use crate::gateway::tests::build_context;
+
+    #[test]
+    fn batch_takes_a_third_of_the_credits_unless_batches_are_rare() {
+        let grant = Grant { credit_count: 100, lease_us: 0, base_latency_us: 10_000 };
+        let account = CreditAccount { grant, ..Default::default() };
+        let limits =
+            [0, 5, 10, 20].map(|interval_ms| account.compute_batch_limit(Duration::from_millis(interval_ms)));
+        assert_eq!(limits, [34, 34, 51, 101]);
+    }
 
     #[test]
     fn only_full_turns_add_credits_and_are_subtracted_from_the_latency() {

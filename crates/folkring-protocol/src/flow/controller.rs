@@ -25,14 +25,14 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// A higher latency is a queue, not a round trip.
 pub(super) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// A write takes about this many ticks without any queue.
-const BASE_LATENCY_TICKS: u32 = 3;
+pub(super) const BASE_LATENCY_TICKS: u32 = 3;
 /// A latency above the target is a queue if a role is saturated, or if it has risen within these bounds in each of this
 /// many samples. A longer round trip raises it in a few large steps.
 const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
 const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
-const SPARE_RATE_FACTOR: f64 = 2.0;
+pub(super) const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
 /// The share of the planned requests that passes the stale filter.
 const PLANNED_WRITE_SHARE: f64 = 0.5;

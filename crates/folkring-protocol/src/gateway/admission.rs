@@ -219,7 +219,7 @@ impl Admission {
             self.record_cancel(cancel.ticket, &cancel.write);
             return Some(cancel);
         }
-        if !link.has_credit(context) {
+        if !link.has_credit(context) || link.is_batch_full(context) {
             return None;
         }
         (0..2).find_map(|_| {

@@ -66,6 +66,9 @@ struct Target {
 pub(super) struct ProxyLink {
     buffer: Vec<u8>,
     unsent: Vec<(u64, Range<usize>, TaskState)>,
+    /// The credits taken since the last batch, which left at `batch_sent_at`.
+    batch_weight: usize,
+    batch_sent_at: Instant,
     sent: FxHashMap<u64, SentTask>,
     in_flight_weight: usize,
     pub(super) credits: CreditAccount,
@@ -103,12 +106,19 @@ impl ProxyLink {
         self.credits.has_credit() && self.in_flight_weight < context.settings.max_in_flight_requests
     }
 
+    /// Whether the writes that have waited for credits must wait for the next batch.
+    pub(super) fn is_batch_full(&self, context: &Context) -> bool {
+        let interval = context.now.duration_since(self.batch_sent_at).max(context.get_tick_length());
+        self.batch_weight >= self.credits.compute_batch_limit(interval)
+    }
+
     pub(super) fn submit_task(&mut self, context: &mut Context, caller: Caller, task: &Task) {
         let (weight, total_weight) = match task {
             Task::Write(write) => (write.compute_credit_count(), write.compute_in_flight_weight()),
             _ => (0, 0),
         };
         self.in_flight_weight += weight;
+        self.batch_weight += weight;
         self.credits.take_credits(context.now, weight);
         self.last_task_id += 1;
         let start = self.buffer.len();
@@ -133,6 +143,10 @@ impl ProxyLink {
     fn send_batch(&mut self, context: &mut Context) {
         let submissions = Bytes::copy_from_slice(&self.buffer);
         self.buffer.clear();
+        (self.batch_weight, self.batch_sent_at) = (0, context.now);
+        if self.queued_weight > 0 && self.has_credit(context) {
+            context.request_poll(context.now);
+        }
         // A gateway that was removed from the map has no target, and its tasks time out.
         let target = self.paths.get_current_target(context);
         for (task_id, range, state) in self.unsent.drain(..) {

@@ -14,62 +14,29 @@ use self::load_run::{AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE
 
 /// 90% of the capacity, in commits per second.
 const MIN_OVERLOAD_RATE: u64 = 5_850;
-/// 85% of the capacity. It bounds the cases that miss `MIN_OVERLOAD_RATE`.
-const MIN_DEGRADED_RATE: u64 = 5_500;
 
 /// Five times the ordinary load lasts from 2 s to 12 s.
-struct OverloadResult {
-    cancel_p99_ms: u64,
-    commits_per_s: u64,
-    /// Of the 750 ms that begin `recovery_ms` after the overload.
-    later_p99_ms: u64,
-}
-
-fn run_fivefold_load(limiting_role: Role, recovery_ms: u64) -> OverloadResult {
+fn verify_fivefold_load(limiting_role: Role) {
     let mut run = LoadRun::new(limiting_role);
     run.offer_load(5 * ORDINARY_RATE, 10_000);
-    run.offer_load(ORDINARY_RATE, recovery_ms + 1_000);
+    run.offer_load(ORDINARY_RATE, 2_000);
     let (cancel_p99_ms, commits_per_s) =
         (run.get_p99_ms(2_000..12_000, true), run.get_commits_per_s(2_000..12_000));
-    let later_p99_ms = run.get_p99_ms(12_000 + recovery_ms..12_750 + recovery_ms, false);
+    let later_p99_ms = run.get_p99_ms(13_000..13_750, false);
     run.print_timeline(&format!(
         "{limiting_role:?}: {commits_per_s}/s, cancel p99 {cancel_p99_ms} ms, afterwards p99 {later_p99_ms} ms"
     ));
-    OverloadResult { cancel_p99_ms, commits_per_s, later_p99_ms }
+    assert!(cancel_p99_ms <= 100 && commits_per_s >= MIN_OVERLOAD_RATE && later_p99_ms <= 100);
 }
 
 #[test]
 fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
-    let result = run_fivefold_load(Role::Sequencer, 1_000);
-    assert!(
-        result.cancel_p99_ms <= 100
-            && result.commits_per_s >= MIN_OVERLOAD_RATE
-            && result.later_p99_ms <= 100
-    );
+    verify_fivefold_load(Role::Sequencer);
 }
 
 #[test]
-fn overloaded_proxies_serve_cancels_and_recover_in_about_a_second() {
-    let result = run_fivefold_load(Role::Proxy, 1_250);
-    assert!(
-        result.cancel_p99_ms <= 100
-            && result.commits_per_s >= MIN_DEGRADED_RATE
-            && result.later_p99_ms <= 100
-    );
-}
-
-#[test]
-#[should_panic(expected = "the proxies use less than 90% of their capacity")]
-fn known_issue_overloaded_proxies_use_less_than_90_percent_of_their_capacity() {
-    let result = run_fivefold_load(Role::Proxy, 1_000);
-    assert!(result.commits_per_s >= MIN_OVERLOAD_RATE, "the proxies use less than 90% of their capacity");
-}
-
-#[test]
-#[should_panic(expected = "the proxies have not recovered after a second")]
-fn known_issue_overloaded_proxies_need_more_than_a_second_to_recover() {
-    let result = run_fivefold_load(Role::Proxy, 1_000);
-    assert!(result.later_p99_ms <= 100, "the proxies have not recovered after a second");
+fn overloaded_proxies_serve_cancels_and_recover_within_a_second() {
+    verify_fivefold_load(Role::Proxy);
 }
 
 #[test]
@@ -124,17 +91,9 @@ fn measure_bulk_rate(round_trip_ms: u64) -> u64 {
 
 #[test]
 fn bulk_load_uses_most_of_the_capacity_at_any_round_trip() {
-    for (round_trip_ms, min_rate) in
-        [(0, MIN_OVERLOAD_RATE), (20, MIN_DEGRADED_RATE), (60, MIN_OVERLOAD_RATE)]
-    {
-        assert!(measure_bulk_rate(round_trip_ms) >= min_rate, "round_trip_ms is {round_trip_ms}");
+    for round_trip_ms in [0, 20, 60] {
+        assert!(measure_bulk_rate(round_trip_ms) >= MIN_OVERLOAD_RATE, "round_trip_ms is {round_trip_ms}");
     }
-}
-
-#[test]
-#[should_panic(expected = "the bulk load uses less than 90% of the capacity")]
-fn known_issue_bulk_load_at_a_round_trip_of_20_ms_uses_less_than_90_percent_of_the_capacity() {
-    assert!(measure_bulk_rate(20) >= MIN_OVERLOAD_RATE, "the bulk load uses less than 90% of the capacity");
 }
 
 #[test]
