@@ -6,9 +6,12 @@ busy leader waits 16 s before the next one. An overloaded leader does not hand o
 
 Both rules assume that a successor would have the same queue. But the credits drain a queue every 1.5 s, and a slow link never gives a short round trip. So they now apply only
 while some round trip of the last 1.5 s was within 40 ms of that peer's quorum delay. The ordinary pause between futile handovers still quadruples, which bounds the cost of a
-wrong decision. A busy leader with a smaller delay than 40 ms still waits for the longer pause.
+wrong decision.
 
 `second_slow_leader_is_replaced_although_it_is_busy` shows the first rule. It now hands over after about 2 s.
 
-`known_issue_second_leader_with_20_ms_of_extra_delay_is_replaced_late_if_it_is_busy` shows the remaining case. It passed when the general margin for slow nodes replaced the 40 ms, and so did
+A busy leader with 20 ms of extra delay still waited for the longer pause. Its test passed when the general margin for slow nodes replaced the 40 ms, and so did
 two scenarios of an overload. We did not keep that change. A real drain may leave a longer queue than a simulated one, and a handover during an overload [multiplied the refusals](slow-machines.md).
+
+Of those 40 ms, 30 are the queue that scarce credits allow. A leader with spare credits has no standing queue, so its margin is now 10 ms, and an overload keeps the 40 ms. The test is
+`second_leader_with_20_ms_of_extra_delay_is_replaced_although_it_is_busy`. A busy leader still waits for the longer pause if its delay is within the margin. This ran only in the simulator.

@@ -20,7 +20,7 @@ const HISTORY_DURATION: Duration = Duration::from_secs(2);
 const WARMUP_DURATION: Duration = Duration::from_secs(1);
 /// The queue that a saturated cluster keeps, and in which cancels wait too. Results cluster more
 /// on a long path, so there it is up to the maximum.
-pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(30);
+pub(crate) const QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// A higher latency is a queue, not a round trip.
 pub(super) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
@@ -128,6 +128,11 @@ impl CreditController {
     /// Whether the cluster is slow because the load has risen beyond its capacity, rather than because of a fault.
     pub fn is_overloaded(&self) -> bool {
         self.sample_start < self.overloaded_until
+    }
+
+    /// Whether the credits limit the load, or an overload has just ended.
+    pub fn has_scarce_credits(&self) -> bool {
+        self.limited_times.is_some() || self.is_overloaded()
     }
 
     /// Whether more writes pass the gateways' filters than the cluster is planned to receive.

@@ -25,7 +25,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::account::CreditAccount;
-pub(crate) use self::controller::CreditController;
+pub(crate) use self::controller::{CreditController, QUEUE_DELAY};
 pub(crate) use self::replica_lag::ReplicaLagMeter;
 use crate::{Instant, NodeId};
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use crate::delay::{COMPARISON_PERIOD, DelayMeter, SlownessDetector, estimate_host_delay};
+use crate::flow::QUEUE_DELAY;
 use crate::sequencer::membership::RaftId;
 use crate::{Action, Context, Instant, Message, NodeId};
 
@@ -34,9 +35,10 @@ const BUSY_LOAD_PERCENT: u8 = 65;
 const BUSY_PAUSE_FACTOR: u32 = 16;
 const SATURATED_LOAD_PERCENT: u8 = 75;
 /// The credits drain a leader's queue this often. If no round trip in that time comes within `PROMPT_MARGIN` of the peer's
-/// quorum delay, the leader's load does not explain its delay.
+/// quorum delay, the leader's load does not explain its delay. While credits are scarce, the margin also includes the
+/// [`QUEUE_DELAY`] that they allow, because a drain does not empty every queue.
 const QUEUE_DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
-const PROMPT_MARGIN: Duration = Duration::from_millis(40);
+const PROMPT_MARGIN: Duration = Duration::from_millis(10);
 
 /// Describes one hop. The two clocks are unrelated, but their difference cancels out in the sum of both transit times.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ pub(super) struct Delays {
     is_leaving: bool,
     unsuspected_period_count: u32,
     is_overloaded: bool,
+    has_scarce_credits: bool,
     /// When a round trip was last within `PROMPT_MARGIN`.
     prompt_at: Instant,
     leader_load_percent: u8,
@@ -107,7 +110,8 @@ impl Delays {
             .map(|reverse_us| Duration::from_micros(reverse_us.wrapping_add(transit_us).into()));
         if let Some(round_trip) = round_trip.filter(|&round_trip| round_trip < MAX_ROUND_TRIP) {
             link.round_trip.record_delay(round_trip);
-            if round_trip <= link.mean_quorum_delay + PROMPT_MARGIN {
+            let queue_delay = if self.has_scarce_credits { QUEUE_DELAY } else { Duration::ZERO };
+            if round_trip <= link.mean_quorum_delay + PROMPT_MARGIN + queue_delay {
                 self.prompt_at = context.now;
             }
         }
@@ -144,7 +148,8 @@ impl Delays {
 
 impl Consensus {
     /// An overloaded leader does not hand over for the delay of its queue, because its successor would have the same one.
-    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+    pub fn set_overloaded(&mut self, is_overloaded: bool, has_scarce_credits: bool) {
+        self.delays.has_scarce_credits = has_scarce_credits;
         self.delays.is_overloaded = is_overloaded;
     }
 

@@ -304,7 +304,7 @@ impl Leader {
         self.hints.poll(context, consensus.log(), &self.health, &mut self.durability);
         let stable_revision = self.durability.advance_stable_revision(state, consensus.stable_revision());
         consensus.record_stable_revision(stable_revision);
-        consensus.set_overloaded(self.credits.is_overloaded());
+        consensus.set_overloaded(self.credits.is_overloaded(), self.credits.has_scarce_credits());
         if consensus.can_propose() {
             let needs_entry = self.verdicts.needs_entry(consensus.log().get_last_index() + 1);
             if self.entry_barrier.try_release(context, needs_entry) {

@@ -32,8 +32,7 @@ fn second_slow_leader_is_replaced_although_it_is_busy() {
 }
 
 #[test]
-#[should_panic(expected = "has been slow since")]
-fn known_issue_second_leader_with_20_ms_of_extra_delay_is_replaced_late_if_it_is_busy() {
+fn second_leader_with_20_ms_of_extra_delay_is_replaced_although_it_is_busy() {
     verify_second_slow_leader_is_replaced(20);
 }
 
