@@ -32,7 +32,7 @@ By this reasoning it needs turns of some tens of milliseconds, and fewer than 25
 We also limited the gateways of a local cluster to a share of a core, at 51,000 requests/s. With 10%, which was about their need, they recovered 7 s after a burst of 4 s. With 6.5%, clearing fell to almost nothing. The host was
 overloaded by other work, so these runs confirm no cause.
 
-**Not fixed.** These designs were considered, and none was built.
+These designs were considered and not built.
 
 | Option | Objection |
 |---|---|
@@ -40,7 +40,18 @@ overloaded by other work, so these runs confirm no cause.
 | Limit a turn by time instead of by count | A turn can be long because of other tasks, and fewer writes would then only lower the throughput. |
 | Leave the gateways' load and their own delay out of the credit control | It looks right, but needs new fields in each batch and new measurements of every overload. |
 
-**Tests.** `saturated_gateways_reduce_the_backlog_of_a_burst` and `known_issue_slow_saturated_gateways_lose_their_credits`
+**Fix.** The gateway leaves its own delay out by itself, so no message changes. It measures the mean length of its full turns, and subtracts two of them from each latency that it reports, but never
+time that the proxy has measured. It also scales its credits and their lease by the same delay. The credits still follow the grant, so lagging replicas still reduce them.
+
+The simulated gateways now commit 6,424 writes per second after the burst, with four seeds and a `min_in_flight_requests` of 256 or 32. Three of those seeds had 891 to 965 at 256.
+
+We also let the gateways of a local cluster run for 8 of every 100 ms, with five times the load for 8 s and a `min_in_flight_requests` of 64. These were development builds on a loaded host, with two runs each. Of 69,306 requests,
+18,302 and 17,817 committed before, and 37,217 and 36,577 with this fix, [the later shedding](shedding-after-a-handover.md) and [the smaller batches](one-batch-of-credits.md). The cleared loops did not rise: 431 and 469 before, 424 and 230 after.
+The cancel p99 was 1.0 and 0.7 s before, and 1.8 and 0.5 s after. With 300 feeds instead of three, most attempts timed out in both versions, and neither was clearly better.
+
+**Cost.** A gateway with long turns sends larger bursts, behind which cancels can wait.
+
+**Tests.** `saturated_gateways_reduce_the_backlog_of_a_burst` and `slow_saturated_gateways_keep_their_credits`
 
 ## A slot move on saturated replicas
 

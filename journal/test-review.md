@@ -160,4 +160,5 @@ Two reviewers (models) read the unreviewed fixes `6c31b81`, `6547404`, `71b2a50`
 | All others | They are as strict, or the old test was wrong. |
 
 The fault scenarios that `0d25e41` had moved to 60 machines have 100 again, except one case of a leader with a saturated link, which fails there. Overloaded proxies
-still miss the original 90% of the capacity and the recovery within a second. Bulk loads reach 90% at round trips of 0 and 60 ms, but 89% at 20 ms. Each of these four misses is its own `known_issue_` test.
+still miss the original 90% of the capacity and the recovery within a second. Bulk loads reach 90% at round trips of 0 and 60 ms, but 89% at 20 ms. Later changes of [the shedding](shedding-after-a-handover.md) and of
+[the batches](one-batch-of-credits.md) restored all four limits.
