@@ -8,6 +8,9 @@
 delivery was rejected, because the writes to a failed shard would never end while others commit. A refusal adds time only if it is the write's first failure, because slowly
 delivered refusals would otherwise hide an outage.
 
+A review (a model) noticed that `UNKNOWN` results still added time at every retry, which a test of the scheduler confirmed. They now follow the rule for refusals.
+
 **Cost.** Eight bytes for each pending write.
 
-**Tests:** `write_that_was_queued_for_the_request_timeout_is_retried_until_another_has_passed` and `slowly_delivered_refusals_extend_the_request_timeout_only_once`.
+**Tests:** `write_that_was_queued_for_the_request_timeout_is_retried_until_another_has_passed`, `slowly_delivered_refusals_extend_the_request_timeout_only_once` and
+`slowly_delivered_unknown_results_extend_the_request_timeout_only_once`.

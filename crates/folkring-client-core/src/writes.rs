@@ -66,6 +66,12 @@ struct PendingWrite<W> {
 }
 
 impl<W> PendingWrite<W> {
+    fn has_timed_out(&self, deliveries: &DeliveryTimes, policy: &RetryPolicy, now_us: u64) -> bool {
+        self.deadline_us <= Some(now_us)
+            && (deliveries.get_progress_us(self.sent_us))
+                .is_none_or(|progress_us| progress_us + policy.attempt_timeout_us <= now_us)
+    }
+
     /// Call it once when a transmission ends, with the `deliveries` of its stream.
     fn extend_request_timeout(&mut self, deliveries: &DeliveryTimes) {
         if let Some((progress_us, deadline_us)) =
@@ -334,9 +340,10 @@ impl<W> WriteScheduler<W> {
         let (sequence, is_current) = (tag >> TRANSMISSION_BITS, is_in_flight(&self.pending, tag));
         let write = self.pending.get_mut(&sequence).filter(|_| is_current)?;
         let (gateway, sent_us) = (write.gateway.take()?, write.sent_us);
-        // During an outage the stream delivers only refusals, which must not extend the timeout repeatedly.
-        if (failure != AttemptFailure::Refused || write.retry.failure_count() == 0)
-            && let Some(stream) = self.streams.iter().find(|stream| stream.gateway == gateway)
+        // During an outage the stream delivers only `REFUSED` and `UNKNOWN`, which must not extend the timeout repeatedly.
+        if let Some(stream) = self.streams.iter().find(|stream| stream.gateway == gateway)
+            && (write.retry.failure_count() == 0
+                || write.has_timed_out(&stream.deliveries, &self.policy, now_us))
         {
             write.extend_request_timeout(&stream.deliveries);
         }
@@ -415,11 +422,8 @@ impl<W> WriteScheduler<W> {
         let oldest = stream.tags.front().map(|tag| &pending[&(tag >> TRANSMISSION_BITS)]);
         stream.deliveries.remove_older_deliveries(oldest.map_or(now_us, |oldest| oldest.sent_us));
         let Some(oldest) = oldest else { return };
-        let has_timed_out = |write: &PendingWrite<W>| {
-            write.deadline_us <= Some(now_us)
-                && (stream.deliveries.get_progress_us(write.sent_us))
-                    .is_none_or(|progress_us| progress_us + self.policy.attempt_timeout_us <= now_us)
-        };
+        let has_timed_out =
+            |write: &PendingWrite<W>| write.has_timed_out(&stream.deliveries, &self.policy, now_us);
         let progress_us = stream.deliveries.get_progress_us(oldest.sent_us).unwrap_or(oldest.sent_us);
         let silence_us = now_us - progress_us.max(stream.last_progress_us);
         let latency_us = self.selector.get_recent_latency_us();

@@ -94,15 +94,24 @@ fn write_that_was_queued_for_the_request_timeout_is_retried_until_another_has_pa
     }
 }
 
-#[test]
-fn slowly_delivered_refusals_extend_the_request_timeout_only_once() {
+fn assert_single_extension(failure: AttemptFailure) {
     let (mut scheduler, tags) = queue_writes(vec![0]);
-    assert!(scheduler.handle_failure(tags[0], AttemptFailure::Refused, QUEUE_END_US).is_none());
+    assert!(scheduler.handle_failure(tags[0], failure, QUEUE_END_US).is_none());
     let mut retried_tags = Vec::new();
     for now_us in (QUEUE_END_US..=2 * QUEUE_END_US).step_by(100_000) {
         scheduler.handle_partial_result(0, now_us);
         assert_eq!(scheduler.poll_timeouts(now_us), []);
         retried_tags.extend(scheduler.poll_batch(now_us).into_iter().flat_map(|batch| batch.tags));
     }
-    assert!(scheduler.handle_failure(retried_tags[0], AttemptFailure::Refused, 2 * QUEUE_END_US).is_some());
+    assert!(scheduler.handle_failure(retried_tags[0], failure, 2 * QUEUE_END_US).is_some());
+}
+
+#[test]
+fn slowly_delivered_refusals_extend_the_request_timeout_only_once() {
+    assert_single_extension(AttemptFailure::Refused);
+}
+
+#[test]
+fn slowly_delivered_unknown_results_extend_the_request_timeout_only_once() {
+    assert_single_extension(AttemptFailure::Unknown);
 }
