@@ -9,3 +9,15 @@
 **Cost.** A gateway makes more system calls for large responses. In an [earlier measurement](feed-and-snapshot-fan-out.md), 100 concurrent downloads took 11 s with such frames, and 5 to 8 s with large ones.
 
 **Test:** `keepalive_does_not_close_a_connection_that_receives_a_response`.
+
+## Small frames were not enough
+
+**Cause.** Once hyper has sent a ping, only its acknowledgement ends the timeout, however much data arrives. So one period of 5 s without a whole frame can still close a busy connection.
+
+**Fix.** hyper only sends the pings, now also on idle connections. The client's socket fails after 15 s without a byte, which is as soon as before.
+
+**Cost.** An idle connection carries a ping every 5 s.
+
+**Not examined.** The gateway's own ping has the same kind of timeout, of 60 s, and a download allows 60 s for each chunk.
+
+**Test:** `keepalive_closes_a_dead_connection_but_no_slow_or_idle_one`.

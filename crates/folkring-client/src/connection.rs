@@ -1,6 +1,7 @@
 //! One authenticated gRPC connection to one gateway, without retries.
 
 mod credentials;
+mod keepalive;
 mod progress;
 mod verifier;
 
@@ -26,16 +27,16 @@ use tower::ServiceExt;
 pub use self::credentials::CredentialSource;
 pub(crate) use self::credentials::decode_subject;
 use self::credentials::{Credential, parse_token};
+use self::keepalive::{KEEPALIVE_INTERVAL, KeepaliveReader};
 pub(crate) use self::progress::MessageProgress;
 use self::verifier::GatewayVerifier;
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// hyper's timeout cannot be disabled. [`KeepaliveReader`] replaces it.
+const PING_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 const WINDOW_BYTES: u32 = 4 << 20;
-/// A ping is sent unless a whole HTTP/2 frame arrives within `KEEPALIVE_INTERVAL`, and on a slow link its acknowledgement
-/// waits behind the data for longer than `KEEPALIVE_TIMEOUT`. This is the protocol's minimum.
+/// On a slow link, a large HTTP/2 frame delays the connection's other calls. This is the protocol's minimum.
 const MAX_FRAME_BYTES: u32 = 16 << 10;
 
 /// The generated gRPC client. Clones share one connection.
@@ -128,9 +129,11 @@ impl Connector {
             #[cfg(target_os = "linux")]
             let _ = rustix::net::sockopt::set_tcp_congestion(socket.inner(), "reno");
             let byte_count = received_byte_count.clone();
-            TokioIo::new(InspectReader::new(socket.into_inner(), move |bytes| {
+            let (reader, writer) = socket.into_inner().into_split();
+            let reader = InspectReader::new(KeepaliveReader::new(reader), move |bytes| {
                 byte_count.fetch_add(bytes.len(), Relaxed);
-            }))
+            });
+            TokioIo::new(tokio::io::join(reader, writer))
         });
         Ok(self.create_endpoint(url)?.connect_with_connector_lazy(sockets))
     }
@@ -148,7 +151,8 @@ impl Connector {
         Ok(endpoint
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .keep_alive_timeout(PING_ACKNOWLEDGEMENT_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES))

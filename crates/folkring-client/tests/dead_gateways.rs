@@ -3,13 +3,14 @@
 //! A client that tried the dead gateways one at a time would need minutes in each test.
 
 use std::convert::Infallible;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use folkring_client::{Client, ClientOptions, v1};
+use folkring_client::{Client, ClientOptions, Connector, v1};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tonic::body::Body;
 use tonic::codegen::http;
@@ -250,4 +251,50 @@ async fn feed_keeps_its_stream_until_the_assigned_gateway_answers() {
         }
     })
     .await;
+}
+
+/// Returns the endpoint of a proxy for one connection. It delivers the first `slow_byte_count` bytes from `gateway` at one per second.
+fn start_slow_proxy(gateway: &MockGateway, slow_byte_count: usize) -> String {
+    let mut server = TcpStream::connect(gateway.endpoint.trim_start_matches("http://")).unwrap();
+    let listener = bind_listener();
+    let endpoint = format_endpoint(&listener);
+    std::thread::spawn(move || {
+        let (mut client, _) = listener.accept()?;
+        drop(listener);
+        let (mut source, mut destination) = (client.try_clone()?, server.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut source, &mut destination));
+        for _ in 0..slow_byte_count {
+            let mut byte = [0];
+            server.read_exact(&mut byte)?;
+            std::thread::sleep(Duration::from_secs(1));
+            client.write_all(&byte)?;
+        }
+        std::io::copy(&mut server, &mut client)
+    });
+    endpoint
+}
+
+#[tokio::test]
+async fn keepalive_closes_a_dead_connection_but_no_slow_or_idle_one() {
+    /// Exceeds the keepalive timeout.
+    const DURATION_S: usize = 17;
+    let (gateway, listeners) = start_gateways(0);
+    let connector = Connector::new("token", None).unwrap();
+    let [mut dead, mut slow, mut idle] = [
+        format_endpoint(&listeners[0]),
+        start_slow_proxy(&gateway, DURATION_S),
+        start_slow_proxy(&gateway, 0),
+    ]
+    .map(|endpoint| connector.create_stub(&endpoint).unwrap());
+    let request = v1::GetIdentityRequest {};
+    let idle_calls = async {
+        idle.get_identity(request).await?;
+        tokio::time::sleep(Duration::from_secs(DURATION_S as u64)).await;
+        idle.get_identity(request).await
+    };
+    let calls = futures::future::join3(dead.get_identity(request), slow.get_identity(request), idle_calls);
+    let (dead_result, slow_result, idle_result) = await_with_timeout(calls).await;
+    assert_eq!(folkring_client::Error::from(dead_result.unwrap_err()).reason, v1::Reason::Unavailable);
+    slow_result.expect("the slow connection was closed");
+    idle_result.expect("the idle connection was closed");
 }
