@@ -19,6 +19,7 @@ use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
 use crate::shard::Shard;
+use crate::shard::inspection::{InspectionReply, InspectionRequest};
 use crate::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
 use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
 
@@ -136,6 +137,11 @@ impl Node {
                 let (revision, own_delay) =
                     (self.role.get_status(&self.context).revision, estimate_own_delay(&self.context));
                 return self.context.send_message(from, Message::SourceProbed { tag, revision, own_delay });
+            }
+            &Message::Inspect { attempt_id, request: InspectionRequest::ReadMap { map_version } } => {
+                let newer_map = Some(self.context.map().clone()).filter(|map| map.version > map_version);
+                let reply = InspectionReply::Map { newer_map };
+                return self.context.send_message(from, Message::Inspected { attempt_id, reply });
             }
             Message::Map(map) => return self.context.update_map(map),
             Message::Health { map_version, .. } if *map_version < self.context.map().version => {

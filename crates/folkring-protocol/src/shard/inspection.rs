@@ -58,6 +58,8 @@ pub enum InspectionRequest {
     Resume,
     /// Likewise, but of the generations before `generation` only up to `last_index`.
     ResumeIn { generation: LogGeneration, last_index: u64 },
+    /// Gives `Map`. A node of any role answers it, also without a pause.
+    ReadMap { map_version: u64 },
 }
 
 impl InspectionRequest {
@@ -94,6 +96,10 @@ pub enum InspectionReply {
     },
     /// The reservation could not be stored.
     DiskFull,
+    /// `newer_map` is present if the request's `map_version` is old.
+    Map {
+        newer_map: Option<Arc<ClusterMap>>,
+    },
 }
 
 impl InspectionReply {
@@ -440,6 +446,7 @@ impl Shard {
                     move || write_page().map(|()| InspectionReply::Reserved { page_count: page_index + 1 });
                 self.start_inspection_job(context, from, attempt_id, job);
             }
+            InspectionRequest::ReadMap { .. } => unreachable!("Node::handle_message answers ReadMap"),
             InspectionRequest::Resume => pause.is_over = true,
             InspectionRequest::ResumeIn { generation, last_index } => {
                 pause.limit = Some((generation, last_index))

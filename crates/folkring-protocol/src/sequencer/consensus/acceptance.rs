@@ -11,7 +11,7 @@ use super::wire::{Body, Sender};
 use crate::batch::LogGeneration;
 use crate::sequencer::log::Snapshot;
 use crate::sequencer::membership::{Membership, RaftId};
-use crate::{Context, Message, Role};
+use crate::{Context, Message, NodeId, Role};
 
 impl Consensus {
     /// Only the first sequencer with the longest log executes the command, because the others' memberships may be
@@ -32,6 +32,13 @@ impl Consensus {
     pub fn has_surviving_majority(&self) -> bool {
         self.get_log_end().is_some()
             && self.membership.compute_majority_value(|voter| self.is_surviving(voter).into()) == 1
+    }
+
+    /// The running sequencers that have a voter's log.
+    pub fn list_log_holders(&self) -> Vec<NodeId> {
+        let peers = self.list_live_peers().map(|peer| (peer.sender.raft_id, peer.sender.log_end));
+        let sequencers = peers.chain([(self.raft_id(), self.get_log_end())]);
+        sequencers.filter_map(|(raft_id, log_end)| log_end.map(|_| raft_id.node_id())).collect()
     }
 
     /// Whether the node of every voter runs, with or without its log.

@@ -10,6 +10,7 @@
 //! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
 
 mod coverage;
+mod map_quorum;
 mod merge;
 mod outdated_shards;
 mod pending_requests;
@@ -18,9 +19,11 @@ mod reservation;
 mod suffixes;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use self::map_quorum::{are_all_replicas_intact, check_map_quorum};
 use self::pending_requests::PendingRequests;
 use self::reading::Reading;
 use self::reservation::Reservation;
@@ -29,7 +32,7 @@ use super::consensus::Consensus;
 use crate::admin::AdminResult;
 use crate::batch::LogGeneration;
 use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt, ReplicaSummary};
-use crate::{Context, Instant, Message, NodeId, Pacer, Role, ShardId};
+use crate::{ClusterMap, Context, Instant, MachineId, Message, NodeId, Pacer, Role, ShardId};
 
 /// The command fails if it transfers no page for this long.
 pub const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,6 +51,8 @@ pub(super) struct LogRecovery {
     /// The most sequencers that were heard at one time.
     sequencer_count: usize,
     states: ReplicaStates,
+    /// The machines from which this sequencer has any map that is newer than its own.
+    responders: BTreeSet<MachineId>,
     /// Each replica's last summary, and the `request_duration` at its arrival.
     summaries: BTreeMap<NodeId, (ReplicaSummary, Duration)>,
     pending_requests: PendingRequests,
@@ -74,6 +79,7 @@ impl LogRecovery {
             request_pacer: Pacer::default(),
             sequencer_count: 0,
             states: ReplicaStates::new(),
+            responders: context.get_own_spec().map(|spec| spec.machine_id).into_iter().collect(),
             summaries: BTreeMap::new(),
             pending_requests: PendingRequests::default(),
             reading: None,
@@ -94,6 +100,7 @@ impl LogRecovery {
         self.pending_requests.record_reply(from, &reply);
         match reply {
             InspectionReply::Probed { .. } => {}
+            InspectionReply::Map { newer_map } => self.record_map(context, from, newer_map),
             InspectionReply::Paused(summary) => {
                 self.summaries.insert(from, (summary, self.request_duration));
                 let is_known = self.states.get(&from).is_some_and(|state| state.get_summary() == summary);
@@ -103,7 +110,7 @@ impl LogRecovery {
                 }
             }
             InspectionReply::State { state, newer_map } => {
-                newer_map.iter().for_each(|map| context.update_map(map));
+                self.record_map(context, from, newer_map);
                 let generation = LogGeneration::from_index(state.position.index);
                 if state.has_data && generation > self.followed_generation && self.reading.is_none() {
                     // The survey starts again, after the other replicas have entered that generation too.
@@ -137,6 +144,11 @@ impl LogRecovery {
                 }
             }
         }
+    }
+
+    fn record_map(&mut self, context: &mut Context, from: NodeId, newer_map: Option<Arc<ClusterMap>>) {
+        self.responders.extend(context.map().nodes.get(&from).map(|spec| spec.machine_id));
+        newer_map.iter().for_each(|map| context.update_map(map));
     }
 
     /// Adds the excerpt of this sequencer's own log.
@@ -191,12 +203,15 @@ impl LogRecovery {
             .filter(|(replica, _)| !self.states.contains_key(replica))
             .map(|(_, &(_, reply_time))| reply_time);
         let deadline = reply_times.max().unwrap_or_default() + context.settings.health_timeout();
-        if !is_complete && self.request_duration <= deadline {
+        let map_quorum =
+            check_map_quorum(context.map(), &self.states, &self.responders, &consensus.list_log_holders());
+        if (!is_complete || map_quorum.is_err()) && self.request_duration <= deadline {
             return Ok(None);
         }
         // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
         let is_any_node_absent = !is_complete || !consensus.are_all_voters_running();
         let mut survey = Survey::new(context.map(), &self.states, consensus.log(), is_any_node_absent)?;
+        map_quorum?;
         if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
         {
             consensus.accept_surviving_disks(context);
@@ -255,6 +270,19 @@ impl LogRecovery {
     fn send_requests(&mut self, context: &mut Context) {
         let mut requests = Vec::new();
         if self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
+            // The other machines are asked only if the first round of the replicas' answers does not suffice.
+            if self.reading.is_none()
+                && !self.request_duration.is_zero()
+                && !are_all_replicas_intact(context.map(), &self.states)
+            {
+                let nodes = context
+                    .map()
+                    .nodes
+                    .iter()
+                    .filter(|(_, spec)| !self.responders.contains(&spec.machine_id));
+                let request = InspectionRequest::ReadMap { map_version: context.map().version };
+                requests.extend(nodes.map(|(&node_id, _)| (node_id, request.clone())));
+            }
             self.request_duration += context.settings.shard_tick();
             let pause = InspectionRequest::Pause { generation: self.followed_generation };
             requests.extend(list_replicas(context).into_iter().map(|(replica, _)| (replica, pause.clone())));

@@ -27,7 +27,7 @@ impl PendingRequests {
 
     pub fn record_reply(&mut self, replica: NodeId, reply: &InspectionReply) {
         let has_ended = match reply {
-            InspectionReply::Paused(_) => false,
+            InspectionReply::Paused(_) | InspectionReply::Map { .. } => false,
             InspectionReply::Probed { request_number } => {
                 self.request_numbers.get(&replica) == Some(request_number)
             }

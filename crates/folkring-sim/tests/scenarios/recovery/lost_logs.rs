@@ -1,6 +1,7 @@
 //! `accept-surviving-disks` succeeds whenever the storage disks are intact, whatever the shards lack.
 
 mod repeated;
+mod replaced_replicas;
 mod slow_links;
 mod witnesses;
 
