@@ -1,7 +1,7 @@
 //! Changes of the cluster's shape while loops clear.
 
 use folkring_deployment::local::Fault;
-use folkring_protocol::{MachineId, ShardId};
+use folkring_protocol::{MachineId, Role, ShardId};
 use serde_json::json;
 
 use crate::api::wait_until;
@@ -49,6 +49,26 @@ fn drains_a_machine_and_resumes_it() {
     run_command(directory, "cluster drain-machine 3").unwrap();
     wait_for_status(directory, |status| status.is_healthy() && status.machines[3].nodes.len() == 1);
     workload.verify_results();
+}
+
+#[test]
+fn machine_deletes_its_replaced_replicas_before_it_copies_new_ones() {
+    let cluster = start_custom_cluster(4, &[]);
+    let directory = cluster.directory();
+    let machine = directory.get_machine(MachineId(1));
+    wait_until_healthy(directory);
+    let map = directory.read_map().unwrap();
+    let replicas = machine.list_nodes(&map).filter(|(_, role)| matches!(role, Role::Shard(_)));
+    let old_paths = Vec::from_iter(replicas.map(|(node_id, _)| machine.node_directory(node_id)));
+    run_command(directory, "cluster drain-machine 1").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[1].nodes.len() == 1);
+    assert!(!old_paths.is_empty() && old_paths.iter().all(|path| path.exists()), "{old_paths:?}");
+    run_command(directory, "cluster resume-machine 1").unwrap();
+    run_command(directory, "cluster drain-machine 0").unwrap();
+    wait_for_status(directory, |status| {
+        status.machines[1].nodes.iter().any(|node| node.role == "shard" && node.healthy)
+    });
+    assert!(!old_paths.iter().any(|path| path.exists()), "one of {old_paths:?} still exists");
 }
 
 #[test]
