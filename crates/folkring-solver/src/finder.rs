@@ -40,6 +40,8 @@ struct FinderState {
     /// Loops that no call has returned yet.
     loops: VecDeque<Vec<Leg>>,
     is_idle: bool,
+    /// The replica's revision when a sweep with a truncated search was last repeated.
+    repeated_revision: Option<Revision>,
 }
 
 impl LoopFinder {
@@ -54,6 +56,7 @@ impl LoopFinder {
             revision_read: JoinSet::new(),
             loops: VecDeque::new(),
             is_idle: false,
+            repeated_revision: None,
         };
         Ok(Self {
             client: client.clone(),
@@ -65,7 +68,8 @@ impl LoopFinder {
 
     /// Waits for loops and returns up to `max_count`. No later loop has one of their offers until
     /// [`Self::release_loop`]. The result is empty only if `stop` applies to a book with every write that was acknowledged
-    /// before the call. Safe to cancel.
+    /// before the call. With [`StopCondition::Idle`], an outage or a search that reaches its step limit is an error.
+    /// Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
         // A full queue has stopped the feed, at a revision that may be arbitrarily old. So may be the result of an earlier
@@ -83,7 +87,12 @@ impl LoopFinder {
             let result = tokio::task::spawn_blocking(search).await;
             state = result.map_err(|error| Error::new(Reason::Unavailable, error))??;
             // The queue has been drained, so a call that follows a cancellation at once continues this read.
-            if let Some(result) = state.revision_read.join_next().await {
+            let revision_result = tokio::select! {
+                biased;
+                result = state.revision_read.join_next() => result,
+                Err(error) = self.client.get_revision(), if stop == StopCondition::Idle => return Err(error),
+            };
+            if let Some(result) = revision_result {
                 state.live.start_revision =
                     Revision(result.map_err(|error| Error::new(Reason::Unavailable, error))??);
                 continue;
@@ -97,10 +106,17 @@ impl LoopFinder {
                         state.live.start_revision = Revision(self.client.get_revision().await?);
                     }
                     if state.live.is_current() {
-                        break;
+                        if state.live.solver.truncated_search_count() == 0 {
+                            break;
+                        }
+                        state.repeat_truncated_sweep()?;
+                        continue;
                     }
                 }
                 state.wait_for_change().await;
+                if let (StopCondition::Idle, Some(Err(error))) = (stop, &state.next_update) {
+                    return Err(error.clone());
+                }
             }
         }
         let loop_count = state.loops.len().min(max_count.get());
@@ -154,6 +170,21 @@ impl FinderState {
             }
             self.apply_changes()?;
         }
+    }
+
+    /// Fills and closures start no new sweep, but may let a truncated search finish. Fails if the book has not changed since
+    /// the last repetition.
+    fn repeat_truncated_sweep(&mut self) -> Result<()> {
+        let solver = &mut self.live.solver;
+        let (revision, search_count) = (solver.book().revision(), solver.truncated_search_count());
+        if self.repeated_revision.replace(revision) == Some(revision) {
+            let message = format!(
+                "the search from {search_count} offers reached its step limit, so loops may remain at revision {revision}"
+            );
+            return Err(Error::new(Reason::RequestTooLarge, message));
+        }
+        solver.repeat_sweep();
+        Ok(())
     }
 
     /// An earlier call may have left loops whose offers have changed since.

@@ -68,6 +68,11 @@ impl Solver {
         self.seeds.sweep.truncated_count()
     }
 
+    /// Makes the solver search from every offer again before it becomes idle.
+    pub(crate) fn repeat_sweep(&mut self) {
+        self.seeds.sweep.invalidate_results();
+    }
+
     pub fn apply_frame(&mut self, changes: &[OfferChange], last_revision: Revision) {
         for change in changes {
             if !self.book.contains_change(change) {

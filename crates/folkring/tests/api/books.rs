@@ -8,6 +8,7 @@ use folkring_client::{BookUpdate, Client, ClientOptions, LiveBook};
 use folkring_deployment::local::{Fault, LocalCluster, LocalClusterOptions};
 use folkring_solver::{LoopFinder, StopCondition};
 use futures::FutureExt;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::support::*;
@@ -56,6 +57,64 @@ async fn reused_finder_is_idle_only_after_the_writes_that_precede_the_call() {
         api.post_ring(3, json!({}));
         assert_eq!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().len(), 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finder_is_not_idle_if_a_truncated_search_hides_a_loop() {
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    let client = Client::connect(options).await.unwrap();
+    let post_offer = |member_id: u32, want_good: u32, give_good: u32, limit_give: u32| {
+        let wants = json!([{ "good": want_good, "limit_give": limit_give, "limit_receive": 100 }]);
+        api.post_offer(
+            json!({ "member_id": member_id, "give_good": give_good, "quantity": 1_000_000, "wants": wants }),
+        )
+    };
+    // The best paths from good 1 to good 8 have seven legs, but only six members.
+    let mut conflicting_offers = Vec::new();
+    for good in 1..8 {
+        conflicting_offers = (0..24).map(|index| post_offer(1 + index % 6, good, good + 1, 99)).collect();
+    }
+    for goods in [1, 12, 13, 14, 15, 16, 17, 8].windows(2) {
+        post_offer(100 + goods[0], goods[0], goods[1], 97);
+    }
+    post_offer(100, 8, 1, 130);
+    // These offers equalize the estimated values, so that only the previous one starts a long search.
+    for good in (1..=8).chain(12..=17) {
+        post_offer(100, good, 20, 100);
+        post_offer(100, 20, good, 100);
+    }
+    let finder = LoopFinder::open(&client, NonZeroUsize::MIN).await.unwrap();
+    let error = finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap_err();
+    assert!(error.message.contains("step limit") && !error.is_transient(), "{error}");
+
+    conflicting_offers
+        .iter()
+        .for_each(|offer| drop(api.change_offer(offer, "cancel", json!({})).expect_success()));
+    assert_eq!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().len(), 1);
+    assert!(finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finder_that_stops_when_idle_reports_an_outage_during_its_download() {
+    let cluster = start_cluster(&[]);
+    let api = Api::for_gateway(&cluster, 0);
+    api.post_ring(3, json!({}));
+    let mut options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    options.retry.request_timeout_us = 3_000_000;
+    let client = Client::connect(options).await.unwrap();
+    let status = tokio::task::block_in_place(|| cluster.get_status()).unwrap();
+    // The download cannot finish while the shards are paused.
+    let pids = status.list_nodes().filter(|node| node.role == "shard").filter_map(|node| node.pid);
+    pids.for_each(|pid| kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap());
+    let finder = LoopFinder::open(&client, NonZeroUsize::MIN).await.unwrap();
+    let call = tokio::spawn(async move { finder.find_loops(NonZeroUsize::MAX, StopCondition::Idle).await });
+    // The call reads the revision first, and afterwards depends on the feed alone.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.inject_fault(&[0, 1, 2], Fault::Kill).unwrap();
+    let result = tokio::time::timeout(TIMEOUT, call).await.map(Result::unwrap);
+    assert!(result.expect("find_loops must return within TIMEOUT").unwrap_err().is_outage());
 }
 
 async fn assert_finder_omits_an_offer_cancelled_during_a_pause(has_cancelled_call: bool) {
