@@ -18,5 +18,5 @@ mod valuation;
 pub use finder::LoopFinder;
 pub use live_solver::{LoopOutcome, MIN_ROUND_DURATION};
 pub use quantities::{LegLimits, Quantities, compute_quantities};
-pub use runner::{SolverReport, StopCondition, run_solver};
+pub use runner::{SolverReport, StopCondition, run_solver, run_solver_with_shutdown};
 pub use solver::{RoundResult, Solver};

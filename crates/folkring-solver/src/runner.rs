@@ -31,6 +31,8 @@ pub struct SolverReport {
     pub cleared_count: u64,
     /// Proposals that have a result.
     pub proposal_count: u64,
+    /// Proposals that may have cleared: those without a result, and those with the outcome `UNKNOWN`.
+    pub unknown_count: u64,
     /// `cleared_count` divided by `proposal_count`.
     pub win_rate: f64,
     /// Proposals that did not clear, by reason.
@@ -52,6 +54,7 @@ impl Default for SolverReport {
         Self {
             cleared_count: 0,
             proposal_count: 0,
+            unknown_count: 0,
             win_rate: 0.0,
             reason_counts: BTreeMap::new(),
             has_book: false,
@@ -77,14 +80,29 @@ pub async fn run_solver(
     thread_count: NonZeroUsize,
     progress: watch::Sender<SolverReport>,
 ) -> Result<SolverReport> {
+    run_solver_with_shutdown(client, stop, thread_count, progress, std::future::pending()).await
+}
+
+/// Like [`run_solver`]. When `shutdown` completes, it stops searching and waits for the results of its pending proposals.
+pub async fn run_solver_with_shutdown(
+    client: Client,
+    stop: StopCondition,
+    thread_count: NonZeroUsize,
+    progress: watch::Sender<SolverReport>,
+    shutdown: impl Future<Output = ()> + Send + 'static,
+) -> Result<SolverReport> {
+    let mut shutdown = shutdown.boxed();
     let pool = create_thread_pool(thread_count)?;
-    let live = LiveSolver::new(Revision(client.get_revision().await?));
+    let live = tokio::select! {
+        revision = client.get_revision() => LiveSolver::new(Revision(revision?)),
+        () = &mut shutdown => return Ok(SolverReport::default()),
+    };
     let (_cancel_on_drop, cancelled) = oneshot::channel::<()>();
     let run_until_cancelled = async move {
         tokio::select! {
             biased;
             _ = cancelled => Ok(SolverReport::default()),
-            report = Runner::new(client, live).run(stop, progress) => report,
+            report = Runner::new(client, live).run(stop, progress, shutdown) => report,
         }
     };
     let runtime = tokio::runtime::Handle::current();
@@ -101,6 +119,7 @@ impl Runner {
         mut self,
         stop: StopCondition,
         progress: watch::Sender<SolverReport>,
+        mut shutdown: BoxFuture<'static, ()>,
     ) -> Result<SolverReport> {
         let mut updates = self.client.follow_book();
         loop {
@@ -125,6 +144,7 @@ impl Runner {
             let can_search = !is_idle && self.count_free_proposals() > 0;
             tokio::select! {
                 biased;
+                () = &mut shutdown => break,
                 Some(first) = self.proposals.next() => {
                     self.handle_result(first, stop)?;
                     while let Some(Some(next)) = self.proposals.next().now_or_never() {
@@ -136,6 +156,11 @@ impl Runner {
                 () = wait_for_backoff(), if !can_search && self.live.has_rejected_offers() => {}
             }
         }
+        while let Some(result) = self.proposals.next().await {
+            self.handle_result(result, StopCondition::Never)?;
+            progress.send_modify(|report| report.clone_from(&self.report));
+        }
+        Ok(self.report)
     }
 
     /// The number of further proposals that may be pending. A round can exceed it by one for each thread.
@@ -162,6 +187,7 @@ impl Runner {
                 || (elapsed >= MIN_ROUND_DURATION && (loop_count > 0 || has_update()))
         };
         let RoundResult::Loops(loops) = self.live.solver.search_loops(should_stop) else { return true };
+        self.report.unknown_count += loops.len() as u64;
         self.proposals.extend(loops.into_iter().map(|legs| propose_loop(self.client.clone(), legs).boxed()));
         false
     }
@@ -176,11 +202,15 @@ impl Runner {
         if is_denied || (has_timed_out && stop == StopCondition::Idle) {
             return Err(Error::new(result.reason(), result.message));
         }
+        let is_known = result.outcome() != Outcome::Unknown;
+        self.report.unknown_count -= u64::from(is_known);
         let outcome = if result.outcome() == Outcome::Committed {
             self.report.cleared_count += 1;
             LoopOutcome::Cleared(Revision(result.revision))
         } else {
-            *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
+            if is_known {
+                *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
+            }
             LoopOutcome::NotCleared { leg_index: result.leg_index }
         };
         self.live.record_outcome(legs.iter().map(|leg| leg.offer_id).collect(), outcome);

@@ -4,12 +4,15 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
-use folkring_solver::{SolverReport, StopCondition, run_solver};
+use folkring_solver::{SolverReport, StopCondition, run_solver_with_shutdown};
 
 use crate::connection::run_with_client;
 use crate::display::{create_progress_bar, format_reason_counts};
 use crate::globals::Globals;
 use crate::signals::run_until_signal;
+
+/// How long a stopped solver waits for the results of its pending proposals.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,10 +41,19 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             }
         };
         let duration = arguments.duration_s.map_or(Duration::MAX, Duration::from_secs);
+        let (shutdown_sender, shutdown) = tokio::sync::oneshot::channel::<()>();
+        let shutdown = async { shutdown.await.unwrap_or_default() };
+        let mut solver =
+            std::pin::pin!(run_solver_with_shutdown(client, stop, thread_count, sender, shutdown));
         tokio::select! {
-            report = run_solver(client, stop, thread_count, sender) => return Ok(report?),
+            report = &mut solver => return Ok(report?),
             result = run_until_signal(tokio::time::timeout(duration, show_progress)) => result?,
         };
+        drop(shutdown_sender);
+        let results = tokio::time::timeout(SHUTDOWN_TIMEOUT, &mut solver);
+        if let Some(Ok(report)) = run_until_signal(results).await? {
+            return Ok(report?);
+        }
         Ok(progress.borrow().clone())
     })?;
     globals.print_result(&report, || format_report(&report))
@@ -57,6 +69,9 @@ fn format_report(report: &SolverReport) -> String {
     );
     if !report.reason_counts.is_empty() {
         text += &format!(" Not cleared: {}.", format_reason_counts(&report.reason_counts));
+    }
+    if report.unknown_count > 0 {
+        text += &format!(" The outcome of {} proposals is unknown.", report.unknown_count);
     }
     if !report.is_complete {
         text += &format!(

@@ -5,7 +5,8 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use folkring_api::MAX_PAGE_SIZE;
-use folkring_client::{Client, ClientOptions, Operation, v1};
+use folkring_book::Revision;
+use folkring_client::{Client, ClientOptions, LiveBook, Operation, v1};
 use folkring_deployment::local::Fault;
 use folkring_host::token::Role;
 use futures::future::join_all;
@@ -106,6 +107,37 @@ fn solve_reports_a_complete_search_only_after_its_final_sweep() {
     let finished = run_solve("solve --until-idle");
     assert_eq!(finished["is_complete"], true);
     assert!(finished["truncated_search_count"] == 0 && finished["open_offer_count"] == 0, "{finished}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_solve_reports_every_loop_that_it_cleared() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    let client = Client::connect(options).await.unwrap();
+    let posts = (0..15_000).map(|index: u32| v1::PostOfferRequest {
+        request_id: format!("post-{index}"),
+        member_id: index.into(),
+        give_good: index,
+        quantity: 1,
+        wants: vec![v1::Want { good: index / 3 * 3 + (index + 1) % 3, limit_give: 1, limit_receive: 1 }],
+        ..Default::default()
+    });
+    for batch in Vec::from_iter(posts).chunks(1000) {
+        let results = join_all(batch.iter().map(|post| client.write(Operation::Post(post.clone())))).await;
+        assert!(results.iter().all(|result| result.outcome() == v1::Outcome::Committed));
+    }
+    let start_revision = api.get_revision();
+    let book = LiveBook::open(&client).await.unwrap();
+    let mut command = build_command("solve --json --thread-count 1 --directory");
+    let child = command.arg(cluster.directory().path()).stdout(Stdio::piped()).spawn().unwrap();
+    book.wait_for_revision(Revision(start_revision + 1)).await.unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let report: Value = serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap();
+    let cleared_count = report["cleared_count"].as_u64().unwrap();
+    let max_count = cleared_count + report["unknown_count"].as_u64().unwrap_or(0);
+    let loop_count = api.get_revision() - start_revision;
+    assert!((cleared_count..=max_count).contains(&loop_count), "{loop_count} loops cleared: {report}");
 }
 
 #[test]
