@@ -6,7 +6,8 @@
 
 **Fix.** With `until_idle`, the call returns these errors, as `solve --until-idle` does. Errors from before the call are still discarded.
 
-**Limit.** The reported pause of 25 s still gives a late, correct result. A download waits 60 s for each chunk, because a gateway may queue it, and the request timeout starts at its first failure.
-With paused shards, `solve --until-idle` failed after 35 s. A first test, which only paused the shards under a finder with a 3 s timeout, had no result after 90 s even with the fix.
+**Limit.** A download's request timeout starts at its first failure. With paused shards and a timeout of 3 s, a book's download failed after 15 s.
+
+**Failed attempt.** The first test only paused the shards, and timed out with the fix too. Its cluster has a `request_timeout_ms` of 60 s, which probably delayed each failure.
 
 **Test.** `finder_that_stops_when_idle_reports_an_outage_during_its_download`.
