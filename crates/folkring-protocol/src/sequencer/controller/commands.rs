@@ -75,9 +75,15 @@ fn add_machines(
     for (index, address) in addresses.into_iter().enumerate() {
         check_name("host", &address.host)?;
         let MachineAddress { host, base_port, .. } = &address;
-        let mut known_addresses = map.machines.values().map(|machine| &machine.address);
-        match known_addresses.find(|known| (&known.host, &known.base_port) == (host, base_port)) {
-            Some(known) if *known == address => continue,
+        let mut known_addresses = map.machines.iter().map(|(id, machine)| (id, &machine.address));
+        match known_addresses.find(|(_, known)| (&known.host, &known.base_port) == (host, base_port)) {
+            Some((machine_id, _)) if map.retired_machines.get(machine_id) == Some(&Retirement::Remove) => {
+                return Err(format!(
+                    "host {host} with base_port {base_port} is being removed as machine_id {machine_id}; wait until \
+                     `folkring cluster status` no longer lists it, or keep it with `folkring cluster resume-machine {machine_id}`"
+                ));
+            }
+            Some((_, known)) if *known == address => continue,
             Some(_) => {
                 return Err(format!(
                     "host {host} with base_port {base_port} is already in the cluster with another client_port or failure_domain"

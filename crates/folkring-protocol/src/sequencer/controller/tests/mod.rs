@@ -277,6 +277,21 @@ fn every_original_machine_can_be_removed() {
 }
 
 #[test]
+fn host_is_added_again_only_after_its_removal_has_ended() {
+    let mut model = Model::new(3);
+    model.run_command(build_add_command(1)).unwrap();
+    model.run_command(AdminCommand::RemoveMachine { machine_id: MachineId(3) }).unwrap();
+    let error = model.run_command(build_add_command(2)).unwrap_err();
+    assert!(error.contains("host added-0") && error.contains("being removed as machine_id 3"), "{error}");
+    model.run_for(60);
+    assert_eq!(model.state.map.machines.len(), 3);
+    for _ in 0..2 {
+        model.run_command(build_add_command(1)).unwrap();
+        assert_eq!(Vec::from_iter(model.state.map.machines.keys().map(|id| id.0)), [0, 1, 2, 4]);
+    }
+}
+
+#[test]
 fn hot_shard_gives_up_slots_and_one_hot_slot_moves_no_more() {
     let mut model = Model::from_plan(100, Plan { storage_group_count: Some(12), ..Plan::default() });
     model.slot_writes_per_s[..40].fill(1_000);
