@@ -69,7 +69,6 @@ pub struct Collector {
     next_step_at: Instant,
     /// Queries that wait for the next round.
     queries: Vec<Query>,
-    copied_event_count: u64,
 }
 
 impl Collector {
@@ -85,7 +84,6 @@ impl Collector {
             round_number: 0,
             next_step_at: now,
             queries: Vec::new(),
-            copied_event_count: 0,
         }
     }
 
@@ -177,8 +175,8 @@ impl Collector {
         (self.silent_gateways, self.completed_ledger) = (round.unanswered, self.ledger.clone());
         let gateways = BTreeSet::from_iter(&self.gateways.all);
         self.feeds.retain(|gateway, _| gateways.contains(gateway) && !self.silent_gateways.contains(gateway));
-        if self.copied_event_count != self.ledger.event_count {
-            self.copied_event_count = self.ledger.event_count;
+        // An unchanged ledger is sent too, because a candidate can be new or have lost its copy.
+        if self.ledger.event_count > 0 {
             let candidates = self.gateways.candidates.iter();
             outbox
                 .extend(candidates.map(|&gateway| (gateway, StatisticsMessage::Ledger(self.ledger.clone()))));

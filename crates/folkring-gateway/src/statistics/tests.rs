@@ -148,6 +148,18 @@ fn keeps_reported_counts_while_any_gateway_is_down_or_returns_with_an_empty_disk
     }
 }
 
+#[test]
+fn keeps_counts_while_every_disk_of_an_idle_cluster_is_replaced_in_turn() {
+    let mut cluster = Cluster::new(3, 0);
+    let node_ids = Vec::from_iter(cluster.gateways.keys().copied());
+    cluster.count_proposal(node_ids[0], "fleet");
+    for &node_id in node_ids.iter().rev().chain(&node_ids) {
+        cluster.run_for(Duration::from_secs(3));
+        cluster.start_gateway(node_id, Ledger::default());
+    }
+    assert_eq!(cluster.query_proposal_count(None), 1);
+}
+
 /// Run it with `--nocapture` for the collector's traffic.
 #[test]
 fn bounds_the_messages_of_a_large_cluster() {
