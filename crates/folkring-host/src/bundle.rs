@@ -10,6 +10,7 @@
 
 mod saved_map;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -19,7 +20,7 @@ use uuid::Uuid;
 
 pub use self::saved_map::SavedMap;
 use crate::files::{read_json, read_text, write_json};
-use crate::tls::MachineCredentials;
+use crate::tls::{MachineCredentials, compute_key_checksum};
 
 /// The `cluster.json` of an earlier release may name these. They are ignored.
 const REMOVED_SETTINGS: &[&str] = &[
@@ -91,6 +92,27 @@ impl ClusterConfig {
             settings[name] = value.clone();
         }
         serde_json::from_value(settings).context("invalid settings in cluster.json")
+    }
+
+    /// The parts of a bundle, other than [`Settings`], on which all machines must agree. Defaults are omitted.
+    pub fn list_shared_values(&self, credentials: Option<&MachineCredentials>) -> BTreeMap<String, String> {
+        // Nodes with another `cluster_id` cannot connect.
+        let Self { cluster_id: _, settings: _, token_public_keys, loopback_tls, fault_injection, archive } =
+            self;
+        let format_checksum = |checksum: u32| format!("checksum {checksum:08x}");
+        let token_checksum = compute_key_checksum(token_public_keys.iter().map(String::as_bytes));
+        let values = [
+            ("archive", archive.as_ref().map(|location| format!("{:?}", location.trim_end_matches('/')))),
+            ("loopback_tls", loopback_tls.then(|| true.to_string())),
+            ("fault_injection", fault_injection.then(|| true.to_string())),
+            ("token_public_keys", Some(format_checksum(token_checksum))),
+            ("ca.pem", credentials.map(|credentials| format_checksum(credentials.authorities_checksum))),
+            (
+                "certificate_issuer",
+                credentials.map(|credentials| format_checksum(credentials.issuer_checksum)),
+            ),
+        ];
+        values.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
     }
 }
 

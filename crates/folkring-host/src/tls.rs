@@ -4,6 +4,7 @@
 //! map shows that its machine was removed. A certificate has two names: its host, which clients verify, and
 //! `machine-N.folkring.internal`, which other nodes verify. Links between hosts require one from both sides.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -96,12 +97,23 @@ fn read_machine_id(certificate: &CertificateDer) -> Option<u32> {
     folkring_api::parse_machine_name(name)
 }
 
+/// The order of `keys` and duplicates have no effect.
+pub(crate) fn compute_key_checksum<'a>(keys: impl Iterator<Item = &'a [u8]>) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    BTreeSet::from_iter(keys).into_iter().for_each(|key| hasher.update(key));
+    hasher.finalize()
+}
+
 /// One machine's certificate and the authorities that it trusts.
 #[derive(Clone)]
 pub struct MachineCredentials {
     link_connector: TlsConnector,
     link_acceptor: TlsAcceptor,
     gateway_config: Arc<ServerConfig>,
+    /// Covers the public keys of the trusted authorities, because a root certificate differs each time it is issued.
+    pub(crate) authorities_checksum: u32,
+    /// Covers the name of the authority that signed the machine's certificate.
+    pub(crate) issuer_checksum: u32,
 }
 
 impl MachineCredentials {
@@ -119,6 +131,10 @@ impl MachineCredentials {
         let roots = Arc::new(roots);
         let chain = CertificateDer::pem_slice_iter(machine_pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(machine_pem.as_bytes())?;
+        let authorities_checksum =
+            compute_key_checksum(roots.roots.iter().map(|root| root.subject_public_key_info.as_ref()));
+        let certificate = chain.first().context("machine_pem holds no certificate")?;
+        let issuer_checksum = crc32fast::hash(webpki::EndEntityCert::try_from(certificate)?.issuer());
 
         let link_client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -139,6 +155,8 @@ impl MachineCredentials {
             link_connector: Arc::new(link_client).into(),
             link_acceptor: Arc::new(link_server).into(),
             gateway_config: Arc::new(gateway_config),
+            authorities_checksum,
+            issuer_checksum,
         })
     }
 

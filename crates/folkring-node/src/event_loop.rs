@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use folkring_gateway::FrontEnd;
 use folkring_host::addresses::resolve_node_address;
-use folkring_host::bundle::SavedMap;
+use folkring_host::bundle::{ClusterConfig, SavedMap};
 use folkring_host::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter, LossMeter};
 use folkring_host::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
 use folkring_host::operator::NodeReport;
@@ -62,17 +62,18 @@ impl EventLoop {
     pub fn new(
         mut node: Node,
         machine: Machine,
-        cluster_id: Uuid,
+        config: &ClusterConfig,
         transport: Transport,
         front_end: Option<FrontEnd>,
         faults: FaultInjector,
         affinity: NodeAffinity,
     ) -> Result<Self> {
+        let machine_monitor = MachineMonitor::new(config.list_shared_values(transport.credentials()));
         Ok(Self {
             mark_file: open_mark_file(&mut node)?,
             node,
             machine,
-            cluster_id,
+            cluster_id: config.cluster_id,
             transport,
             front_end,
             faults,
@@ -85,7 +86,7 @@ impl EventLoop {
             contention: ContentionMeter::default(),
             load: LoadMeter::default(),
             loss: LossMeter::default(),
-            machine_monitor: MachineMonitor::default(),
+            machine_monitor,
             next_counter_update_at: Instant::now(),
         })
     }

@@ -155,7 +155,7 @@ fn connect_node(
         .transpose()?;
     let identity = Identity { cluster_id, epoch: map.epoch, node_id, incarnation: node.context.incarnation };
     let transport = Transport::start(identity, credentials, listeners);
-    EventLoop::new(node, machine, config.cluster_id, transport, front_end, faults, affinity)
+    EventLoop::new(node, machine, config, transport, front_end, faults, affinity)
 }
 
 fn start_gateway_front_end(

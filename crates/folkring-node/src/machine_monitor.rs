@@ -19,6 +19,8 @@ const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 pub struct MachineMonitor {
     /// The map version for which `setting_overrides` was computed.
     map_version: u64,
+    /// What this process loaded from the bundle, whose files can have changed since.
+    bundle_values: BTreeMap<String, String>,
     forecast: DiskForecast,
     /// Initially zero, so the first load is the mean since the machine started.
     cpu_times: CpuTimes,
@@ -27,12 +29,17 @@ pub struct MachineMonitor {
 }
 
 impl MachineMonitor {
+    pub fn new(bundle_values: BTreeMap<String, String>) -> Self {
+        Self { bundle_values, ..Self::default() }
+    }
+
     pub fn update_report(&mut self, report: &mut MachineReport, context: &Context, machine: &Machine) {
         let uptime = Duration::from_micros(context.now.0);
         if self.map_version != context.map().version {
             self.map_version = context.map().version;
             report.version = env!("CARGO_PKG_VERSION").into();
             report.setting_overrides = list_overrides(&context.settings, context.map());
+            report.setting_overrides.extend(self.bundle_values.clone());
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;
         }
         report.node_exits = list_node_exits(&machine.read_processes());

@@ -44,12 +44,12 @@ impl RoleStatus {
     }
 }
 
-/// What a node's process knows about its machine. It usually encodes to about 30 bytes.
+/// What a node's process knows about its machine. It usually encodes to about 130 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineReport {
     /// The release of the node's binary.
     pub version: CompactString,
-    /// The settings whose values are not the defaults.
+    /// The settings whose values are not the defaults, and the other parts of the bundle on which machines must agree.
     pub setting_overrides: BTreeMap<String, String>,
     pub disk_free_bytes: Option<u64>,
     pub disk_reserve_bytes: u64,

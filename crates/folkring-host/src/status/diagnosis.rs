@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::status::{DISK_WARNING_S, MachineReport};
+use folkring_protocol::status::{DISK_WARNING_S, MachineReport, NodeStatus};
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
 
 use super::MachineStatus;
@@ -21,7 +21,7 @@ pub(super) fn list_problems(
     map: &ClusterMap,
     machines: &[MachineStatus],
     reports: &MachineReports,
-) -> [(&'static str, Vec<String>); 9] {
+) -> [(&'static str, Vec<String>); 7] {
     let is_down = |machine: &MachineStatus| {
         !reports.contains_key(&MachineId(machine.machine_id))
             && machine.nodes.iter().all(|node| !node.healthy)
@@ -57,7 +57,6 @@ pub(super) fn list_problems(
     });
     let clock_condition =
         format!("the clock is more than {MAX_CLOCK_DIFFERENCE_S} s from the machines' median on");
-    let versions = describe_difference(map, reports, "the version", |report| &report.version);
     [
         ("machines down", describe_group("no node reports from", down_machines)),
         ("unhealthy nodes", describe_group("nodes are unhealthy on", impaired_machines)),
@@ -72,7 +71,20 @@ pub(super) fn list_problems(
         ),
         ("a majority in one failure domain", list_shared_domains(map)),
         ("wrong clocks", describe_group(&clock_condition, wrong_clock_machines.collect())),
-        ("different settings", list_setting_differences(map, reports)),
+    ]
+}
+
+/// Like [`list_problems`], but compares every node, because each loads the binary and the bundle when it starts.
+pub(super) fn list_differences(
+    map: &ClusterMap,
+    statuses: &BTreeMap<NodeId, NodeStatus>,
+) -> [(&'static str, Vec<String>); 2] {
+    let reports = Vec::from_iter(statuses.iter().filter_map(|(node_id, status)| {
+        Some((map.nodes.get(node_id)?.machine_id, status.machine.as_ref()?))
+    }));
+    let versions = describe_difference(map, &reports, "the version", |report| &report.version);
+    [
+        ("different settings", list_setting_differences(map, &reports)),
         ("different versions", Vec::from_iter(versions)),
     ]
 }
@@ -142,8 +154,8 @@ fn list_shared_domains(map: &ClusterMap) -> Vec<String> {
     problems
 }
 
-fn list_setting_differences(map: &ClusterMap, reports: &MachineReports) -> Vec<String> {
-    let names = BTreeSet::from_iter(reports.values().flat_map(|report| report.setting_overrides.keys()));
+fn list_setting_differences(map: &ClusterMap, reports: &[(MachineId, &MachineReport)]) -> Vec<String> {
+    let names = BTreeSet::from_iter(reports.iter().flat_map(|(_, report)| report.setting_overrides.keys()));
     let describe_setting = |name: &String| {
         describe_difference(map, reports, &format!("setting {name}"), |report| {
             report.setting_overrides.get(name).map_or("the default", String::as_str)
@@ -154,12 +166,12 @@ fn list_setting_differences(map: &ClusterMap, reports: &MachineReports) -> Vec<S
 
 fn describe_difference(
     map: &ClusterMap,
-    reports: &MachineReports,
+    reports: &[(MachineId, &MachineReport)],
     name: &str,
     get_value: impl Fn(&MachineReport) -> &str,
 ) -> Option<String> {
     let mut groups = BTreeMap::<&str, Vec<MachineId>>::new();
-    for (&machine_id, report) in reports {
+    for &(machine_id, report) in reports {
         groups.entry(get_value(report)).or_default().push(machine_id);
     }
     (groups.len() > 1).then(|| {

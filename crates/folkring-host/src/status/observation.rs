@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkring_protocol::map::NodeSpec;
 use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, status as protocol};
 
-use super::diagnosis::{MachineReports, add_machine_names, list_problems};
+use super::diagnosis::{MachineReports, add_machine_names, list_differences, list_problems};
 use super::{ClusterState, ClusterStatus, MachineStatus, NO_REPORT_DETAIL, NodeStatus};
 use crate::addresses::list_endpoints;
 use crate::bundle::ClusterConfig;
@@ -54,11 +54,14 @@ impl Observation {
         let leader = find_leader(&self.views);
         let reports = self.reports.values().filter_map(|status| status.machine.as_ref());
         let all_exits = reports.flat_map(|report| report.node_exits.clone()).collect();
+        let differences = list_differences(map, &self.reports);
         let machine_reports = self.take_machine_reports(map);
         let machines = self.build_machines(map, leader, &machine_reports, &all_exits);
         let mut problems = self.list_sequencer_problems(map, leader);
         let mut causes = Vec::from_iter(leader.is_none().then_some("no leader"));
-        for (cause, descriptions) in list_problems(map, &machines, &machine_reports) {
+        for (cause, descriptions) in
+            list_problems(map, &machines, &machine_reports).into_iter().chain(differences)
+        {
             causes.extend((!descriptions.is_empty()).then_some(cause));
             problems.extend(descriptions);
         }

@@ -92,6 +92,22 @@ fn names_the_machine_whose_report_shows_a_problem() {
 }
 
 #[test]
+fn reports_a_difference_in_any_single_node_of_a_machine() {
+    let map = plan_map(&["a", "b", "c"]);
+    let node_count = map.nodes.values().filter(|spec| spec.machine_id == MachineId(1)).count();
+    for outdated_index in 0..node_count {
+        let node_index = std::cell::Cell::new(0);
+        let status = build_status(&map, |report| {
+            if node_index.replace(node_index.get() + 1) == outdated_index {
+                report.version = "0.9.0".into();
+                report.setting_overrides = [("fetch_bytes".into(), "9".into())].into();
+            }
+        });
+        assert_eq!(status.summary, "degraded (different settings, different versions)");
+    }
+}
+
+#[test]
 fn adds_machines_to_the_nodes_and_shards_of_a_problem() {
     let map = plan_map(&["a", "b", "c"]);
     let (node_id, _) = map.nodes.iter().find(|(_, spec)| spec.machine_id == MachineId(2)).unwrap();

@@ -228,6 +228,10 @@ impl Transport {
         }
     }
 
+    pub fn credentials(&self) -> Option<&MachineCredentials> {
+        self.handshaker.credentials.as_ref()
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }

@@ -14,7 +14,7 @@ use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
 use folkring_deployment::fetch_cluster_status;
 use folkring_host::files::read_json;
 use folkring_host::machine::ProcessTable;
-use folkring_host::status::{ClusterStatus, NodeStatus};
+use folkring_host::status::{ClusterState, ClusterStatus, NodeStatus};
 use serde_json::{Value, json};
 
 use crate::api::{Api, TIMEOUT, allocate_id, parse_u64, wait_until};
@@ -343,6 +343,33 @@ fn rotation_step_is_refused_until_every_running_machine_has_loaded_the_previous_
         assert!(is_accepted(&hosts.directory.read_admin_access().unwrap()));
         run_command(&hosts.directory, &command).unwrap();
     }
+}
+
+#[test]
+fn status_names_each_part_of_the_bundle_that_a_host_has_not_loaded() {
+    let hosts = Hosts::start();
+    let directory = &hosts.directory;
+    let assert_differences_until_restart = |expected_names: &[&str]| {
+        hosts.distribute_bundle();
+        for (machine_ids, expected_names) in [("0 1", expected_names), ("2", &[])] {
+            run_command(directory, &format!("cluster restart {machine_ids}")).unwrap();
+            let status = wait_for_status(directory, |status| {
+                let names = (status.problems.iter())
+                    .filter_map(|problem| problem.strip_prefix("setting ")?.split(' ').next());
+                status.is_healthy() && names.eq(expected_names.iter().copied())
+            });
+            assert!(expected_names.is_empty() || status.state != ClusterState::Healthy);
+        }
+    };
+    let archive = directory.path().join("history");
+    std::fs::create_dir(&archive).unwrap();
+    run_command(directory, &format!("cluster settings --archive {}", archive.display())).unwrap();
+    run_command(directory, "cluster rotate-keys prepare").unwrap();
+    assert_differences_until_restart(&["archive", "ca.pem", "token_public_keys"]);
+    run_command(directory, "cluster rotate-keys activate").unwrap();
+    assert_differences_until_restart(&["certificate_issuer"]);
+    run_command(directory, "cluster rotate-keys finish").unwrap();
+    assert_differences_until_restart(&["ca.pem", "token_public_keys"]);
 }
 
 #[test]
