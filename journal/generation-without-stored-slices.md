@@ -18,3 +18,11 @@ Otherwise the command still refuses, and names the reason.
 **Cost.** In this case the sequencer reads all of the shard's transactions that any replica's log has. No format changes.
 
 **Tests.** The four scenarios about stored slices in `recovery/lost_logs/repeated.rs` delete those files after the first recovery. No test runs release 0.2.0 itself.
+
+**The remaining refusals** are the three scenarios `known_issue_recovery_is_refused_if_a_shard_without_stored_slices_*`.
+
+| Case | Why it stays |
+|---|---|
+| The shard is behind the other shards' logs | No disk has the missing loops, as in a [recovery without hints](recovery-without-hints.md). |
+| One replica has lost its disk | It may have entered the generation and shown a write that touches only this shard. The other disks are the same whether or not it did. |
+| One replica holds a dropped loop | A fix is possible if that replica is rebuilt from its peers, but was not attempted. |
