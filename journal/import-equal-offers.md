@@ -32,7 +32,7 @@ Each case needs several rows with one member and reference.
 
 The first version failed 4 of 1,000 random histories. One row named a closed offer and another had its final terms, so no row was absent and no id was read. The second row now counts as absent, and all 1,000 pass.
 
-**Cost.** Edits to equal terms take one commit for each doubling of their number. An edit to terms with `n` used ids first takes about `2 log n` rejected requests. A search takes about two for each used id,
+**Cost.** Edits to equal terms take one commit for each doubling of their number. An edit to terms with `n` used ids first [reads all of them](import-repeated-edit.md). A search takes about two for each used id,
 and now also covers the closed siblings of an absent row. A row with a new reference takes the same three requests as before. The command stops with an error if an older gateway omits the new fields.
 In three pairs of runs on a loaded host, 20,000 posts took 3.6 to 4.2 s instead of 2.3 to 4.6 s, and 20,000 edits 2.8 to 3.5 s instead of 1.9 to 2.6 s, with a less optimized build of the new command.
 

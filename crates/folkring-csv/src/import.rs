@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::edits::{PendingEdit, write_edits};
-use crate::matching::{Match, match_offers, resolve_terms};
+use crate::matching::{Match, can_name_offer, match_offers, resolve_terms};
 use crate::posts::{ReferenceGroup, WriteCounts};
 use crate::reader::Row;
 use crate::request_ids::compute_terms_key;
@@ -121,7 +121,7 @@ impl Import {
     }
 }
 
-/// One member of each slot with a row that equals no open offer.
+/// One member of each slot with a row that equals no open offer, or whose `offer_id` may name a closed one.
 fn list_unmatched_slots(
     file: &mut OfferFile,
     open_offers: &mut Spool<Offer>,
@@ -133,7 +133,8 @@ fn list_unmatched_slots(
         }
         let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
         for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers)) {
-            if !matches!(row_match, Match::Equal(_)) {
+            if !matches!(row_match, Match::Equal(offer) if offer.offer_id.0 == row.offer_id || !can_name_offer(row))
+            {
                 slots.insert(row.terms.member_id.slot(), row.terms.member_id);
             }
         }

@@ -50,6 +50,11 @@ fn get_offer_key(offer: &Offer) -> (MemberId, &str) {
     (offer.member_id, &offer.client_reference)
 }
 
+/// Whether the row's `offer_id` can be that of an offer in some cluster. No offer has revision 0.
+pub(crate) fn can_name_offer(row: &Row) -> bool {
+    OfferId(row.offer_id).post_revision() > Revision(0)
+}
+
 fn has_exported_quantity(row: &Row, offer: &Offer) -> bool {
     offer.quantity == row.terms.quantity + row.filled_quantity && offer.filled_quantity >= row.filled_quantity
 }
@@ -80,10 +85,14 @@ impl<'a, 'r> Pairing<'a, 'r> {
         // An offer that closed during the download is there in both states.
         let is_closed = |offer: &&Offer| offer.status != OfferStatus::Open;
         let closed_ids: HashSet<_> = offers.iter().filter(is_closed).map(|offer| offer.offer_id).collect();
-        let offers: Vec<_> = (offers.iter())
+        let mut offers: Vec<_> = (offers.iter())
             .filter(|offer| is_closed(offer) || !closed_ids.contains(&offer.offer_id))
             .map(|offer| (offer, hash_terms(&extract_terms(offer))))
             .collect();
+        // `pair_by_terms` takes the last of equal offers, and so leaves a closed one to the row that names it.
+        let named_ids: HashSet<_> =
+            rows.iter().map(|row| OfferId(row.offer_id)).filter(|id| closed_ids.contains(id)).collect();
+        offers.sort_by_key(|(offer, _)| !named_ids.contains(&offer.offer_id));
         Self {
             rows,
             row_hashes: rows.iter().map(|row| hash_terms(&row.terms)).collect(),
@@ -281,10 +290,9 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
         hash == pairing.row_hashes[row_index] || Some(hash) == pairing.hash_total_terms(row_index)
     });
     // An export of another cluster can have some of this cluster's ids by coincidence. If a reference has an id that may be
-    // another cluster's, a row with an offer's terms therefore precedes the row with its id. No offer has revision 0.
-    let foreign_rows = (rows.iter().zip(&named_offers)).filter(|(row, offer_index)| {
-        offer_index.is_none() && OfferId(row.offer_id).post_revision() > Revision(0)
-    });
+    // another cluster's, a row with an offer's terms therefore precedes the row with its id.
+    let foreign_rows = (rows.iter().zip(&named_offers))
+        .filter(|(row, offer_index)| offer_index.is_none() && can_name_offer(row));
     let foreign_keys: HashSet<_> = foreign_rows.map(|(row, _)| get_key(row)).collect();
     let stated_terms: HashSet<_> = (pairing.list_unpaired_rows().into_iter())
         .map(|index| (rows[index].terms.member_id, pairing.row_hashes[index]))
@@ -299,10 +307,14 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
     pairing
         .pair_by_id(&named_offers, |pairing, _, index| pairing.offers[index].0.status == OfferStatus::Open);
     let remaining_rows = pairing.list_unpaired_rows();
-    pairing.pair_by_terms(false);
-    pairing.pair_by_id(&named_offers, |pairing, row_index, offer_index| {
+    let is_remainder = |pairing: &Pairing, row_index: usize, offer_index: usize| {
         (1..=pairing.offers[offer_index].0.filled_quantity).contains(&rows[row_index].filled_quantity)
+    };
+    pairing.pair_by_id(&named_offers, |pairing, row_index, offer_index| {
+        is_remainder(pairing, row_index, offer_index) && !foreign_keys.contains(&get_key(&rows[row_index]))
     });
+    pairing.pair_by_terms(false);
+    pairing.pair_by_id(&named_offers, is_remainder);
     pairing.pair_closed_remainders();
     let mut matches: Vec<_> = (0..rows.len()).map(|index| pairing.get_match(index)).collect();
 
@@ -395,6 +407,26 @@ mod tests {
         assert_eq!(match_rows(&[(7, 10), (8, 10)], 1), [Equal(&offers[0]), Absent]);
         assert_eq!(match_rows(&[(7, 11), (8, 12)], 1), [Ambiguous(&offers[0]); 2]);
         assert!(matches!(match_rows(&[(0, 11)], 2)[..], [Ambiguous(_)]));
+    }
+
+    #[test]
+    #[should_panic(expected = "the correction is posted as a new offer")]
+    fn known_issue_correction_is_posted_if_a_sibling_with_the_old_terms_is_beyond_the_retention() {
+        let build_offer =
+            |(id, quantity)| Offer { offer_id: build_offer_id(id), quantity, ..Offer::default() };
+        // Offer 2 closed more than `fill_retention_ms` ago, so the cluster no longer lists it.
+        let offers = [build_offer((1, 10))];
+        let rows = [(1, 20), (2, 10)].map(build_offer).map(|offer| Row {
+            number: 0,
+            offer_id: offer.offer_id.0,
+            filled_quantity: 0,
+            terms: extract_terms(&offer),
+        });
+        assert_eq!(
+            match_offers(&rows, &offers)[0],
+            Different(&offers[0]),
+            "the correction is posted as a new offer"
+        );
     }
 
     #[test]

@@ -9,13 +9,17 @@ use futures::future::try_join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::assignment::Assignment;
-use crate::id_reservation::{NO_OWNER, is_id_used, reserve_id};
+use crate::id_reservation::{IdState, NO_OWNER, is_id_used, read_id_state, reserve_id};
 use crate::matching::{extract_terms, resolve_terms};
 use crate::post_sequence::write_entry;
 use crate::reader::Row;
-use crate::request_ids::{format_post_id, format_terms_id, hash_terms};
+use crate::request_ids::{format_fallback_id, format_post_id, format_terms_id, hash_terms};
 use crate::terms_ids::list_writes;
 use crate::{Error, Result};
+
+/// Any offer of a reference may have had an absent row's terms in a file of release 0.2.0, and left a number unused. The
+/// search allows for this many, so that its requests do not grow with the product of rows and offers.
+const MAX_FORMER_ROW_COUNT: usize = 16;
 
 /// The rows of one member and `offer_ref`, of which at least one is absent.
 #[derive(Default)]
@@ -23,6 +27,9 @@ pub(crate) struct ReferenceGroup {
     rows: Vec<UnpairedRow>,
     /// The offers of the other rows, each with the hash of its row's terms. None of them stands for one of `rows`.
     paired_offers: FxHashMap<OfferId, u128>,
+    /// The offers that were paired by terms alone, and are open or have a row with fills. If that row has another candidate,
+    /// such an offer can stand for the last terms that an import gave it, which its owner has since replaced.
+    provisional_ids: FxHashSet<OfferId>,
     /// The `offer_id` of each row that has one, with the hash of the row's terms.
     named_offers: Vec<(OfferId, u128)>,
     candidates: Vec<Candidate>,
@@ -31,7 +38,7 @@ pub(crate) struct ReferenceGroup {
 struct UnpairedRow {
     row: Row,
     hash: u128,
-    /// If `false`, a closed offer has the row's terms, but an import may have written that offer for another row.
+    /// If `false`, an offer has the row's terms, but an import may have written that offer for another row.
     is_absent: bool,
 }
 
@@ -39,7 +46,7 @@ struct UnpairedRow {
 struct Candidate {
     offer_id: OfferId,
     hash: u128,
-    /// The revision at which an import wrote the terms. `None` for the final terms of a closed offer.
+    /// The revision at which an import wrote the terms. `None` for the terms that the comparison found.
     revision: Option<Revision>,
 }
 
@@ -86,11 +93,15 @@ impl ReferenceGroup {
     pub fn add_paired_row(&mut self, row: Row, offer: &Offer) {
         let hash = hash_terms(&resolve_terms(&row, offer));
         self.add_named_offer(&row, hash);
-        if offer.status == OfferStatus::Open || row.offer_id == offer.offer_id.0 || row.filled_quantity > 0 {
+        if row.offer_id == offer.offer_id.0 || hash_terms(&row.terms) != hash_terms(&extract_terms(offer)) {
             self.paired_offers.insert(offer.offer_id, hash);
-        } else {
-            self.rows.push(UnpairedRow { row, hash, is_absent: false });
+            return;
         }
+        if offer.status == OfferStatus::Open || row.filled_quantity > 0 {
+            self.provisional_ids.insert(offer.offer_id);
+            self.add_candidate(offer, None);
+        }
+        self.rows.push(UnpairedRow { row, hash, is_absent: false });
     }
 
     fn add_named_offer(&mut self, row: &Row, hash: u128) {
@@ -110,6 +121,7 @@ impl ReferenceGroup {
     pub async fn post_rows(mut self, client: &Client, comparison_revision: Revision) -> Result<WriteCounts> {
         if comparison_revision > Revision(0) {
             self.read_terms_ids(client).await?;
+            self.read_fallback_ids(client).await?;
         }
         let mut new_ids = Vec::new();
         for number in 1.. {
@@ -127,7 +139,10 @@ impl ReferenceGroup {
                 break;
             }
             for offer in write_entry(client, number, &terms).await? {
-                if offer.version > comparison_revision && !self.paired_offers.contains_key(&offer.offer_id) {
+                if offer.version > comparison_revision
+                    && !self.paired_offers.contains_key(&offer.offer_id)
+                    && !self.provisional_ids.contains(&offer.offer_id)
+                {
                     new_ids.push(offer.offer_id);
                 }
                 self.add_candidate(&offer, Some(offer.version));
@@ -146,10 +161,21 @@ impl ReferenceGroup {
     /// A row gets the offer that it names if that had its terms. If the other offers do not suffice, they stand for their final
     /// terms first, and then for the last terms that an import gave them.
     fn compute_coverage(&self) -> Coverage<'_> {
+        let mut last_revisions = FxHashMap::from_iter(self.provisional_ids.iter().map(|&id| (id, None)));
+        for &Candidate { offer_id, revision, .. } in &self.candidates {
+            last_revisions.entry(offer_id).and_modify(|last| *last = revision.max(*last));
+        }
         let candidates = || {
-            self.candidates.iter().filter(|candidate| !self.paired_offers.contains_key(&candidate.offer_id))
+            self.candidates.iter().filter(|Candidate { offer_id, revision, .. }| {
+                !self.paired_offers.contains_key(offer_id)
+                    && (revision.is_none()
+                        || last_revisions.get(offer_id).is_none_or(|last| last == revision))
+            })
         };
-        let keys = FxHashSet::from_iter(candidates().map(|candidate| (candidate.offer_id, candidate.hash)));
+        let keys: FxHashSet<_> = candidates()
+            .filter(|candidate| !self.provisional_ids.contains(&candidate.offer_id))
+            .map(|candidate| (candidate.offer_id, candidate.hash))
+            .collect();
         let (mut assigned_ids, mut named_hashes): (FxHashSet<_>, HashCounts) =
             self.named_offers.iter().copied().filter(|key| keys.contains(key)).unzip();
         // Rows with equal terms are interchangeable, and the comparison may have given the naming row another offer.
@@ -195,10 +221,36 @@ impl ReferenceGroup {
 
     async fn read_terms_ids(&mut self, client: &Client) -> Result<()> {
         let member_id = self.rows[0].row.terms.member_id;
-        let row_counts = self.count_identical_rows(|_| true);
+        let mut row_counts = self.count_identical_rows(|_| true);
+        let former_row_count = (self.paired_offers.len() + self.candidates.len()).min(MAX_FORMER_ROW_COUNT);
+        for row in self.rows.iter().filter(|row| row.is_absent) {
+            row_counts.entry(row.hash).and_modify(|count| *count = former_row_count.max(*count));
+        }
         let reads = row_counts.iter().map(|(&hash, &count)| list_writes(client, (member_id, hash), count));
         for (&hash, writes) in row_counts.keys().zip(try_join_all(reads).await?) {
             for (offer_id, revision) in writes {
+                self.candidates.push(Candidate { offer_id, hash, revision: Some(revision) });
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the edits by which release 0.2.0 gave a named offer terms whose id a sibling had used. Their ids contain the
+    /// offer's previous version, and only that of its post is still known.
+    async fn read_fallback_ids(&mut self, client: &Client) -> Result<()> {
+        let member_id = self.rows[0].row.terms.member_id;
+        let offer_ids = FxHashSet::from_iter(self.candidates.iter().map(|candidate| candidate.offer_id));
+        let written_hashes = FxHashSet::from_iter(
+            self.candidates.iter().filter_map(|candidate| candidate.revision.and(Some(candidate.hash))),
+        );
+        let reads = (self.named_offers.iter())
+            .filter(|(offer_id, hash)| offer_ids.contains(offer_id) && written_hashes.contains(hash))
+            .map(|&(offer_id, hash)| async move {
+                let request_id = format_fallback_id(hash, offer_id.post_revision());
+                read_id_state(client, &request_id, member_id).await.map(|state| (hash, state))
+            });
+        for (hash, state) in try_join_all(Vec::from_iter(reads)).await? {
+            if let IdState::Written { offer_id, revision } = state {
                 self.candidates.push(Candidate { offer_id, hash, revision: Some(revision) });
             }
         }

@@ -1,7 +1,7 @@
 //! Derives the request ids of an import from its rows. The cluster remembers such ids forever, so they also tell a later
 //! import what has been written. A change to their format would make earlier imports repeat.
 
-use folkring_book::{MemberId, OfferTerms, RequestId};
+use folkring_book::{MemberId, OfferTerms, RequestId, Revision};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A member and the hash of an offer's terms.
@@ -31,6 +31,11 @@ pub(crate) fn list_round_ids(
 pub(crate) fn format_terms_id(hash: u128, number: usize) -> RequestId {
     let suffix = if number == 1 { String::new() } else { format!("-{number}") };
     format!("csv-{hash:020x}{suffix}").as_str().into()
+}
+
+/// The id under which release 0.2.0 edited an offer with `version` if the first id of the terms with `hash` was used.
+pub(crate) fn format_fallback_id(hash: u128, version: Revision) -> RequestId {
+    format!("{}-v{version}", format_terms_id(hash, 1)).as_str().into()
 }
 
 /// Does not depend on the order of the rows. A change to this function would make earlier imports repeat.

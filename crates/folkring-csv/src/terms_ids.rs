@@ -9,7 +9,7 @@ use folkring_book::{OfferId, Revision};
 use folkring_client::{Client, Result};
 use futures::future::try_join_all;
 
-use crate::id_reservation::{IdState, is_id_used, read_id_state};
+use crate::id_reservation::{IdState, read_id_state};
 use crate::request_ids::{TermsKey, format_terms_id};
 
 /// The numbers that edits may take if `used_number` is used or 0.
@@ -17,35 +17,43 @@ pub(crate) fn list_next_numbers(used_number: usize) -> RangeInclusive<usize> {
     used_number + 1..=2 * used_number + 1
 }
 
-/// Returns a used number, at least `used_number`, whose successor was unused.
-pub(crate) async fn find_last_used_number(
+async fn read_id_states(
     client: &Client,
     (member_id, hash): TermsKey,
-    mut used_number: usize,
-) -> Result<usize> {
-    let mut unused_number = usize::MAX;
-    while used_number + 1 < unused_number {
-        let number = used_number.midpoint(unused_number).min(*list_next_numbers(used_number).end());
-        match is_id_used(client, &format_terms_id(hash, number), member_id).await? {
-            true => used_number = number,
-            false => unused_number = number,
-        }
-    }
-    Ok(used_number)
+    numbers: RangeInclusive<usize>,
+) -> Result<Vec<IdState>> {
+    let read_state = async |number| read_id_state(client, &format_terms_id(hash, number), member_id).await;
+    try_join_all(numbers.map(&read_state)).await
 }
 
-/// The offer and the revision of each write under an id of the terms. Release 0.2.0 numbers all `row_count` rows that have
-/// them, whether it writes them or not, so the search also passes gaps of that length.
+/// The states of the numbers between `used_number` and the next unused one.
+pub(crate) async fn read_used_ids(
+    client: &Client,
+    key: TermsKey,
+    used_number: usize,
+) -> Result<Vec<IdState>> {
+    let mut states = Vec::new();
+    loop {
+        for state in read_id_states(client, key, list_next_numbers(used_number + states.len())).await? {
+            match state {
+                IdState::Unused => return Ok(states),
+                _ => states.push(state),
+            }
+        }
+    }
+}
+
+/// The offer and the revision of each write under an id of the terms. Release 0.2.0 numbers all rows that have them, whether
+/// it writes them or not, so the search also passes the gaps that a file with `row_count` such rows can leave.
 pub(crate) async fn list_writes(
     client: &Client,
-    (member_id, hash): TermsKey,
+    key: TermsKey,
     row_count: usize,
 ) -> Result<Vec<(OfferId, Revision)>> {
-    let read_state = async |number| read_id_state(client, &format_terms_id(hash, number), member_id).await;
     let (mut writes, mut numbers) = (Vec::new(), 1..=row_count);
     while !numbers.is_empty() {
         let mut last_number = *numbers.end();
-        for (number, state) in numbers.clone().zip(try_join_all(numbers.clone().map(&read_state)).await?) {
+        for (number, state) in numbers.clone().zip(read_id_states(client, key, numbers.clone()).await?) {
             match state {
                 IdState::Unused => continue,
                 IdState::Reserved => {}

@@ -203,8 +203,27 @@ impl History<'_> {
         (quantities, other_rows)
     }
 
+    /// The open offers that only their terms identify. Each keeps the last imported quantity that an unresolved row has, because
+    /// it is still that row's offer if the owner has edited it since. `other_rows` have no open offer.
+    fn list_unnamed_offers(&self, other_rows: &[Row]) -> Vec<Offer> {
+        let offers = (self.offers.iter())
+            .filter(|offer| offer.is_open && self.rows.iter().all(|row| row.offer_id != offer.offer_id));
+        let unresolved_rows = other_rows.iter().filter(|row| {
+            self.offers.iter().all(|offer| (offer.offer_id, offer.quantity) != (row.offer_id, row.quantity))
+        });
+        let quantities = Vec::from_iter(
+            unresolved_rows.map(|row| row.quantity).chain(offers.clone().map(|offer| offer.quantity)),
+        );
+        Vec::from_iter(offers.map(|offer| {
+            let last_quantity =
+                offer.imported_quantities.iter().rfind(|quantity| quantities.contains(quantity));
+            Offer { imported_quantities: Vec::from_iter(last_quantity.copied()), ..*offer }
+        }))
+    }
+
     async fn check_import(&mut self) -> anyhow::Result<()> {
         let (expected_quantities, mut rows) = self.pair_open_offers();
+        let unnamed_offers = self.list_unnamed_offers(&rows);
         self.run_import().await?;
         let offers = self.read_offers(true).await;
         let quantities = Vec::from_iter(offers.iter().map(|offer| offer.quantity));
@@ -221,14 +240,16 @@ impl History<'_> {
             rows.extract_if(.., is_own_row).count() == 0
         });
         let mut row_quantities = Vec::from_iter(rows.iter().map(|row| row.quantity));
-        let expected_count = count_new_rows(&row_quantities, &closed_offers);
+        row_quantities.extend(unnamed_offers.iter().map(|offer| offer.quantity));
+        let candidates = Vec::from_iter(closed_offers.into_iter().chain(&unnamed_offers));
+        let expected_count = count_new_rows(&row_quantities, &candidates);
         for quantity in posted_quantities {
             match row_quantities.iter().position(|other| other == quantity) {
                 Some(index) if posted_quantities.len() <= expected_count => row_quantities.remove(index),
                 _ => anyhow::bail!("an offer was posted again: the posts have {posted_quantities:?}"),
             };
         }
-        let skipped_count = count_new_rows(&row_quantities, &closed_offers);
+        let skipped_count = count_new_rows(&row_quantities, &candidates);
         anyhow::ensure!(skipped_count == 0, "a new row was skipped: the posts have {posted_quantities:?}");
         self.offers = offers;
 
