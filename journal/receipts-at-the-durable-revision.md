@@ -11,3 +11,4 @@ The rule predates [stable revisions](hinted-handoff.md), which already keep any 
 **Cost.** If no replica of some shard has reached that revision, the read gives 503 where it gave an incomplete page. As in the feed, a loop can be listed before its proposal is acknowledged.
 
 **Test.** `receipts_reach_the_last_write_before_and_after_an_election_while_a_shard_has_one_replica`, in the simulator.
+Every simulation also requires that a page advances if a later revision was acknowledged before the read.

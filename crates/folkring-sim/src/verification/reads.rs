@@ -30,6 +30,12 @@ impl Simulation {
                 let expected: Vec<_> =
                     logged_receipts.filter(|receipt| range.contains(&receipt.revision)).cloned().collect();
                 assert_eq!(*receipts, expected, "the receipts of read {read_id} differ from the log");
+                // A page can end early, at its limit or at the end of a file. But one that does not advance means "no more".
+                let min_revision = self.find_last_acknowledged_revision(*sent_at).min(after_revision.next());
+                assert!(
+                    *last_revision >= min_revision,
+                    "the receipts of read {read_id} end at {last_revision}, before acknowledged revision {min_revision}"
+                );
                 let is_loop = |revision| receipts.iter().any(|receipt| receipt.revision == revision);
                 verify_fills(log, *read_id, owner_fills, |offer| {
                     *includes_owner_fills && range.contains(&offer.version) && !is_loop(offer.version)
@@ -56,6 +62,17 @@ impl Simulation {
         retention_ms > 0
             && (self.cluster.log.find_transaction(revision))
                 .is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= time)
+    }
+
+    fn find_last_acknowledged_revision(&self, time: Microseconds) -> Revision {
+        let attempts = self.clients.requests.iter().flat_map(|state| &state.attempts);
+        let revisions = attempts.filter_map(|attempt| match &attempt.result {
+            Some((WriteResult::Committed(commit), received_at)) if *received_at < time => {
+                Some(commit.revision)
+            }
+            _ => None,
+        });
+        revisions.max().unwrap_or_default()
     }
 
     fn was_committed_before(&self, proposal_id: &RequestId, time: Microseconds) -> bool {
