@@ -522,6 +522,46 @@ fn fills_before_and_after_the_start_of_a_slot_move_survive_the_loss_of_all_logs(
     });
 }
 
+/// The first cancel reaches no shard. The second changes no offer, but the destination of the move would store its result.
+#[test]
+fn cancel_after_the_start_of_a_slot_move_does_not_survive_without_an_earlier_cancel() {
+    // A move takes one retention period.
+    let configure = |config: &mut SimulationConfig| config.settings.revision_retention_ms = 4_000;
+    for is_cancel_all in [true, false] {
+        run_configured_scenario(configure, |fixture| {
+            fixture.run_for(SECOND);
+            let (replicas, slot, gateway) =
+                (fixture.get_replicas(), fixture.offers[0].offer_id.slot(), fixture.gateways[0]);
+            let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+            fixture.stall_machine_logs();
+            replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, true));
+            fixture.intercept_messages(MessageFate::Drop, |envelope| {
+                matches!(envelope.message, Message::Hint(_) | Message::Shard(_))
+            });
+            let second_operation = match is_cancel_all {
+                true => Operation::CancelAll { member_id: fixture.offers[0].member_id },
+                false => fixture.build_cancel(),
+            };
+            let [first, second] = [fixture.build_cancel(), second_operation]
+                .map(|operation| fixture.workload.create_request(operation));
+            fixture.submit_write(&first, Some(gateway));
+            fixture.run_for(400 * MILLISECOND);
+            let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+            fixture.submit_write(&second, Some(gateway));
+            fixture.run_for(400 * MILLISECOND);
+            fixture.cycle_cluster_power();
+            replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, false));
+            lose_all_logs_and_recover(fixture);
+            fixture.cluster.clear_faults();
+            fixture
+                .wait_until("the slot has moved", |simulation| simulation.cluster.map.slot_moves.is_empty());
+            expect_commit(fixture.execute_write(&second, None));
+            assert_eq!(read_first_offer(fixture).status, folkring_book::OfferStatus::Cancelled);
+        });
+    }
+}
+
 #[test]
 fn concurrent_loops_on_one_hot_offer_all_clear_with_few_attempts() {
     const LOOP_COUNT: u64 = 60;

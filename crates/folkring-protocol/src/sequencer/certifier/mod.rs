@@ -383,6 +383,12 @@ impl Certifier {
             _ => Ok(()),
         })?;
         let (first_slot, move_start_revision) = (slots.clone().next(), self.move_start_revision);
+        // A cancel's result also depends on the writes that closed its offers earlier, which a cancel-all does not name.
+        if let Some(slot) = request.map(|request| request.slot).filter(|_| closes_offers)
+            && !conditions.durability.is_stable(conditions.slot_owners[slot.index()], move_start_revision)
+        {
+            return Err(Failure::AwaitVersion(OfferId::new(move_start_revision, slot), move_start_revision));
+        }
         let has_several_slots = slots.clone().any(|slot| Some(slot) != first_slot);
         let rejected_version = match detail {
             Detail::Rejection(rejection) => {
