@@ -8,6 +8,9 @@ revisions, and `restore` advised an earlier `--revision`.
 **Fix.** If a gap lies beyond the end record, which is read first, the archive is listed again. The second listing has everything that was written before the first one ended.
 Only objects up to the first one's newest revision are taken from it, so no third one is needed. Ignoring all objects beyond the end record would have been simpler, but release 0.2.0 continues an archive without updating that record.
 
-**Cost.** One more listing in that case.
+The tester of this fix (a model) found the same race for the end record itself. `restore` called it missing if the first follower of this release created it during the listing of an archive of 0.2.0.
+A missing record is now read again after the listing.
 
-**Test.** `objects_that_are_written_during_a_listing_cause_no_gap`.
+**Cost.** One more listing in those cases.
+
+**Tests.** `objects_that_are_written_during_a_listing_cause_no_gap` and `end_record_that_is_created_during_a_listing_is_not_missing`.

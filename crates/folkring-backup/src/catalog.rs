@@ -149,6 +149,10 @@ impl Catalog {
     /// Of two objects that are written during a listing, it can omit the first and have the second. The next listing
     /// has both, but can likewise omit newer ones, so those are left out.
     async fn add_concurrent_objects(mut self, archive: &Archive) -> Result<Self> {
+        // A follower that continues an archive of format 3 may have created the record during the listing.
+        if self.recorded_end.is_none() && archive.read_end().await?.is_some() {
+            self = Self::list_objects(archive).await?;
+        }
         let is_new_gap = |(coverage, range): &(Coverage, RangeInclusive<Revision>)| {
             *coverage != Coverage::Restorable && Some(*range.end()) > self.recorded_end
         };
@@ -335,6 +339,18 @@ mod tests {
             assert_eq!(select_revision().await.unwrap(), Revision(60));
             std::fs::remove_file(directory.path().join(omitted_name)).unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn end_record_that_is_created_during_a_listing_is_not_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await.unwrap();
+        let first_listing = Catalog { recorded_end: None, ..build_catalog(&[10]) };
+        archive.record_end(Revision(60)).await.unwrap();
+        assert_eq!(
+            first_listing.add_concurrent_objects(&archive).await.unwrap().recorded_end,
+            Some(Revision(60))
+        );
     }
 
     #[test]
