@@ -144,6 +144,8 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 |---|---|
 | [activity-after-retention](activity-after-retention.md) | `/v1/activity` failed after the fill retention |
 | [added-failure-domain](added-failure-domain.md) | Replicas did not move to an added failure domain |
+| [addition-during-removal](addition-during-removal.md) | `add-machines` succeeded for a host that was being removed |
+| [advice-without-missing-nodes](advice-without-missing-nodes.md) | A refused recovery advised starting nodes that ran |
 | [archive-location-check](archive-location-check.md) | A wrong archive location went unreported until the first upload |
 | [backup-during-slot-move](backup-during-slot-move.md) | A slot move ended a long backup |
 | [book-outage](book-outage.md) | A book that answered throughout an outage |
@@ -180,12 +182,15 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [finder-hidden-loops](finder-hidden-loops.md) | A reserved loop hid other loops |
 | [finder-old-book](finder-old-book.md) | A loop finder that searched an old book |
 | [finder-old-revision](finder-old-revision.md) | A loop finder that caught up to an old revision |
+| [finder-outage](finder-outage.md) | A finder that should stop when idle waited through an outage |
 | [finder-reservations](finder-reservations.md) | Reservations lost with a new snapshot |
+| [finder-truncated-search](finder-truncated-search.md) | An idle finder hid a loop behind a truncated search |
 | [first-start-enumeration](first-start-enumeration.md) | Faults at every step of a first start |
 | [follower-resume](follower-resume.md) | Listing the archive could outlast the cluster's log |
 | [follower-without-an-end-record](follower-without-an-end-record.md) | The first resumption of an old archive left a gap |
 | [frozen-book](frozen-book.md) | A book that froze without an error |
 | [full-shard-last-slots](full-shard-last-slots.md) | A full shard kept its last slots |
+| [gap-in-a-concurrent-listing](gap-in-a-concurrent-listing.md) | `restore` reported a gap in an intact archive |
 | [gateway-calls-on-a-slow-link](gateway-calls-on-a-slow-link.md) | A gateway discarded the sequencers' late replies |
 | [gateway-discovery](gateway-discovery.md) | Gateways that closed before clients knew the others |
 | [generation-without-stored-slices](generation-without-stored-slices.md) | A second loss of the logs after a recovery by release 0.2.0 |
@@ -195,6 +200,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [hints-and-copied-replicas](hints-and-copied-replicas.md) | A recovery was refused after replicas had copied their peers |
 | [hints-for-a-move](hints-for-a-move.md) | Hints that fell behind for the destination of a move |
 | [horizons-after-slow-clocks](horizons-after-slow-clocks.md) | The correction of slow clocks expired new fills |
+| [id-conflict-message](id-conflict-message.md) | `ID_CONFLICT` claimed a commit for a rejected id |
 | [id-index-completeness](id-index-completeness.md) | Does a scrub need to verify that the id index is complete? |
 | [idle-write-stream](idle-write-stream.md) | An idle write stream outlived its token |
 | [import-absent-columns](import-absent-columns.md) | An update that cleared terms without a column |
@@ -208,6 +214,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [import-empty-offer-id](import-empty-offer-id.md) | An alternative without its `offer_id` |
 | [import-equal-offers](import-equal-offers.md) | Imports miscount equal offers after corrections |
 | [import-line-endings](import-line-endings.md) | CR CR LF line endings |
+| [import-named-offer](import-named-offer.md) | A new row took the offer that another row named |
 | [import-offer-counted-twice](import-offer-counted-twice.md) | One offer counted for two rows |
 | [import-old-post-counted-twice](import-old-post-counted-twice.md) | An offer of release 0.2.0 counted for two rows |
 | [import-rows-above-header](import-rows-above-header.md) | Offers above the header |
@@ -233,8 +240,11 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [node-ids-after-recovery](node-ids-after-recovery.md) | Node ids that a recovery issued again |
 | [old-backup-and-new-maps](old-backup-and-new-maps.md) | The backup of release 0.1.0 exited at a map change |
 | [old-cluster-time](old-cluster-time.md) | A gateway that caught up reported an old cluster time |
+| [one-batch-of-credits](one-batch-of-credits.md) | All of a gateway's credits travelled in one batch |
 | [only-proxy-cut-off](only-proxy-cut-off.md) | A leader that the only proxy cannot reach |
 | [operator-with-a-removed-certificate](operator-with-a-removed-certificate.md) | A healthy cluster's status was unavailable |
+| [outdated-bundle](outdated-bundle.md) | A host with an outdated bundle was reported as healthy |
+| [outvoted-start-clock](outvoted-start-clock.md) | A clock step expired offers after restarts with single fast clocks |
 | [oversized-log-entry](oversized-log-entry.md) | One batch of edits made a log entry too large to replicate |
 | [python-feed-start](python-feed-start.md) | Python's feed missed the changes before its first `next` |
 | [python-wrong-types](python-wrong-types.md) | Python values that changed their meaning in JSON |
@@ -246,6 +256,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [receipts-json-failure](receipts-json-failure.md) | Invalid JSON from `receipts` and `fills` |
 | [receipts-without-majority](receipts-without-majority.md) | `folkring receipts` waited without limit |
 | [reclaimed-replica-in-a-log-recovery](reclaimed-replica-in-a-log-recovery.md) | A replica that had removed its files did not report the loss |
+| [recovery-from-replaced-replicas](recovery-from-replaced-replicas.md) | A recovery continued from two replaced replicas |
 | [recovery-new-shard](recovery-new-shard.md) | A new shard that blocked a recovery |
 | [recovery-newer-map](recovery-newer-map.md) | A saved map that no shard had applied |
 | [recovery-size-limits](recovery-size-limits.md) | Recoveries that were refused above 24 MiB |
@@ -258,8 +269,10 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [rejections-for-a-revoked-token](rejections-for-a-revoked-token.md) | A gateway that lags rejects a revoked token's proposal instead of refusing it |
 | [removals-after-a-key-rotation](removals-after-a-key-rotation.md) | A key rotation made clients forget removed machines |
 | [removed-machine-certificates](removed-machine-certificates.md) | Clients trusted a removed machine |
+| [removed-nodes-fill-a-disk](removed-nodes-fill-a-disk.md) | The directories of removed nodes filled a returning machine's disk |
 | [repeated-log-loss](repeated-log-loss.md) | A second loss of the logs during a recovery |
 | [replaced-last-holder](replaced-last-holder.md) | A replaced replica that was one of two holders of a write |
+| [replacement-before-hints](replacement-before-hints.md) | A replacement deleted the log and the hints that a recovery needed |
 | [restart-during-drain](restart-during-drain.md) | A restart waited for a node that had left the map |
 | [restore-archive-checksums](restore-archive-checksums.md) | A restore accepted a corrupt history archive |
 | [restore-archive-timeout](restore-archive-timeout.md) | One slow response of the history archive failed a restore |
@@ -283,6 +296,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [saturated-gateway-recovery](saturated-gateway-recovery.md) | Whether a saturated gateway recovers |
 | [second-slow-leader](second-slow-leader.md) | A second slow leader that was not replaced |
 | [sequencers-that-start-with-fast-clocks](sequencers-that-start-with-fast-clocks.md) | Sequencers that start with fast clocks expire offers |
+| [shedding-after-a-handover](shedding-after-a-handover.md) | Gateways shed the backlog of a handover |
 | [simulated-bandwidth-limit](simulated-bandwidth-limit.md) | A bandwidth limit that outlasted its end |
 | [simultaneous-rebuilds](simultaneous-rebuilds.md) | Two damaged replicas quarantined themselves together |
 | [skipped-rotation-restart](skipped-rotation-restart.md) | A key rotation continued past a machine that had not restarted |
@@ -290,18 +304,22 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [slot-move-disk-space](slot-move-disk-space.md) | A slot move filled its source's disks |
 | [slow-archive-and-reply-window](slow-archive-and-reply-window.md) | A slow archive blocked reads of the open book |
 | [slow-clock-and-silent-sequencer](slow-clock-and-silent-sequencer.md) | One slow clock and one stopped sequencer stopped the cluster's time |
+| [slow-clocks-at-a-start](slow-clocks-at-a-start.md) | A rewind outlasted clocks that were briefly slow at a start |
 | [slow-link-book](slow-link-book.md) | A book that was too large for its link |
 | [slow-link-frames](slow-link-frames.md) | A feed frame that never arrived over a slow link |
 | [slow-link-keepalive](slow-link-keepalive.md) | The keepalive closed a busy connection |
 | [slow-link-pages](slow-link-pages.md) | Pages that never arrived over a slow link |
 | [slow-link-retries](slow-link-retries.md) | A long queued write got no retry |
 | [slow-link-writes](slow-link-writes.md) | Bulk writes that collapsed on a slow link |
+| [slow-monitoring-routes](slow-monitoring-routes.md) | Monitoring is slow without sequencers, and incomplete on a starved gateway |
 | [slow-release-of-moved-history](slow-release-of-moved-history.md) | A slot move freed space slowly on a low disk |
 | [stable-revision](stable-revision.md) | Showing and spending only what survives the loss of the log |
 | [stale-archive-failures](stale-archive-failures.md) | A failed load outlived the archive's outage |
 | [stalled-streams](stalled-streams.md) | A stalled stream outlived its token |
+| [statistics-after-disk-replacements](statistics-after-disk-replacements.md) | An idle cluster lost its statistics when its disks were replaced in turn |
 | [status-without-shard-majority](status-without-shard-majority.md) | The status missed an idle shard without a majority |
 | [stopped-fill-horizon](stopped-fill-horizon.md) | Expired ids stayed on disk after fill retention was turned off |
+| [stopped-solver-counts](stopped-solver-counts.md) | A stopped `solve` reported fewer loops than it had cleared |
 | [suspended-clients](suspended-clients.md) | A client that missed the replacement of every gateway |
 | [time-floors-in-old-restores](time-floors-in-old-restores.md) | Release 0.2.0 misread the time floors of a continued backup |
 | [token-create-without-leader](token-create-without-leader.md) | `token create` printed a revoked token |

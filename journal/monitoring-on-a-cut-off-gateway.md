@@ -34,4 +34,5 @@ through a gateway, so the route now refuses it.
 
 **Cost.** Each scrape takes a round to the leader. The counters have a gap in Prometheus while a gateway reaches no leader, and the first requests of an outage take up to 3 s.
 
-**Tests.** `gateway_that_missed_a_revocation_serves_health_but_no_statistics` and `refuses_to_accept_surviving_disks_for_a_token`
+**Tests.** `gateway_that_missed_a_revocation_serves_health_but_no_statistics` and `refuses_to_accept_surviving_disks_for_a_token`.
+`known_issue_gateway_that_missed_a_revocation_serves_health_to_the_revoked_token` is expected to fail.

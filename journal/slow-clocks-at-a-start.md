@@ -14,7 +14,20 @@ correction therefore looked like a forward step, although the log had already re
 | Remember every log time | What the log gains during one forward step would be added to the next one at once. |
 | Use the peak times of the rewinds in the map | They are permanent, so one start with fast clocks would disable the bound for good. |
 
-**Cost.** No clock has measured the downtime before such a start, so the cluster's time regains that part at 10% or with the restart that `cluster status` advises.
-A sequencer that starts with a correct clock on a log with a wrong later time now [remembers that time too](sequencers-that-start-with-fast-clocks.md).
-
 **Test.** `log_time_resumes_when_clocks_that_were_slow_at_the_start_are_corrected`.
+
+## Cost, and what remains
+
+The tester of this fix (a model) showed three cases. In each, the sequencers read the same disks and clocks as in a run that needs the opposite answer, so no rule is right in both.
+
+| Case | Effect | It looks like |
+|---|---|---|
+| Sequencers start with correct clocks on a log whose time is ahead. Later all clocks step forward. | The time jumps back to that lead, and offers expire early. **This fix causes that.** | The fixed case |
+| The clocks step back for over a minute, a majority of the sequencers restart, and then the clocks are corrected. | The time catches up at 10%, and offers expire late. | A wrong step after fast clocks were corrected and the sequencers restarted |
+| The cluster was down before it started with slow clocks. | After the correction, the time regains that downtime at 10%. | A shorter downtime and a correction that went too far |
+
+The fix stays, because its own case needs only one fault of the clocks and clears loops on withdrawn terms, whereas the first row needs two and closes offers that can be posted again.
+In the other two rows, `cluster status` advises the restart that ends the lag.
+
+**Tests**, expected to fail: `known_issue_sequencers_that_started_on_a_fast_log_time_accept_a_later_step_to_that_time` and
+`known_issue_sequencers_that_restarted_after_a_rewind_follow_corrected_clocks_slowly`.

@@ -340,6 +340,17 @@ fn known_issue_sequencers_that_started_with_fast_clocks_accept_a_later_step_to_t
     });
 }
 
+/// The sequencers read the same log and clocks as after a start with slow clocks that were then corrected.
+#[test]
+#[should_panic(expected = "the step expired the offer")]
+fn known_issue_sequencers_that_started_on_a_fast_log_time_accept_a_later_step_to_that_time() {
+    run_scenario(|fixture| {
+        restart_with_clock_offset(fixture, YEAR_MS);
+        restart_with_clock_offset(fixture, 0);
+        assert_short_step_expires_no_offer(fixture);
+    });
+}
+
 #[test]
 fn delayed_messages_of_followers_do_not_delay_the_log_time() {
     run_scenario(|fixture| {

@@ -129,3 +129,15 @@ fn releases_the_unread_feed_of_a_revoked_token() {
     wait_until(|| has_feed_count(0));
     assert_eq!(events.last().unwrap()["reason"], "UNAUTHENTICATED");
 }
+
+/// The gateway cannot tell this partition from an outage of the other machines, which it must report.
+#[test]
+#[should_panic(expected = "the revoked token read the cluster's health")]
+fn known_issue_gateway_that_missed_a_revocation_serves_health_to_the_revoked_token() {
+    let cluster = start_partitionable_cluster();
+    let api = Api::for_gateway(&cluster, 0)
+        .with_token(&cluster.create_token(Role::Monitor, "leaked", None).unwrap());
+    wait_until(|| api.get("/v1/fleets").status == 200);
+    revoke_during_partition(&cluster);
+    assert_ne!(api.get("/v1/cluster").status, 200, "the revoked token read the cluster's health");
+}

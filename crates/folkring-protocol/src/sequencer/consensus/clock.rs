@@ -206,6 +206,10 @@ mod tests {
             // The second step starts from the corrected time.
             [6_000, 900_000, 0, 56_150],
             [7_000, 900_000, 800_000, 800_000],
+            // A reading that the log has not reached is not remembered.
+            [107_000, 905_000, 800_000, 905_000],
+            [108_000, 7, 800_000, 7],
+            [109_000, 907_000, 800_000, 902_100],
         ] {
             (context.boot_clock, context.wall_clock) = (Instant(boot_clock_ms * 1_000), wall_clock);
             clock.advance_limit(&context, log_time);

@@ -134,3 +134,22 @@ fn log_time_resumes_when_clocks_that_were_slow_at_the_start_are_corrected() {
         });
     }
 }
+
+/// The sequencers cannot tell this correction from a wrong forward step.
+#[test]
+#[should_panic(expected = "the offer is open after expires_at")]
+fn known_issue_sequencers_that_restarted_after_a_rewind_follow_corrected_clocks_slowly() {
+    run_scenario(|fixture| {
+        let offer = post_expiring_offer(fixture, 80_000);
+        fixture.cluster.step_all_clocks(-(DAY_MS as i64));
+        fixture.run_for(63 * SECOND);
+        restart_with_clock_offset(fixture, -(DAY_MS as i64));
+        fixture.cluster.step_all_clocks(0);
+        fixture.run_for(20 * SECOND);
+        assert_eq!(
+            get_offer_status(fixture, &offer),
+            OfferStatus::Expired,
+            "the offer is open after expires_at"
+        );
+    });
+}
