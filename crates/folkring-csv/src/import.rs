@@ -1,15 +1,18 @@
 //! Compares a valid file with the cluster's offers, and then posts its new offers and edits its changed ones.
 
-use folkring_book::{MemberId, Offer, OfferStatus, Revision, SLOT_COUNT, Slot};
+use std::collections::HashSet;
+
+use folkring_book::{MemberId, Offer, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot};
 use folkring_client::Client;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::edits::{PendingEdit, write_edits};
-use crate::matching::{Match, can_name_offer, match_offers, resolve_terms};
+use crate::matching::{Match, can_name_offer, get_key, list_contested_keys, match_offers, resolve_terms};
+use crate::post_sequence::list_posted_ids;
 use crate::posts::{ReferenceGroup, WriteCounts};
 use crate::reader::Row;
 use crate::request_ids::compute_terms_key;
@@ -26,6 +29,8 @@ pub struct Import {
     known_offers: Spool<Offer>,
     /// `known_offers` reflects every write up to this revision.
     comparison_revision: Revision,
+    /// The rows whose `offer_id` the request ids have shown to be this cluster's.
+    local_row_numbers: HashSet<u64>,
     plan: ImportPlan,
 }
 
@@ -63,13 +68,20 @@ impl Import {
             absent_count: file.offer_count,
             ..ImportPlan::default()
         };
+        let mut local_row_numbers = HashSet::new();
         if !known_offers.is_empty() {
             plan = ImportPlan::default();
             for index in 0..file.batch_count() {
                 let (rows, offers) =
                     (file.read_batch(index)?, known_offers.read_share(index, file.batch_count())?);
+                let mut matches = match_offers(&rows, &offers, &local_row_numbers);
+                let row_numbers = list_local_rows(client, &rows, &matches).await?;
+                if !row_numbers.is_empty() {
+                    local_row_numbers.extend(row_numbers);
+                    matches = match_offers(&rows, &offers, &local_row_numbers);
+                }
                 rows.iter()
-                    .zip(match_offers(&rows, &offers))
+                    .zip(matches)
                     .try_for_each(|(row, found)| plan.add_match(row, found, &file.header))?;
             }
         }
@@ -82,7 +94,7 @@ impl Import {
                 plan.format_changes(CHANGES_PER_ERROR)
             )));
         }
-        Ok(Self { file, known_offers, comparison_revision, plan })
+        Ok(Self { file, known_offers, comparison_revision, local_row_numbers, plan })
     }
 
     pub fn plan(&self) -> &ImportPlan {
@@ -113,12 +125,25 @@ impl Import {
             }
             let (rows, offers) =
                 (self.file.read_batch(index)?, self.known_offers.read_share(index, batch_count)?);
-            queue.write_batch(rows, &offers).await?;
+            let matches = match_offers(&rows, &offers, &self.local_row_numbers);
+            queue.write_batch(rows, &offers, matches).await?;
             report_progress(queue.report.offer_count);
         }
         queue.collect_results(0).await?;
         Ok(queue.report)
     }
+}
+
+/// The numbers of the rows that name an imported offer, among those of references for which terms have overridden an `offer_id`.
+async fn list_local_rows(client: &Client, rows: &[Row], matches: &[Match<'_>]) -> Result<Vec<u64>> {
+    let keys = list_contested_keys(rows, matches);
+    let reads = keys.iter().map(|&(member_id, reference)| list_posted_ids(client, member_id, reference));
+    let mut posts = HashSet::new();
+    for (&key, offer_ids) in keys.iter().zip(try_join_all(reads).await?) {
+        posts.extend(offer_ids.into_iter().map(|offer_id| (key, offer_id)));
+    }
+    let local_rows = rows.iter().filter(|row| posts.contains(&(get_key(row), OfferId(row.offer_id))));
+    Ok(local_rows.map(|row| row.number).collect())
 }
 
 /// One member of each slot with a row that equals no open offer, or whose `offer_id` may name a closed one.
@@ -132,7 +157,7 @@ fn list_unmatched_slots(
             break;
         }
         let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
-        for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers)) {
+        for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers, &HashSet::new())) {
             if !matches!(row_match, Match::Equal(offer) if offer.offer_id.0 == row.offer_id || !can_name_offer(row))
             {
                 slots.insert(row.terms.member_id.slot(), row.terms.member_id);
@@ -143,8 +168,7 @@ fn list_unmatched_slots(
 }
 
 impl WriteQueue<'_> {
-    async fn write_batch(&mut self, rows: Vec<Row>, offers: &[Offer]) -> Result<()> {
-        let matches = match_offers(&rows, offers);
+    async fn write_batch(&mut self, rows: Vec<Row>, offers: &[Offer], matches: Vec<Match<'_>>) -> Result<()> {
         let (mut group_indexes, mut groups) = (FxHashMap::default(), Vec::<ReferenceGroup>::new());
         let (mut paired_rows, mut edits) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
         for (row, row_match) in rows.into_iter().zip(matches) {

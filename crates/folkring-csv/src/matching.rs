@@ -42,7 +42,7 @@ pub(crate) fn extract_terms(offer: &Offer) -> OfferTerms {
     OfferTerms { member_id, give_good, quantity, wants, lot_size, minimum_fill, expires_at, client_reference }
 }
 
-fn get_key(row: &Row) -> (MemberId, &str) {
+pub(crate) fn get_key(row: &Row) -> (MemberId, &str) {
     (row.terms.member_id, &row.terms.client_reference)
 }
 
@@ -278,8 +278,24 @@ impl<'a> Respellings<'a> {
     }
 }
 
+/// The keys under which a row names an open offer, but `matches` gives that offer to a row with its terms.
+pub(crate) fn list_contested_keys<'r>(rows: &'r [Row], matches: &[Match]) -> HashSet<(MemberId, &'r str)> {
+    let taken_offers: HashMap<_, _> = (rows.iter().zip(matches))
+        .filter_map(|(row, row_match)| match row_match {
+            Match::Equal(offer) if offer.offer_id.0 != row.offer_id => Some((offer.offer_id.0, get_key(row))),
+            _ => None,
+        })
+        .collect();
+    rows.iter().filter(|row| taken_offers.get(&row.offer_id) == Some(&get_key(row))).map(get_key).collect()
+}
+
 /// Returns one match for each of `rows`, whose alternatives have been merged. No offer is paired with two rows.
-pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'a>> {
+/// The rows in `local_row_numbers` name offers of this cluster, even if `offers` lacks them.
+pub(crate) fn match_offers<'a>(
+    rows: &[Row],
+    offers: &'a [Offer],
+    local_row_numbers: &HashSet<u64>,
+) -> Vec<Match<'a>> {
     if offers.is_empty() {
         return vec![Match::Absent; rows.len()];
     }
@@ -291,8 +307,9 @@ pub(crate) fn match_offers<'a>(rows: &[Row], offers: &'a [Offer]) -> Vec<Match<'
     });
     // An export of another cluster can have some of this cluster's ids by coincidence. If a reference has an id that may be
     // another cluster's, a row with an offer's terms therefore precedes the row with its id.
-    let foreign_rows = (rows.iter().zip(&named_offers))
-        .filter(|(row, offer_index)| offer_index.is_none() && can_name_offer(row));
+    let foreign_rows = (rows.iter().zip(&named_offers)).filter(|(row, offer_index)| {
+        offer_index.is_none() && can_name_offer(row) && !local_row_numbers.contains(&row.number)
+    });
     let foreign_keys: HashSet<_> = foreign_rows.map(|(row, _)| get_key(row)).collect();
     let stated_terms: HashSet<_> = (pairing.list_unpaired_rows().into_iter())
         .map(|index| (rows[index].terms.member_id, pairing.row_hashes[index]))
@@ -398,7 +415,7 @@ mod tests {
                 filled_quantity: 0,
                 terms: extract_terms(&build_offer(row)),
             };
-            match_offers(&Vec::from_iter(rows.iter().map(build_row)), &offers[..open_count])
+            match_offers(&Vec::from_iter(rows.iter().map(build_row)), &offers[..open_count], &HashSet::new())
         };
         assert_eq!(match_rows(&[(0, 11)], 1), [Different(&offers[0])]);
         assert_eq!(match_rows(&[(1, 10), (2, 11)], 2), [Equal(&offers[0]), Different(&offers[1])]);
@@ -414,7 +431,7 @@ mod tests {
     fn known_issue_correction_is_posted_if_a_sibling_with_the_old_terms_is_beyond_the_retention() {
         let build_offer =
             |(id, quantity)| Offer { offer_id: build_offer_id(id), quantity, ..Offer::default() };
-        // Offer 2 closed more than `fill_retention_ms` ago, so the cluster no longer lists it.
+        // Offer 2 closed more than `fill_retention_ms` ago, so the cluster no longer lists it. No import posted it.
         let offers = [build_offer((1, 10))];
         let rows = [(1, 20), (2, 10)].map(build_offer).map(|offer| Row {
             number: 0,
@@ -423,7 +440,7 @@ mod tests {
             terms: extract_terms(&offer),
         });
         assert_eq!(
-            match_offers(&rows, &offers)[0],
+            match_offers(&rows, &offers, &HashSet::new())[0],
             Different(&offers[0]),
             "the correction is posted as a new offer"
         );
@@ -441,7 +458,7 @@ mod tests {
                 filled_quantity: 0,
                 terms: extract_terms(&build_offer(row)),
             };
-            match_offers(&rows.map(build_row), &offers)
+            match_offers(&rows.map(build_row), &offers, &HashSet::new())
         };
         let expected = offers.each_ref().map(Different);
         assert_eq!(match_rows([(1, 11), (2, 12), (3, 13)]), expected);

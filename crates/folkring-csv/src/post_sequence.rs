@@ -10,12 +10,12 @@
 
 use folkring_api::encode_write;
 use folkring_book::limits::MAX_QUANTITY;
-use folkring_book::{Offer, OfferTerms, Operation, RequestId};
+use folkring_book::{MemberId, Offer, OfferId, OfferTerms, Operation, RequestId};
 use folkring_client::v1::Reason;
 use folkring_client::{Client, Error, Result};
 use futures::future::try_join_all;
 
-use crate::id_reservation::{NO_OWNER, reserve_id};
+use crate::id_reservation::{IdState, NO_OWNER, read_id_state, reserve_id};
 use crate::request_ids::{format_post_id, list_round_ids};
 
 /// Returns the offers of entry `number`, after posting `terms` there if it is unused. Another import can limit that to a
@@ -32,6 +32,28 @@ pub(crate) async fn write_entry(client: &Client, number: usize, terms: &[&OfferT
         Some(offer) => Ok(vec![offer]),
         None => Box::pin(close_block(client, &entry_id, terms[0])).await,
     }
+}
+
+/// The offers that imports have posted with `reference`, including those beyond the retention. Reserves no id.
+pub(crate) async fn list_posted_ids(
+    client: &Client,
+    member_id: MemberId,
+    reference: &str,
+) -> Result<Vec<OfferId>> {
+    let read_post = async |_, request_id| match read_id_state(client, &request_id, member_id).await? {
+        IdState::Written { offer_id, .. } => Ok(Some(offer_id)),
+        _ => Ok(None),
+    };
+    let mut offer_ids = Vec::new();
+    for number in 1.. {
+        let entry_id = format_post_id(reference, number);
+        match read_id_state(client, &entry_id, member_id).await? {
+            IdState::Unused => break,
+            IdState::Reserved => offer_ids.extend(run_rounds(&entry_id, &read_post).await?),
+            IdState::Written { offer_id, .. } => offer_ids.push(offer_id),
+        }
+    }
+    Ok(offer_ids)
 }
 
 async fn post_block(client: &Client, entry_id: &RequestId, terms: &[&OfferTerms]) -> Result<Vec<Offer>> {
@@ -54,10 +76,10 @@ async fn close_block(client: &Client, entry_id: &RequestId, terms: &OfferTerms) 
 }
 
 /// Passes the index and the id of a block's posts to `write`, up to the end of the first round in which one has no offer.
-async fn run_rounds(
+async fn run_rounds<T>(
     entry_id: &RequestId,
-    write: impl AsyncFn(usize, RequestId) -> Result<Option<Offer>>,
-) -> Result<Vec<Offer>> {
+    write: impl AsyncFn(usize, RequestId) -> Result<Option<T>>,
+) -> Result<Vec<T>> {
     let mut offers = Vec::new();
     loop {
         let writes =

@@ -226,6 +226,25 @@ fn row_corrects_its_offer_although_each_row_has_the_terms_of_some_open_offer() {
 }
 
 #[test]
+fn row_corrects_its_offer_although_imported_siblings_are_no_longer_listed() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    // The first import posts a block, and the second a single offer.
+    for row_count in [2, 3] {
+        import_boxes(&cluster, &[(1, 10), (2, 10), (3, 10)][..row_count], "").unwrap();
+    }
+    let offers = list_open_offers(&api);
+    for offer in &offers[1..] {
+        // Another reference removes the offer from the comparison at once, as `fill_retention_ms` does later.
+        api.change_offer(offer, "edit", json!({ "client_reference": "other" })).expect_success();
+        api.change_offer(offer, "cancel", json!({})).expect_success();
+    }
+    import_boxes(&cluster, &Vec::from_iter(offers.iter().map(get_offer_id).zip([20, 10, 10])), "--update")
+        .unwrap();
+    assert_eq!(list_open_quantities(&api), [20]);
+}
+
+#[test]
 fn dry_run_pairs_a_row_with_the_closed_offer_that_no_other_row_names() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
